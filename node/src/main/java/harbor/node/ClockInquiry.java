@@ -31,7 +31,11 @@ final class ClockInquiry implements RoomTimePoll.Source {
   /** Talk that goes on coming late raises new doubts without end, and must not renew the wait. */
   private static final long WAIT_MILLIS = 60_000;
 
+  /** The talk that shows a jump of the clock takes a few round trips to come back. */
+  private static final long FETCH_WAIT_MILLIS = 10_000;
+
   private final Archive archive;
+  private final Sync sync;
   private final Device self;
   private final Clock clock;
   private final boolean startedRestored;
@@ -48,6 +52,7 @@ final class ClockInquiry implements RoomTimePoll.Source {
 
   ClockInquiry(Archive archive, Device self, Clock clock, boolean startedRestored, Sync sync) {
     this.archive = archive;
+    this.sync = sync;
     this.self = self;
     this.clock = clock;
     this.startedRestored = startedRestored;
@@ -62,6 +67,8 @@ final class ClockInquiry implements RoomTimePoll.Source {
           && event.device().equals(self.id()))
         returnedOwn.merge(event.roomHint(), event.clock() + event.advance(), Math::max);
     }
+    if (!lostAt.isEmpty() && group.placed.stream().anyMatch(each -> !each.kind().isTalk()))
+      poll.lookAgain();
     Map<EventId, Placed> toAsk = new LinkedHashMap<>();
     for (Placed placed : group.placed) {
       if (lostAt.containsKey(placed.room()) || !showsLoss(placed)) continue;
@@ -117,7 +124,8 @@ final class ClockInquiry implements RoomTimePoll.Source {
 
   /** Whether the node has lost the room's clock, and is about to be told it. */
   boolean awaitsClockOf(EventId room) {
-    return wasLostWithin(WAIT_MILLIS, room) && poll.isAsking(room);
+    return (wasLostWithin(WAIT_MILLIS, room) && poll.isAsking(room))
+        || (wasLostWithin(FETCH_WAIT_MILLIS, room) && sync.isFetching());
   }
 
   boolean awaitsAnyClock() {

@@ -9,7 +9,7 @@ import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Attachments;
-import harbor.sync.reconcile.Appetites;
+import harbor.sync.reconcile.AntiEntropy;
 import harbor.sync.relay.Cell;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +24,10 @@ final class BroadcastStation extends Station implements Cell.Freight {
       Local local,
       Fetcher fetcher,
       Custodian custodian,
-      Appetites appetites,
+      AntiEntropy antiEntropy,
       Attachments attachments) {
-    super(lane, local, fetcher, custodian, appetites);
-    sleepers = new SleeperDigests(lane, local, attachments, describer);
+    super(lane, local, fetcher, custodian, antiEntropy);
+    sleepers = new SleeperDigests(lane, local, attachments, antiEntropy);
     cell =
         new Cell(
             lane,

@@ -49,6 +49,7 @@ final class FrameAllowance {
   boolean admits(Item item) {
     if (spent() > spentMax) return false;
     if (item instanceof Item.Span) forItems += SPAN;
+    if (item instanceof Item.Claim) forItems += READ;
     if (item instanceof Item.Recall) forItems += RECALL;
     if (item instanceof Item.RoomTimeQuery) forItems += ROOM_TIME_QUERY;
     if (item instanceof Item.ServerReceipt || item instanceof Item.Awaited) forItems += SIGNATURE;

@@ -9,7 +9,7 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Link;
 import harbor.sync.mesh.Mesh;
-import harbor.sync.reconcile.Appetites;
+import harbor.sync.reconcile.AntiEntropy;
 import harbor.sync.relay.Cell;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
@@ -40,7 +40,7 @@ final class Port {
   private final Local local;
   private final Fetcher fetcher;
   private final Custodian custodian;
-  private final Appetites appetites;
+  private final AntiEntropy antiEntropy;
 
   private final Budgets budgets;
   private final QueueLimit queueLimit;
@@ -51,7 +51,7 @@ final class Port {
       Local local,
       Fetcher fetcher,
       Custodian custodian,
-      Appetites appetites,
+      AntiEntropy antiEntropy,
       Ports attachments,
       QueueLimit queueLimit) {
     this.queueLimit = queueLimit;
@@ -59,7 +59,7 @@ final class Port {
     this.local = local;
     this.fetcher = fetcher;
     this.custodian = custodian;
-    this.appetites = appetites;
+    this.antiEntropy = antiEntropy;
     this.channel = new SharedChannel(link.medium(), local.timers);
     this.mesh = new Mesh(link, local, attachments, channel);
     this.budgets = new Budgets(local, link.mode());
@@ -68,7 +68,7 @@ final class Port {
       Lane lane = new Lane(link, Link.EVERYONE, local, budgets.take());
       stations.put(
           Link.EVERYONE,
-          new BroadcastStation(lane, local, fetcher, custodian, appetites, attachments));
+          new BroadcastStation(lane, local, fetcher, custodian, antiEntropy, attachments));
     }
     if (link.medium() == Link.Medium.INTERNET) watch.after(0);
   }
@@ -107,7 +107,7 @@ final class Port {
             local,
             fetcher,
             custodian,
-            appetites,
+            antiEntropy,
             mesh);
     stations.put(peer, station);
   }

@@ -9,9 +9,10 @@ import harbor.sync.custody.Porter;
 import harbor.sync.custody.Recall;
 import harbor.sync.custody.ReceiptRouter;
 import harbor.sync.custody.Reminder;
-import harbor.sync.fetch.Listener;
+import harbor.sync.fetch.Fetcher;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Question;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
@@ -90,25 +91,17 @@ final class Reception {
     Neighbour from = heard.from();
     census.heard(from.device);
     if (station.isIgnored()) {
-      for (Item item : heard.items()) {
-        boolean isPartial = appetites.isPartial() && !local.isServer;
-        if (isPartial && item instanceof Item.Listing listing) gatherer.unheeded.note(listing);
-        if (isPartial || !compares(item)) continue;
-        if (item instanceof Item.Summary summary) item = gatherer.reconciler.narrow(summary, from);
-        gatherer.reconciler.noteGaps(item, from);
-      }
+      for (Item item : heard.items())
+        if (item instanceof Item.Summary summary && (local.isServer || !appetites.isPartial()))
+          gatherer.antiEntropy.heard(summary, from, false);
       return;
     }
     if (wasAlone) custody.claimant.restart();
     if (wasAlone && (station.lane.isBroadcast() || station.lane.isStream()))
       custody.awaited.restart();
     exchanges.heard(from);
-    if (station.lane.isBroadcast() && station.isResponsible())
-      gatherer.reconciler.compareOnce(from);
-    boolean fromHub = from.isSpeaker() && from == station.hub();
-    if (fromHub) gatherer.reconciler.suspectTrickle(from);
-    gatherer.reconciler.heard(
-        from, (station.isResponsible() || fromHub) && !station.isCatchingUp());
+    gatherer.antiEntropy.heard(
+        from, station.isResponsible() || (from.isSpeaker() && from == station.hub()));
     allowance.open(bytes.length);
     for (Item item : heard.items()) {
       if (!allowance.admits(item)) break;
@@ -117,17 +110,13 @@ final class Reception {
         continue;
       }
       station.lane.budget.open(item);
-      if (item instanceof Item.Listing listing && !gatherer.reconciler.heeds(listing, from)) {
-        if (from.isApart()) gatherer.unheeded.note(listing);
-        else gatherer.reconciler.noteGaps(item, from);
-        continue;
-      }
       if (item instanceof Item.Summary summary) {
         gatherer.pull.heard(summary, from);
-        item = gatherer.reconciler.narrow(summary, from);
+        gatherer.antiEntropy.heard(summary, from, mayCompare(summary, from, station));
+        if (gatherer.antiEntropy.missingCount() >= Pull.FAR_BEHIND_FROM) gatherer.pull.compareAll();
       }
       if (item instanceof Item.Presence presence && station.isOfAnotherPartition(presence))
-        gatherer.reconciler.heardHub(from);
+        gatherer.antiEntropy.heardHub(from);
       if (item instanceof Item.Presence presence) bearings.heard(presence, from);
       if (callsForEnrolment(item) && local.holdings.enrolments(from.device).isEmpty())
         from.askWhoItIs();
@@ -143,24 +132,13 @@ final class Reception {
   private void take(Item item, Neighbour from, Station station) {
     if (item instanceof Item.ServerReceipt receipt) custody.receipts.heard(receipt.ids(), from);
     else if (item instanceof Item.Cargo cargo) custody.porter.heard(cargo, from);
-    if (isLeftToOthers(item, from, station)) {
-      gatherer.reconciler.noteGaps(item, from);
-      return;
-    }
-
-    // It would find that the others lack what it has yet to send, and have them all ask for it.
-    if (compares(item) && from.lane.ownTalk.isWaiting()) {
-      gatherer.reconciler.noteGaps(item, from);
-      return;
-    }
+    if (isLeftToOthers(item, from, station)) return;
     if (item instanceof Item.Slice slice) {
       gatherer.heard(slice, from, station);
     } else if (item instanceof Item.Bead bead) {
       gatherer.heard(bead, from, station);
     } else if (item instanceof Item.Share share) {
       gatherer.unpacker.heard(share, from);
-    } else if (item instanceof Item.Sketch sketch) {
-      gatherer.reconciler.heard(sketch, from);
     } else if (item instanceof Item.Span span) {
       gatherer.heard(span, from, station);
     } else if (item instanceof Item.Have have && have.tone() == Item.Tone.OWED) {
@@ -172,39 +150,37 @@ final class Reception {
           appetites.isPartial() && !local.isServer && station.leavesCatchUpToConnections();
       if (bulk && from.lane.isBroadcast() && (isOthers || air.isSwamped(from.lane))) return;
       if (bulk && !appetites.takesMore(from.lane, gatherer.fetcher.bulkCount())) return;
-      if (bulk) gatherer.reconciler.offered(have.hints(), from);
+      if (bulk) for (int hint : have.hints()) gatherer.antiEntropy.named(hint, from);
       // A speaker names an event only when no repair of it is coming, and a peer when no push is.
       boolean prompt =
           bulk || from.isSpeaker() || !from.lane.isBroadcast() || custody.recall.isHolding();
       long patience = prompt ? from.lane.roundTripMillis() / 8 : station.patienceMillis();
-      if (bulk && have.hints().size() >= BACKLOG_FROM) patience += from.lane.floor.patienceMillis();
+      if (bulk && have.hints().size() >= BACKLOG_FROM)
+        patience += Fetcher.patienceMillis(from.lane);
       for (int hint : have.hints()) gatherer.heardOf(hint, from, bulk, patience);
     } else if (item instanceof Item.Receipt receipt) {
       custody.claimant.heard(receipt, from);
       // For one who missed an event, another's receipt is often the first news of it.
       gatherer.heardOf(receipt.hint(), from, false, station.patienceMillis());
-    } else if (item instanceof Item.Summary summary) {
-      // What a mix in the same frame has just yielded is not counted yet. The next digest will do.
-      if (from.lane.isBroadcast() ? gatherer.intake.isEmpty() : station.heeds(summary))
-        gatherer.reconciler.heard(summary, from);
-      if (gatherer.reconciler.missingCount() >= Pull.FAR_BEHIND_FROM) gatherer.pull.compareAll();
-    } else if (item instanceof Item.Listing listing) {
-      if (gatherer.reconciler.heard(listing, from))
-        station.describer.listInReturn(listing.range(), from);
     } else if (item instanceof Item.Recall question) {
       reminder.heard(question, from, station.isResponsible());
     }
+  }
+
+  private boolean mayCompare(Item.Summary summary, Neighbour from, Station station) {
+    // It would find that the others lack what it has yet to send, and have them all ask for it.
+    if (isLeftToOthers(summary, from, station) || from.lane.ownTalk.isWaiting()) return false;
+    // What a mix in the same frame has just yielded is not counted yet. The next digest will do.
+    return from.lane.isBroadcast() ? gatherer.intake.isEmpty() : station.heeds(summary);
   }
 
   /** A leaf compares with its parent alone, and nobody turns to a hub that it hardly hears. */
   private boolean isLeftToOthers(Item item, Neighbour from, Station station) {
     if (item instanceof Item.Slice || item instanceof Item.Receipt) return false;
     if (from.isAsleep() || from.lane.isAsleep()) return false;
-    // It would only ask again. In a crowd, where all would act on one answer, that costs less.
-    if (from.lane.crowd.size() < Listener.SMALL_CROWD && gatherer.reconciler.isInquiringOf(from))
-      return false;
     boolean offers = item instanceof Item.Have have && have.tone() == Item.Tone.BULK;
-    return station.isFaint(from) || ((compares(item) || offers) && station.isOthersHub(from));
+    return station.isFaint(from)
+        || ((item instanceof Item.Summary || offers) && station.isOthersHub(from));
   }
 
   /** A partial phone is not sent the enrolments by which it knows servers and checks seals. */
@@ -217,18 +193,18 @@ final class Reception {
     return (isOfServer || isSealed) && appetites.isPartial();
   }
 
-  private static boolean compares(Item item) {
-    return item instanceof Item.Summary
-        || item instanceof Item.Sketch
-        || item instanceof Item.Listing;
-  }
-
   private void answer(Item.Addressed item, Neighbour from, Station station) {
     boolean isForServers = local.isServer && item instanceof Item.Awaited;
     if (item.to() == null && !station.isResponsible() && !isForServers) return;
     if (item instanceof Item.Want want) {
       station.answer(want, from);
     } else if (item instanceof Item.Pulling pulling) {
+      Question.Compare ofStore = item instanceof Item.Query query ? query.ofStore() : null;
+      if (ofStore != null) {
+        // The answer would name what this node has yet to send, and have everyone ask for that.
+        if (from.lane.ownTalk.isWaiting() || station.server.isVolunteering()) return;
+        gatherer.antiEntropy.asked(ofStore, from);
+      }
       gatherer.pull.heard(pulling, from);
     } else if (item instanceof Item.Shortage shortage) {
       station.server.take(shortage);
@@ -239,16 +215,6 @@ final class Reception {
     } else if (item instanceof Item.Claim claim) {
       custody.custodian.pressed(claim.hint(), from);
       gatherer.heardOf(claim.hint(), from, false, 0);
-    } else if (item instanceof Item.Ask ask) {
-      // A listing of what is still coming in would only be answered with offers of it.
-      boolean futile =
-          from.lane.isBroadcast()
-              && station.isCatchingUp()
-              && local.held.count(ask.range()) <= ask.count()
-              && !from.isSpeaker();
-
-      boolean underWay = from.lane.ownTalk.isWaiting() || station.server.isVolunteering();
-      if (!futile && !underWay) station.describer.answer(ask, from);
     } else if (item instanceof Item.Ping ping) {
       from.lane.answerPing(from, ping.serial());
     } else if (item instanceof Item.Pong pong) {
@@ -265,12 +231,11 @@ final class Reception {
     if (item instanceof Item.Want want) {
       gatherer.fetcher.overheard(want, from.lane.crowd.named(Objects.requireNonNull(want.to())));
       want.hints().forEach(from.lane.offers::withdraw);
-      if (want.bulk() && want.manner() == Item.Manner.PLAIN && station.describer.hasDelegated())
-        station.server.standBy(want, from);
     } else if (item instanceof Item.Shortage shortage) {
       gatherer.unpacker.overheard(shortage, from.lane);
-    } else if (item instanceof Item.Ask ask) {
-      gatherer.reconciler.overheard(ask, from);
+    } else if (item instanceof Item.Query query && query.ofStore() != null) {
+      gatherer.antiEntropy.overheard(
+          query.ofStore(), from, from.lane.crowd.named(Objects.requireNonNull(query.to())));
 
     } else if (item instanceof Item.More request) {
       station.listener.overheard(request);

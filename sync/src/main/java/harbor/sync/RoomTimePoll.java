@@ -124,6 +124,12 @@ public final class RoomTimePoll {
     return question != null && !question.hasNobodyToAsk;
   }
 
+  /** An enrolment or a join has come, so there may now be somebody to ask. */
+  public void lookAgain() {
+    for (Question question : questions.values()) question.hasNobodyToAsk = false;
+    heardFrame();
+  }
+
   /** For every frame that is heard, since its sender may be somebody to ask. */
   void heardFrame() {
     if (!questions.isEmpty()) turn.within(TURN_MILLIS);

@@ -7,7 +7,7 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.link.Attachments;
 import harbor.sync.link.Link;
-import harbor.sync.reconcile.Describer;
+import harbor.sync.reconcile.AntiEntropy;
 import harbor.sync.time.Timers;
 
 /**
@@ -36,7 +36,7 @@ final class SleeperDigests {
   private final Lane lane;
   private final Local local;
   private final Attachments attachments;
-  private final Describer describer;
+  private final AntiEntropy antiEntropy;
   private final Timers.Alarm review;
   private long servedAt;
   private long nextAt = Timers.LONG_AGO;
@@ -44,11 +44,11 @@ final class SleeperDigests {
   private long repeatedAt = Timers.LONG_AGO;
   private int count;
 
-  SleeperDigests(Lane lane, Local local, Attachments attachments, Describer describer) {
+  SleeperDigests(Lane lane, Local local, Attachments attachments, AntiEntropy antiEntropy) {
     this.lane = lane;
     this.local = local;
     this.attachments = attachments;
-    this.describer = describer;
+    this.antiEntropy = antiEntropy;
     this.review = local.timers.alarm(this::review);
     this.servedAt = local.timers.now();
     if (lane.link.medium() == Link.Medium.BLUETOOTH) review.after(REVIEW_MILLIS);
@@ -73,11 +73,11 @@ final class SleeperDigests {
     boolean hasNews = local.timers.since(changedAt) < NEWS_MILLIS;
     nextAt = now + local.about((double) (hasNews ? BRISK_GAP_MILLIS : CALM_GAP_MILLIS));
     if (hasNews || local.timers.since(repeatedAt) > REPEAT_GAP_MILLIS) repeat();
-    else lane.send(Priority.CONTROL, describer.summary(0));
+    else lane.send(Priority.CONTROL, antiEntropy.summary(lane, 0));
   }
 
   private void repeat() {
     repeatedAt = local.timers.now();
-    lane.repeatForSleepers(() -> lane.send(Priority.CONTROL, describer.summary(0)));
+    lane.repeatForSleepers(() -> lane.send(Priority.CONTROL, antiEntropy.summary(lane, 0)));
   }
 }

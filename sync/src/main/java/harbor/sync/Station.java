@@ -10,8 +10,7 @@ import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
-import harbor.sync.reconcile.Appetites;
-import harbor.sync.reconcile.Describer;
+import harbor.sync.reconcile.AntiEntropy;
 import harbor.sync.time.Timers;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -24,20 +23,20 @@ abstract class Station {
 
   final Lane lane;
   final Server server;
-  final Describer describer;
+
   final Listener listener;
   private final Custodian custodian;
-  private final Fetcher fetcher;
+  private final AntiEntropy antiEntropy;
   private final Timers timers;
   private long summarisedAt;
 
-  Station(Lane lane, Local local, Fetcher fetcher, Custodian custodian, Appetites appetites) {
+  Station(Lane lane, Local local, Fetcher fetcher, Custodian custodian, AntiEntropy antiEntropy) {
     this.lane = lane;
     this.server = new Server(lane, local);
-    this.describer = new Describer(lane, local, appetites);
+
     this.listener = fetcher.listenTo(lane);
     this.custodian = custodian;
-    this.fetcher = fetcher;
+    this.antiEntropy = antiEntropy;
     this.timers = local.timers;
     this.summarisedAt = timers.now();
   }
@@ -147,11 +146,11 @@ abstract class Station {
             || lane.isCongested())
         && timers.since(summarisedAt) < MUTE_MAX_MILLIS) return Optional.empty();
     summarisedAt = timers.now();
-    return Optional.of(describer.summary(unsettledMillis));
+    return Optional.of(antiEntropy.summary(lane, unsettledMillis));
   }
 
   /** Only while much is really flowing: a trickle must not keep a node from being told the rest. */
   final boolean isCatchingUp() {
-    return fetcher.credibleBulkCount() > CATCH_UP_EVENTS && (lane.isBusy() || !lane.isBroadcast());
+    return antiEntropy.backlogCount() > CATCH_UP_EVENTS && (lane.isBusy() || !lane.isBroadcast());
   }
 }

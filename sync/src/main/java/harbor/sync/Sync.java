@@ -69,7 +69,7 @@ public final class Sync {
     Bearings bearings = new Bearings(local, ports);
     gatherer = new Gatherer(local, notary, this::stationOf, appetites, air, bearings);
     pull = gatherer.pull;
-    gatherer.reconciler.homeLag().relyOn(pull);
+
     awaited =
         new AwaitedReceipts(
             local,
@@ -130,7 +130,9 @@ public final class Sync {
   }
 
   public void attach(Link link) {
-    ports.add(new Port(link, local, gatherer.fetcher, custodian, appetites, ports, queueLimit));
+    ports.add(
+        new Port(
+            link, local, gatherer.fetcher, custodian, gatherer.antiEntropy, ports, queueLimit));
     recall.laneOpened();
   }
 
@@ -405,28 +407,24 @@ public final class Sync {
 
   /** Whether others are known to hold older events that this node lacks. */
   public boolean isBehind() {
-    return gatherer.fetcher.bulkCount() > 0 || gatherer.reconciler.isBehind() || pull.isBehind();
+    return gatherer.fetcher.bulkCount() > 0 || gatherer.antiEntropy.isBehind() || pull.isBehind();
   }
 
   /** Whether it {@link #isBehind} by something more than a count that the pull remembers. */
   public boolean isFetching() {
     return gatherer.fetcher.bulkCount() > 0
-        || gatherer.reconciler.isBehind()
+        || gatherer.antiEntropy.isBehind()
         || (pull.isBehind() && pull.hasOrders());
   }
 
   /** Whether others have lately spoken of events that it lacks, even if it cannot get them now. */
   public boolean knowsOfGaps() {
-    return gatherer.reconciler.knowsOfGaps() || pull.isBehind() || unheededAt().isPresent();
+    return gatherer.antiEntropy.gapsSpokenOfAt().isPresent() || pull.isBehind();
   }
 
   /** When they last did, if it {@link #knowsOfGaps}. */
   public OptionalLong gapsSpokenOfAt() {
-    return later(pull.gapsSpokenOfAt(), later(gatherer.reconciler.gapsSpokenOfAt(), unheededAt()));
-  }
-
-  private OptionalLong unheededAt() {
-    return appetites.isPartial() ? OptionalLong.empty() : gatherer.unheeded.spokenOfAt();
+    return later(pull.gapsSpokenOfAt(), gatherer.antiEntropy.gapsSpokenOfAt());
   }
 
   private static OptionalLong later(OptionalLong one, OptionalLong other) {
@@ -439,31 +437,31 @@ public final class Sync {
   }
 
   public boolean hasCompared() {
-    return gatherer.reconciler.hasCompared();
+    return comparisonCount() > 0;
   }
 
   /** How often it has compared a neighbour's holdings with its own, in whole or in part. */
   public long comparisonCount() {
-    return gatherer.reconciler.comparisonCount();
+    return gatherer.antiEntropy.comparisonCount();
   }
 
-  /** Whether it has found a difference, and is still asking which events make it. */
+  /** Whether it has found a difference, and is still mending it. */
   public boolean isInquiring() {
-    return gatherer.reconciler.isInquiring();
+    return gatherer.antiEntropy.isComparing();
   }
 
   /** Whether it has been proved, since the start, to hold all that its neighbours do. */
   public boolean isLevel() {
-    return gatherer.reconciler.isLevel() && !isPullUnproved();
+    return gatherer.antiEntropy.isLevel() && !isPullUnproved();
   }
 
   public HomeLag homeLag() {
-    return gatherer.reconciler.homeLag();
+    return gatherer.antiEntropy.homeLag();
   }
 
   /** Whether it has met someone, and that proof is still being gathered. */
   public boolean isTakingStock() {
-    return gatherer.reconciler.isTakingStock() || (isPullUnproved() && hasNeighbours());
+    return gatherer.antiEntropy.isTakingStock() || (isPullUnproved() && hasNeighbours());
   }
 
   private boolean isPullUnproved() {
@@ -498,8 +496,7 @@ public final class Sync {
 
   /** How many older events others are known to hold and this node lacks. There may be more. */
   public int missingCount() {
-    int named = Math.max(gatherer.fetcher.credibleBulkCount(), pull.missingCount());
-    return Math.max(named, gatherer.reconciler.missingCount());
+    return Math.max(pull.missingCount(), gatherer.antiEntropy.missingCount());
   }
 
   /** Whether it has company, and room for what that could give it. */

@@ -10,7 +10,7 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.mesh.Mesh;
 import harbor.sync.mesh.Partner;
-import harbor.sync.reconcile.Appetites;
+import harbor.sync.reconcile.AntiEntropy;
 import harbor.sync.time.Timers;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +42,9 @@ final class UnicastStation extends Station {
       Local local,
       Fetcher fetcher,
       Custodian custodian,
-      Appetites appetites,
+      AntiEntropy antiEntropy,
       Mesh mesh) {
-    super(lane, local, fetcher, custodian, appetites);
+    super(lane, local, fetcher, custodian, antiEntropy);
 
     this.local = local;
     this.mesh = mesh;

@@ -2,6 +2,7 @@ package harbor.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Range;
@@ -22,7 +23,7 @@ class AppetiteTest {
   @Test
   void aPhoneIsNotBehindByWhatSpareAirCannotCarry() {
     for (int round = 0; round < 30; round++) hearCount(20_000, IN_A_HALL);
-    assertThat(radio.sent(Item.Ask.class)).isEmpty();
+    assertThat(radio.storeQueries()).isEmpty();
     assertThat(rig.sync.knowsOfGaps()).isFalse();
     assertThat(rig.sync.missingCount()).isZero();
   }
@@ -31,7 +32,7 @@ class AppetiteTest {
   void aFalseCountVoidsOnlyItsOwnDigest() {
     hearCount(1_000_000, new Item.Appetite(0, false));
     hearCount(320, IN_A_HALL);
-    assertThat(radio.sent(Item.Ask.class)).isNotEmpty();
+    assertThat(radio.storeQueries()).isNotEmpty();
     assertThat(rig.sync.missingCount()).isEqualTo(20);
   }
 
@@ -40,29 +41,32 @@ class AppetiteTest {
     rig = new Rig(Samples.GATEWAY, HELD);
     radio = attach();
     hearCount(20_000, IN_A_HALL);
-    assertThat(radio.sent(Item.Ask.class)).isNotEmpty();
+    assertThat(radio.storeQueries()).isNotEmpty();
     assertThat(rig.sync.missingCount()).isEqualTo(19_700);
   }
 
   @Test
   void aBacklogIsListedForAnEmptyServerAndNotForAnEmptyPhone() {
-    hear(new Item.Ask(null, Range.ALL, 0, false, IN_A_HALL));
-    assertThat(radio.sent(Item.Listing.class)).isEmpty();
-    hear(new Item.Ask(null, Range.ALL, 0, false, new Item.Appetite(25, true)));
-    assertThat(radio.sent(Item.Listing.class).stream().flatMap(each -> each.hints().stream()))
-        .hasSize(300);
+    List<Event> backlog = IntStream.range(0, 5_000).mapToObj(Samples::ofStrangers).toList();
+    Meeting.Side phone = side(Samples.BEN, List.of());
+    Meeting meeting = new Meeting(side(Samples.ANA, backlog), phone).last(60_000, () -> false);
+    assertThat(backlog).noneMatch(event -> phone.rig.shelf.holds(event.id()));
+    assertThat(meeting.findingBytes()).isLessThan(2_000);
+
+    Meeting.Side server = side(Samples.GATEWAY, List.of());
+    new Meeting(side(Samples.ANA, backlog), server).last(300_000, () -> server.count() == 5_000);
+    assertThat(server.count()).isEqualTo(5_000);
   }
 
   @Test
   void storesOfOneSizeThatHaveLittleInCommonAreNotSwapped() {
-    hearCount(301, new Item.Appetite(400, false));
-    for (int part = 1; part <= 100; part++) {
-      Range range = new Range(part * (1L << 50), (part + 1) * (1L << 50) - 1);
-      List<Integer> hints = IntStream.range(40 * part, 40 * part + 40).boxed().toList();
-      rig.hear(radio, Samples.BEN, new Item.Listing(range, 1, 1, hints, null, null));
-      rig.pass(50);
-    }
-    assertThat(rig.sync.missingCount()).isLessThanOrEqualTo(401);
+    List<Event> all = IntStream.range(0, 40_000).mapToObj(Samples::ofStrangers).toList();
+    Meeting.Side ana = side(Samples.ANA, all.subList(0, 20_000));
+    Meeting.Side ben = side(Samples.BEN, all.subList(20_000, 40_000));
+    new Meeting(ana, ben).last(240_000, () -> false);
+    assertThat(ana.count() + ben.count() - all.size())
+        .isLessThanOrEqualTo(Item.Appetite.EVENTS_MAX);
+    assertThat(ana.rig.sync.missingCount()).isLessThanOrEqualTo(401);
   }
 
   @Test
@@ -87,6 +91,10 @@ class AppetiteTest {
     for (int round = 0; round < 10; round++) hearCount(20_000, IN_A_HALL);
     assertThat(radio.sent(Item.Offer.class))
         .anyMatch(offer -> offer.hints().contains(HELD.get(7).id().hint()));
+  }
+
+  private static Meeting.Side side(Device device, List<Event> held) {
+    return new Meeting.Side(device, held, Link.Mode.UNICAST);
   }
 
   private Tap attach() {

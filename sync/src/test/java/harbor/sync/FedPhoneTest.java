@@ -16,7 +16,6 @@ import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Link;
 import harbor.sync.parcel.Courier;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The two ends of a feed on Wi-Fi without multicast, while the gateway has much in its queue. */
@@ -36,11 +35,11 @@ class FedPhoneTest {
       rig.pass(200);
     }
     assertThat(wifi.sent(Item.Want.class)).hasSizeGreaterThan(2);
-    assertThat(wifi.sent(Item.Ask.class)).isEmpty();
+    assertThat(wifi.storeQueries()).isEmpty();
   }
 
   @Test
-  void inAFloodAListingOfWhatItLacksIsStillAGap() {
+  void inAFloodACountOfWhatItLacksIsStillAGap() {
     Rig rig = new Rig(Samples.ANA, List.of());
     Tap feeder = rig.attach(new Tap(Link.Medium.BLUETOOTH, Link.Mode.UNICAST, 244, true));
     Item level = new Item.Summary(1, List.of(new Item.Digest(Range.ALL, 0, 0)));
@@ -51,12 +50,12 @@ class FedPhoneTest {
     assertThat(rig.sync.hasCompared()).isTrue();
     assertThat(rig.sync.knowsOfGaps()).isFalse();
 
-    List<Integer> hints = IntStream.range(1, 30).boxed().toList();
-    rig.hear(feeder, Samples.BEN, new Item.Listing(Range.ALL, 1, 1, hints, null, null));
+    rig.hear(feeder, Samples.BEN, new Item.Summary(1, List.of(new Item.Digest(Range.ALL, 29, 1))));
     rig.pass(2_000);
 
-    assertThat(feeder.sent(Item.Want.class)).as("it is left to the rooms").isEmpty();
-    assertThat(rig.sync.knowsOfGaps()).isTrue();
+    assertThat(feeder.storeQueries()).as("it is left to the rooms").isEmpty();
+    assertThat(feeder.roomQueries()).isNotEmpty();
+    assertThat(rig.sync.isTakingStock()).as("it says that it is catching up").isTrue();
   }
 
   @Test

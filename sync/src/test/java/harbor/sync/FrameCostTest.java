@@ -7,6 +7,7 @@ import harbor.room.event.Event;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Piece;
+import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
 import harbor.sync.link.Link;
 import java.lang.management.ManagementFactory;
@@ -45,9 +46,19 @@ class FrameCostTest {
   }
 
   @Test
-  void emptyListingsOfEverythingAreSoonCutShort() {
+  void questionsAboutEverythingAreSoonCutShort() {
     tap = rig.attach(Link.Medium.INTERNET, Link.Mode.UNICAST, Link.STREAM_MTU);
-    hear(fill(() -> new Item.Listing(Range.ALL, 1, 0, List.of(), null, null)));
+    hear(
+        fill(
+            () ->
+                new Item.Query(
+                    null,
+                    random.nextInt(1 << 16),
+                    0,
+                    false,
+                    0,
+                    new Question.Compare(
+                        Question.STORE, Range.ALL, 0, List.of(0), Question.Compare.LISTED_MAX))));
   }
 
   @Test

@@ -6,6 +6,7 @@ import harbor.room.event.Event;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Range;
 import harbor.sync.link.Link;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -14,15 +15,24 @@ import org.junit.jupiter.api.Test;
 class HalfWayTest {
   @Test
   void oneWhoHoldsThousandsIsNotToldEverythingFromTheStart() {
-    Rig speaker = new Rig(Samples.ANA, events(10_000));
-    Tap tap = attach(speaker);
+    List<Event> all =
+        events(10_000).stream()
+            .sorted(Comparator.comparingLong(each -> Range.positionOf(0, each.id().hint())))
+            .toList();
+    Meeting.Side speaker = new Meeting.Side(Samples.ANA, all, Link.Mode.UNICAST);
+    Meeting.Side learner = new Meeting.Side(Samples.BEN, all.subList(0, 6_000), Link.Mode.UNICAST);
 
-    speaker.hear(tap, Samples.BEN, new Item.Ask(null, Range.ALL, 6_000, false));
-    speaker.pass(1_000);
+    new Meeting(speaker, learner).last(300_000, () -> learner.count() == all.size());
 
-    assertThat(tap.sent(Item.Listing.class)).isEmpty();
-    assertThat(tap.sent(Item.Summary.class).stream().mapToInt(each -> each.digests().size()).sum())
-        .isGreaterThan(8);
+    assertThat(learner.count()).isEqualTo(all.size());
+    int named =
+        speaker.tap.sent(Item.Reply.class).stream()
+            .filter(part -> part.index() < part.parts())
+            .mapToInt(part -> part.bytes().length / Integer.BYTES)
+            .sum();
+    assertThat(named)
+        .as("the 4,000 that it lacks, and under a third of the rest")
+        .isLessThan(6_000);
   }
 
   @Test
@@ -42,7 +52,7 @@ class HalfWayTest {
   }
 
   private static List<Event> events(int count) {
-    return IntStream.range(0, count).mapToObj(Samples::numbered).toList();
+    return IntStream.range(0, count).mapToObj(Samples::ofStrangers).toList();
   }
 
   private static Tap attach(Rig rig) {

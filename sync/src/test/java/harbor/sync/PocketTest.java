@@ -7,6 +7,7 @@ import harbor.room.event.Event;
 import harbor.sync.frame.AirPlan;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
 import harbor.sync.lane.Arrival;
 import harbor.sync.link.Link;
@@ -57,7 +58,9 @@ class PocketTest {
       hear(CY, Samples.CY, new Item.Summary(1, List.of(new Item.Digest(Range.ALL, count, 7))));
     rig.pass(600_000);
     assertThat(sentToCy).hasAtLeastOneElementOfType(Item.Summary.class);
-    assertThat(sentToCy).hasAtLeastOneElementOfType(Item.Ask.class);
+    assertThat(sentToCy)
+        .anyMatch(
+            item -> item instanceof Item.Query query && query.question().topic() == Question.STORE);
   }
 
   /** What a peer says that hears the broadcasts itself, and so can feed others. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harbor.room.event.Event;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
 import harbor.sync.lane.Arrival;
 import harbor.sync.link.Link;
@@ -74,7 +75,16 @@ class QueueLimitTest {
       rig.sync.peerCame(tap, peer);
       for (int from = 0; from < 600; from += 300)
         hear(peer, new Item.Have(Item.Tone.LIVE, hintsOf(EVENTS.subList(from, from + 300))));
-      hear(peer, new Item.Listing(Range.ALL, 0, 0, List.of(), null, null));
+      hear(
+          peer,
+          new Item.Query(
+              null,
+              0,
+              0,
+              false,
+              0,
+              new Question.Compare(
+                  Question.STORE, Range.ALL, 0, List.of(0), Question.Compare.LISTED_MAX)));
       hear(peer, new Item.Claim(null, peer));
       rig.sync.peerLeft(tap, peer);
     }

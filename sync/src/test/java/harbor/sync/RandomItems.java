@@ -48,7 +48,7 @@ public final class RandomItems {
 
   public Item next() {
     return switch (random.nextInt(27)) {
-      case 26 -> flag() ? cargo() : query();
+      case 26 -> flag() ? cargo() : query(question());
       case 25 -> transfer();
       case 22 -> index();
       case 23 -> mix();
@@ -69,8 +69,16 @@ public final class RandomItems {
               digests(),
               flag() ? null : new Item.Digest(range(), count(), random.nextLong(), count()),
               appetite());
-      case 8 -> new Item.Ask(to(), range(), count(), flag(), appetite());
-      case 9 -> new Item.Listing(range(), salt(), random.nextInt(), hints(), to(), to());
+      case 8 ->
+          query(
+              new Question.Compare(
+                  Question.STORE,
+                  range(),
+                  count(),
+                  List.of(hint()),
+                  random.nextInt(Question.Compare.LISTED_MAX + 1)));
+      case 9 ->
+          query(new Question.Surplus(Question.STORE, some(Question.Surplus.HINTS_MAX, this::hint)));
       case 10 -> presence();
       case 11 ->
           flag()
@@ -109,14 +117,14 @@ public final class RandomItems {
     return flag() ? new Item.Offer(to(), flag(), hints) : new Item.Delivered(hints);
   }
 
-  private Item query() {
+  private Item query(Question question) {
     return new Item.Query(
         to(),
         random.nextInt(1 << 16),
         random.nextInt(Item.Query.HOPS_MAX + 1),
         flag(),
         random.nextInt(Item.Query.REACH_MAX + 1),
-        question());
+        question);
   }
 
   private Question question() {
@@ -151,17 +159,22 @@ public final class RandomItems {
     return new Item.Reply(to(), random.nextInt(1 << 16), random.nextInt(parts), parts, bytes(200));
   }
 
-  /** Random sums would never decode, so half are those of nearly what a node may hold. */
+  /** Random sums would never decode, so these are those of nearly what a node may hold. */
   private Item sketch() {
-    if (flag())
-      return new Item.Sketch(
-          flag() ? 0 : number(), flag() ? 64 : number(), count(), some(56, this::hint));
     Set<Integer> hints = new HashSet<>(some(10, this::hint));
     for (Event event : events.subList(0, random.nextInt(events.size() + 1)))
       hints.add(event.id().hint());
     PowerSums sums = new PowerSums();
     hints.forEach(sums::toggle);
-    return new Item.Sketch(0, 64, hints.size(), sums.first(PowerSums.SIZE_MAX));
+    return query(
+        new Question.Compare(
+            Question.STORE,
+            Range.ALL,
+            hints.size(),
+            sums.first(PowerSums.SIZE_MAX),
+            0,
+            false,
+            random.nextLong() >>> 16));
   }
 
   /** A real event starts it, and is cut short if it is long. */

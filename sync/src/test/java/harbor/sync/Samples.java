@@ -34,6 +34,18 @@ public final class Samples {
 
   private static final Event SHORT = message(0, "x".repeat(20));
 
+  private static final Event ELSEWHERE =
+      ANA.sign(
+          new Draft(
+              new EventId(77L << 32, 0, 0),
+              0,
+              null,
+              0,
+              null,
+              JOINED,
+              List.of(),
+              new Body.Message("x".repeat(20))));
+
   private Samples() {}
 
   /** The beacon of a hub that has long been alone on a link with a round trip of 2 s. */
@@ -61,6 +73,11 @@ public final class Samples {
   /** Short events, all with clock 0, and far cheaper to make than signed ones. */
   public static Event numbered(int number) {
     return variant(SHORT, number);
+  }
+
+  /** As {@link #numbered}, in a room that nobody has joined. */
+  public static Event ofStrangers(int number) {
+    return variant(ELSEWHERE, number);
   }
 
   private static Event variant(Event model, int number) {

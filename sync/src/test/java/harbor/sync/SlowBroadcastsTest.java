@@ -34,15 +34,15 @@ class SlowBroadcastsTest {
   @Test
   void aLongCatchUpIsSoughtOverTheConnection() {
     for (int round = 0; round < 3; round++) hearHub(FAR);
-    assertThat(connection.sent(Item.Query.class)).isNotEmpty();
-    assertThat(air.sent(Item.Query.class)).isEmpty();
-    assertThat(air.sent(Item.Ask.class)).isEmpty();
+    assertThat(connection.roomQueries()).isNotEmpty();
+    assertThat(air.roomQueries()).isEmpty();
+    assertThat(air.storeQueries()).isEmpty();
   }
 
   @Test
   void theBroadcastsAreUsedAfterAllIfTheConnectionBringsNothing() {
     for (int round = 0; round < 36; round++) hearHub(FAR);
-    assertThat(air.sent(Item.Query.class)).isNotEmpty();
+    assertThat(air.roomQueries()).isNotEmpty();
   }
 
   @Test
@@ -56,8 +56,8 @@ class SlowBroadcastsTest {
       rig.pass(100);
       hearHub(FAR);
     }
-    assertThat(air.sent(Item.Ask.class)).isEmpty();
-    assertThat(air.sent(Item.Query.class)).isEmpty();
+    assertThat(air.storeQueries()).isEmpty();
+    assertThat(air.roomQueries()).isEmpty();
   }
 
   @Test
@@ -87,16 +87,16 @@ class SlowBroadcastsTest {
       rig.sync.stored(List.of(new Arrival(event, null, true, false, 0)));
     }
     for (int round = 0; round < 6; round++) hearHub(0);
-    assertThat(air.sent(Item.Ask.class)).isEmpty();
-    assertThat(air.sent(Item.Query.class)).isEmpty();
+    assertThat(air.storeQueries()).isEmpty();
+    assertThat(air.roomQueries()).isEmpty();
     for (int round = 0; round < 60; round++) hearHub(0);
-    assertThat(air.sent(Item.Query.class)).isNotEmpty();
+    assertThat(air.roomQueries()).isNotEmpty();
   }
 
   private void assertStaysOnBroadcasts(int lacking) {
     for (int round = 0; round < 3; round++) hearHub(lacking);
-    assertThat(air.sent(Item.Ask.class)).isNotEmpty();
-    assertThat(connection.sent(Item.Ask.class)).isEmpty();
+    assertThat(air.storeQueries()).isNotEmpty();
+    assertThat(connection.storeQueries()).isEmpty();
   }
 
   private void hearHub(int count) {

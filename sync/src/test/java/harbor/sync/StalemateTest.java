@@ -29,7 +29,7 @@ class StalemateTest {
       rig.hear(
           tap, Samples.BEN, new Item.Summary(0, List.of(new Item.Digest(Range.ALL, 20, hash))));
       rig.pass(10_000);
-      if (!tap.sent(Item.Ask.class).isEmpty()) looks++;
+      if (!tap.storeQueries().isEmpty()) looks++;
     }
     return looks;
   }

@@ -1,6 +1,9 @@
 package harbor.sync;
 
+import harbor.room.identity.DeviceId;
+import harbor.sync.frame.Answer;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Question;
 import harbor.sync.lane.Unpacking;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
@@ -42,6 +45,28 @@ public record Tap(
       if (sent.get(at) instanceof Item.Serial last)
         return new Item.Ack(Item.Mark.wrap(last.mark().number() + 1), List.of());
     return new Item.Ack(0, List.of());
+  }
+
+  /** The questions about a whole store. */
+  public List<Item.Query> storeQueries() {
+    return sent(Item.Query.class).stream()
+        .filter(query -> query.question().topic() == Question.STORE)
+        .toList();
+  }
+
+  public List<Item.Query> roomQueries() {
+    return sent(Item.Query.class).stream()
+        .filter(query -> query.question().topic() != Question.STORE)
+        .toList();
+  }
+
+  /** Answers the last of the {@link #storeQueries}: its asker lacks these, and holds no others. */
+  public Item.Reply replyNaming(@Nullable DeviceId asker, List<Integer> hints) {
+    Item.Query query = storeQueries().get(storeQueries().size() - 1);
+    int count = ((Question.Compare) query.question()).count() + hints.size();
+    Answer answer =
+        new Answer(Answer.Form.DIFFERENCE, true, count, List.of(), hints, List.of(), 0, null);
+    return new Item.Reply(asker, query.tag(), 0, 1, answer.encode());
   }
 
   /** Links are keys in maps, and this one's contents change. */

@@ -18,14 +18,14 @@ class TrickleTest {
   void aNodeThatIsFedSlowlyAsksForItself() {
     feed(5);
 
-    assertThat(tap.sent(Item.Ask.class)).isNotEmpty();
+    assertThat(tap.storeQueries()).isNotEmpty();
   }
 
   @Test
   void oneThatIsFedBrisklyKeepsQuiet() {
     feed(50);
 
-    assertThat(tap.sent(Item.Ask.class)).isEmpty();
+    assertThat(tap.storeQueries()).isEmpty();
   }
 
   private void feed(int perSecond) {

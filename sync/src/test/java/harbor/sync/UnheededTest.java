@@ -13,9 +13,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A listing on which a phone does not act still shows that it is behind. */
+/** A count on which a phone does not act still shows that it is behind. */
 class UnheededTest {
-  private static final Item LISTING = new Item.Listing(Range.ALL, 1, 1, List.of(7), null, null);
+  private static final Item ONE = new Item.Summary(1, List.of(new Item.Digest(Range.ALL, 1, 7)));
   private static final Item EMPTY = new Item.Summary(1, List.of(new Item.Digest(Range.ALL, 0, 0)));
 
   @Test
@@ -30,10 +30,10 @@ class UnheededTest {
     }
     assertThat(rig.sync.knowsOfGaps()).isFalse();
 
-    rig.hear(broadcasts, Samples.CY, LISTING);
+    rig.hear(broadcasts, Samples.CY, ONE);
     rig.pass(2_000);
 
-    assertThat(broadcasts.sent(Item.Want.class)).isEmpty();
+    assertThat(broadcasts.storeQueries()).isEmpty();
     assertThat(rig.sync.knowsOfGaps()).isTrue();
   }
 
@@ -48,15 +48,16 @@ class UnheededTest {
 
     rig.hear(air, Samples.BEN, EMPTY);
     rig.pass(10_000);
-    rig.hear(air, Samples.BEN, LISTING);
+
     assertThat(rig.sync.isPartial()).isTrue();
     assertThat(rig.sync.knowsOfGaps()).isFalse();
 
     rig.hear(air, Samples.BEN, new Item.Summary(0, List.of(match)));
     assertThat(rig.sync.isPartial()).isFalse();
+    rig.hear(air, Samples.CY, new Item.Summary(0, List.of(new Item.Digest(Range.ALL, 6_001, 7))));
     assertThat(rig.sync.knowsOfGaps()).as("it now wants every event").isTrue();
 
-    rig.pass(31_000);
+    rig.pass(121_000);
     assertThat(rig.sync.knowsOfGaps()).as("nobody has said so again").isFalse();
   }
 }

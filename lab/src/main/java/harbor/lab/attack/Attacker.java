@@ -95,7 +95,7 @@ public final class Attacker implements Receiver {
       case HAVE -> liar::have;
       case SUMMARY -> liar::summary;
       case LISTING -> liar::listing;
-      case SKETCH -> number -> liar.sketch();
+      case SKETCH -> liar::sketch;
       case ROOM_SKETCH -> liar::roomSketch;
       case ROOM_WANT -> number -> liar.roomWant();
       case HIDE -> liar::hide;
@@ -173,11 +173,15 @@ public final class Attacker implements Receiver {
     DeviceId self = means.device().id();
     for (Item item : Hearsay.itemsOf(frame)) {
       if (item instanceof Item.Query query) answer(query, link, peer);
-      if (!(item instanceof Item.Want want)) continue;
-      if (want.to() == null ? link.mode() == Link.Mode.BROADCAST : !self.equals(want.to()))
+      if (!(item instanceof Item.Addressed request)) continue;
+      if (request.to() == null ? link.mode() == Link.Mode.BROADCAST : !self.equals(request.to()))
         continue;
-      Set<Integer> hints = new LinkedHashSet<>(want.hints());
-      want.pieces().forEach(piece -> hints.add(piece.hint()));
+      Set<Integer> hints = new LinkedHashSet<>();
+      if (item instanceof Item.Get get) hints.addAll(get.hints());
+      if (item instanceof Item.Want want) {
+        hints.addAll(want.hints());
+        want.pieces().forEach(piece -> hints.add(piece.hint()));
+      }
       for (int hint : hints) {
         Event event = means.made().get(hint);
         if (event != null) transmitter.say(self, event);

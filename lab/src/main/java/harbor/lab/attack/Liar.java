@@ -16,7 +16,6 @@ import harbor.sync.frame.Range;
 import harbor.sync.frame.Root;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.link.Demand;
-import harbor.sync.sketch.Drawers;
 import harbor.sync.sketch.PowerSums;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,15 +65,20 @@ final class Liar {
 
   /** It holds nothing, it says, or else nothing that exists. Everyone then has much to offer. */
   void listing(int number) {
-    List<Integer> hints = number % 2 == 0 ? List.of() : madeUpHints();
-    say(new Item.Listing(Range.ALL, 0, random.nextInt(), hints, addressee(), null));
+    List<Integer> hints = madeUpHints().subList(0, number % 2 * SKETCHED);
+    claim(means.alias(), hints.size(), listingOf(hints));
   }
 
-  /** All that there is, and many events more. Every listener works out their names. */
-  void sketch() {
-    List<Integer> hints = new ArrayList<>(means.hearsay().hints);
-    hints.addAll(madeUpHints().subList(0, SKETCHED));
-    say(sketchOf(hints));
+  /** All that there is, and many events more, which it names to whoever asks, and offers too. */
+  void sketch(int number) {
+    List<Integer> hints = madeUpHints().subList(0, SKETCHED);
+    int count = means.hearsay().hints.size() + SKETCHED;
+    if (number % 2 == 0) say(query(addressee(), new Question.Surplus(Question.STORE, hints)));
+    else
+      claim(
+          means.alias(),
+          count,
+          new Answer(Answer.Form.DIFFERENCE, true, count, List.of(), hints, List.of(), 0, null));
   }
 
   /**
@@ -121,34 +125,28 @@ final class Liar {
   }
 
   /**
-   * In the hub's name, in turn: it holds nothing, which a newcomer can decode; or not the latest.
-   * And a sketch of nothing at all, which everyone matches.
+   * In the hub's name, in turn: it holds nothing; or not the latest. Whoever asks lacks nothing.
    */
   void hide(int number) {
-    List<Integer> hints = new ArrayList<>(means.hearsay().hints);
-    int kept = number % 2 == 0 ? 0 : Math.max(0, hints.size() - SKETCHED);
-    Item ofNoDrawer = new Item.Sketch(0, 0, 0, List.of(0));
-    means.transmitter().say(means.hub(), sketchOf(hints.subList(0, kept)));
-    means.transmitter().say(means.hub(), ofNoDrawer);
+    int count = number % 2 == 0 ? 0 : Math.max(0, means.hearsay().hints.size() - SKETCHED);
+    claim(means.hub(), count, Answer.bare(Answer.Form.SAME, true, count));
   }
 
   /**
-   * In turn: it makes many the one who asks for all; names what nobody has, for one of them to ask;
-   * and leaves the asking to one who is not there.
+   * In turn: it asks as a newcomer would, and leaves it at that; sends whoever asks away; and names
+   * what nobody has, with helpers who are not there.
    */
   void usurp(int number) {
-    List<Item> listings = new ArrayList<>();
-    if (number % 3 == 0) {
-      Stream.generate(means::someone)
-          .limit(100)
-          .distinct()
-          .limit(12)
-          .forEach(asker -> listings.add(listingFor(asker, new Range(1, 1), List.of())));
-    } else {
-      DeviceId asker = number % 3 == 1 ? means.someone() : means.madeUpName();
-      listings.add(listingFor(asker, new Range(1, 1), madeUpHints()));
+    int count = means.hearsay().hints.size();
+    switch (number % 3) {
+      case 0 -> askFor(query(means.hub(), forAllIn(Range.ALL)));
+      case 1 -> claim(means.hub(), count, Answer.bare(Answer.Form.BUSY, true, count));
+      default ->
+          claim(
+              means.hub(),
+              count,
+              listingOf(madeUpHints().subList(0, SKETCHED)).with(List.of(means.madeUpName())));
     }
-    means.transmitter().say(means.hub(), listings.toArray(Item[]::new));
   }
 
   /** Any of the history, unmixed, of the hub or of anyone, as talk or as catch-up. */
@@ -160,7 +158,7 @@ final class Liar {
 
   /** A range that is new each time, and holds everything. */
   void ask(int number) {
-    askFor(new Item.Ask(addressee(), new Range(0, Long.MAX_VALUE - 1_000_000 + number), 0, false));
+    askFor(query(addressee(), forAllIn(new Range(0, Long.MAX_VALUE - 1_000_000 + number))));
   }
 
   /** Events of devices that were never enrolled, and questions about those that were. */
@@ -251,14 +249,27 @@ final class Liar {
         .say(means.hub(), new Item.Reply(last.by(), last.item().tag(), 0, 1, answer.encode()));
   }
 
-  private Item listingFor(DeviceId asker, Range range, List<Integer> hints) {
-    return new Item.Listing(range, 0, random.nextInt(), hints, asker, null);
+  /** A false digest, and a false answer to whoever last asked that name anything. */
+  private void claim(DeviceId name, int count, Answer answer) {
+    Item reply = new Item.Reply(means.someone(), 0, 0, 1, answer.encode());
+    for (Hearsay.Said<Item.Query> asked : means.hearsay().said(Item.Query.class))
+      if (name.equals(asked.item().to()))
+        reply = new Item.Reply(asked.by(), asked.item().tag(), 0, 1, answer.encode());
+    Item.Digest digest = new Item.Digest(Range.ALL, count, random.nextLong());
+    means.transmitter().say(name, new Item.Summary(0, List.of(digest)), reply);
   }
 
-  private static Item sketchOf(List<Integer> hints) {
-    PowerSums sums = new PowerSums();
-    hints.forEach(sums::toggle);
-    return new Item.Sketch(0, Drawers.COUNT, hints.size(), sums.first(PowerSums.SIZE_MAX));
+  private Item query(@Nullable DeviceId to, Question question) {
+    return new Item.Query(to, random.nextInt(1 << 16), 0, false, 0, question);
+  }
+
+  private static Question forAllIn(Range range) {
+    return new Question.Compare(Question.STORE, range, 0, List.of(0), Question.Compare.LISTED_MAX);
+  }
+
+  private static Answer listingOf(List<Integer> hints) {
+    return new Answer(
+        Answer.Form.LISTING, true, hints.size(), List.of(), hints, List.of(), Range.ALL.to(), null);
   }
 
   private List<Integer> madeUpHints() {

@@ -38,11 +38,6 @@ final class Auditor {
     return nodes.values().stream().anyMatch(node -> node != sender && node.hasEverKept(id));
   }
 
-  /** What a liar names need not exist. */
-  boolean isReal(int hint) {
-    return nodes.values().stream().anyMatch(node -> node.holds(hint));
-  }
-
   void breach(String node, String what) {
     if (breaches.size() == BREACHES_MAX) return;
     breaches.add(String.format(Locale.ROOT, "%s at %.3f s %s", node, agenda.nowSeconds(), what));

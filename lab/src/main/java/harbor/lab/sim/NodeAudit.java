@@ -101,13 +101,8 @@ final class NodeAudit implements Audit {
                     frame.venueTag() == Frame.tagOf(self.venue())
                         && !frame.sender().equals(self.id()))
             .flatMap(frame -> frame.items().stream())
-            .flatMap(
-                item ->
-                    item instanceof Item.Listing listing
-                        ? listing.hints().stream()
-                        : Stream.empty())
-            .anyMatch(hint -> !holds(hint) && auditor.isReal(hint));
-    // A hint does not show its room, so it tells nothing to a phone that leaves some rooms out.
+            .anyMatch(item -> item instanceof Item.Summary summary && countsMore(summary, replica));
+    // A count does not show the rooms, so it tells nothing to a phone that leaves some rooms out.
     if (behind && !replica.isPartial() && !replica.status().catchingUp()) {
       breach("has been told of events that it lacks, and does not say that it is catching up");
     }
@@ -130,10 +125,6 @@ final class NodeAudit implements Audit {
 
   boolean hasEverKept(EventId id) {
     return keeps(durable(), id) || lostDisks.stream().anyMatch(lost -> keeps(lost, id));
-  }
-
-  boolean holds(int hint) {
-    return !disk.events().heldWithHint(hint).isEmpty();
   }
 
   Map<EventId, Placed> placed() {
@@ -169,6 +160,11 @@ final class NodeAudit implements Audit {
             hint ->
                 durable().placedWithHint(hint).stream()
                     .anyMatch(each -> ids.names(each.id()) && keeps(durable(), each.id())));
+  }
+
+  private static boolean countsMore(Item.Summary summary, Replica replica) {
+    return summary.digests().stream().mapToLong(Item.Digest::count).sum()
+        > replica.status().eventsHeld();
   }
 
   private EventStore durable() {

@@ -51,7 +51,7 @@ class BehindHomeTest {
     Peer gateway = online(venue.gateway("gateway"));
     missBensTalk();
     int held = gateway.held().size();
-    venue.internet.jam(item -> item instanceof Item.Ask || item instanceof Item.Want);
+    venue.internet.jam(item -> item instanceof Item.Pulling || item instanceof Item.Want);
     home.restart();
     venue.within(300_000, () -> gateway.replica().status().eventsMissing() > 0);
     loseInternet();

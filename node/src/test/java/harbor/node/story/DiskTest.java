@@ -65,7 +65,8 @@ class DiskTest {
     venue.air.said.clear();
     venue.pass(300_000);
     assertThat(venue.air.said)
-        .noneMatch(each -> each.item() instanceof Item.Ask || each.item() instanceof Item.Want);
+        .noneMatch(each -> each.item() instanceof Item.Query query && query.ofStore() != null)
+        .noneMatch(each -> each.item() instanceof Item.Get || each.item() instanceof Item.Want);
   }
 
   @Test

@@ -594,11 +594,7 @@ class RecoveryTest {
     venue.pass(120_000);
 
     // Nothing tells her of the gap, but nothing shows that there is none.
-    venue.air.jam(
-        item ->
-            item instanceof Item.Summary
-                || item instanceof Item.Sketch
-                || item instanceof Item.Listing);
+    venue.air.jam(item -> item instanceof Item.Summary || item instanceof Item.Reply);
     ana.restartWith(backup);
     venue.pass(90_000);
     assertThat(ana.holds(lost)).isFalse();
@@ -765,7 +761,7 @@ class RecoveryTest {
     RoomEvent last = ana.post("Last");
     venue.meet(ana, ben);
     ana.restartWith(new MemoryStore());
-    venue.air.jam(item -> item instanceof Item.Want);
+    venue.air.jam(item -> item instanceof Item.Want || item instanceof Item.Get);
     Set<Peer> hall = venue.air.hall(ana, cy);
     venue.pass(30_000);
     hall.clear();

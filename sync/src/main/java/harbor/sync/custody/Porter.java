@@ -233,7 +233,7 @@ public final class Porter {
   private void fetch(int hint, Neighbour from) {
     if (!mayFetchOn(from.lane)) return;
     fetched.add(1);
-    fetcher.want(hint, from, true, from.lane.floor.patienceMillis());
+    fetcher.want(hint, from, true, Fetcher.patienceMillis(from.lane));
   }
 
   private boolean takesFrom(@Nullable DeviceId to, boolean senderIsCutOff, Neighbour from) {

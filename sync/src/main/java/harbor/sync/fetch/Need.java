@@ -27,9 +27,6 @@ final class Need {
   /** It is old, but live talk cannot be shown without it, so it goes ahead of the backlog. */
   boolean urgent;
 
-  /** Others probably do not lack it. */
-  boolean alone;
-
   /** How many pieces it has; 0 until a repair or a slice tells. */
   int count;
 
@@ -39,9 +36,6 @@ final class Need {
 
   /** It has been asked for, and its source has not yet come to it. */
   boolean queued;
-
-  /** The next request is to be long enough to pay for its answer. */
-  boolean paying;
 
   private final List<Neighbour> sources = new ArrayList<>(2);
   private int deferrals;
@@ -117,7 +111,7 @@ final class Need {
 
   void asked(long retryAt) {
     tries++;
-    paying = false;
+
     deferrals = 0;
     queued = true;
     ripeAt = retryAt;

@@ -1,5 +1,6 @@
 package harbor.sync.frame;
 
+import harbor.room.identity.DeviceId;
 import harbor.room.window.PageEnd;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
@@ -15,9 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param needs what the named events cannot be checked or placed without
  * @param names the events that the form speaks of
  * @param lacks the asker's events that the holder lacks, if the form is a difference
- * @param from where a listing starts. It runs to the end of the range
+ * @param from where a listing is cut. It runs from there to the end of the range, or for {@link
+ *     Question#STORE} from the start to there
  * @param end where a page ends
  * @param findings what a search has found, in order
+ * @param helpers who else in earshot probably holds what is listed
  */
 public record Answer(
     Form form,
@@ -28,8 +31,10 @@ public record Answer(
     List<Integer> lacks,
     long from,
     @Nullable PageEnd end,
-    List<Finding> findings) {
+    List<Finding> findings,
+    List<DeviceId> helpers) {
   public static final int HINTS_MAX = 4_096;
+  public static final int HELPERS_MAX = 7;
 
   /** The ordinal is sent. */
   public enum Form {
@@ -42,7 +47,11 @@ public record Answer(
     /** The names are all that the holder has from some place on. */
     LISTING,
     PAGE,
-    FINDINGS
+    FINDINGS,
+    /** The hints are the same, and the events are not. */
+    TWINS,
+    /** Another in earshot has just been given a long listing, and will ask for the events. */
+    BUSY
   }
 
   public Answer(
@@ -54,7 +63,7 @@ public record Answer(
       List<Integer> lacks,
       long from,
       @Nullable PageEnd end) {
-    this(form, whole, count, needs, names, lacks, from, end, List.of());
+    this(form, whole, count, needs, names, lacks, from, end, List.of(), List.of());
   }
 
   /**
@@ -63,7 +72,12 @@ public record Answer(
   public static Answer of(List<Finding> findings, boolean whole) {
     List<Integer> names = new ArrayList<>();
     for (Finding each : findings) names.addAll(each.hints());
-    return new Answer(Form.FINDINGS, whole, 0, List.of(), names, List.of(), 0, null, findings);
+    return new Answer(
+        Form.FINDINGS, whole, 0, List.of(), names, List.of(), 0, null, findings, List.of());
+  }
+
+  public Answer with(List<DeviceId> others) {
+    return new Answer(form, whole, count, needs, names, lacks, from, end, findings, others);
   }
 
   public static Answer bare(Form form, boolean whole, int count) {
@@ -91,7 +105,9 @@ public record Answer(
                     Fields.hints(in),
                     Fields.hints(in),
                     form == Form.LISTING ? Fields.range(0, in).from() : 0,
-                    form == Form.PAGE ? PageEnd.read(in) : null);
+                    form == Form.PAGE ? PageEnd.read(in) : null,
+                    List.of(),
+                    form == Form.LISTING ? in.list(HELPERS_MAX, DeviceId::read) : List.of());
     in.expectEnd();
     return answer;
   }
@@ -103,10 +119,11 @@ public record Answer(
     for (List<Integer> hints : List.of(needs, names, lacks)) Fields.hints(hints, out);
     if (form == Form.LISTING) Fields.range(0, new Range(from, Long.MAX_VALUE), out);
     if (end != null) end.write(out);
+    if (form == Form.LISTING) out.list(helpers, DeviceId::write);
     return out.toBytes();
   }
 
   private static boolean isBare(Form form) {
-    return form == Form.SAME || form == Form.UNKNOWN;
+    return form == Form.SAME || form == Form.UNKNOWN || form == Form.TWINS || form == Form.BUSY;
   }
 }

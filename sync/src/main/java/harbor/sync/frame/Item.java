@@ -7,7 +7,6 @@ import harbor.room.wire.Flaw;
 import harbor.room.wire.Malformed;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -228,21 +227,6 @@ public sealed interface Item {
     }
   }
 
-  /** How many events I hold in some drawers, and the first power sums of their hints. */
-  record Sketch(int from, int to, int count, List<Integer> sums) implements Item {}
-
-  /**
-   * We differ in this range, where I hold so many events: tell me more.
-   *
-   * @param brief probably by so few that a sketch would show them
-   */
-  record Ask(@Nullable DeviceId to, Range range, int count, boolean brief, Appetite appetite)
-      implements Addressed {
-    public Ask(@Nullable DeviceId to, Range range, int count, boolean brief) {
-      this(to, range, count, brief, Appetite.WIDEST);
-    }
-  }
-
   /** Items about events that no server is known to have. */
   sealed interface Cargo extends Item {}
 
@@ -292,21 +276,6 @@ public sealed interface Item {
       Malformed.unless(hints.size() <= Offer.HINTS_MAX, Flaw.TOO_MANY);
     }
   }
-
-  /**
-   * All that I hold in a range.
-   *
-   * @param asker who is to ask for them, on behalf of all who listen; null on a unicast link
-   * @param deputy who else probably holds these, and should be asked first
-   */
-  record Listing(
-      Range range,
-      int salt,
-      int hash,
-      List<Integer> hints,
-      @Nullable DeviceId asker,
-      @Nullable DeviceId deputy)
-      implements Item {}
 
   /**
    * A beacon: what I do on this broadcast link.
@@ -648,7 +617,7 @@ public sealed interface Item {
    * @param urgent a user is waiting
    * @param reach if not 0, relays may pass it on by broadcast; and so many in a row that know no
    *     way may pass it to all their peers
-   * @param partsHeld a bit for each of the first parts of the reply that has come already
+   * @param partsHeld how many parts of the reply have come already
    */
   record Query(
       @Nullable DeviceId to,
@@ -656,37 +625,39 @@ public sealed interface Item {
       int hops,
       boolean urgent,
       int reach,
-      long partsHeld,
+      int partsHeld,
       Question question)
       implements Pulling {
     public static final int TAG_BYTES = 2;
     public static final int HOPS_MAX = 31;
     public static final int REACH_MAX = 7;
-    public static final int PARTS_HELD_MAX = 56;
 
     public Query(
         @Nullable DeviceId to, int tag, int hops, boolean urgent, int reach, Question question) {
       this(to, tag, hops, urgent, reach, 0, question);
     }
 
-    public Query holding(Collection<Integer> parts) {
-      long bits = 0;
-      for (int part : parts) if (part < PARTS_HELD_MAX) bits |= 1L << part;
-      return new Query(to, tag, hops, urgent, reach, bits, question);
+    /** Its question, if that compares whole stores. */
+    public Question.@Nullable Compare ofStore() {
+      return question instanceof Question.Compare compare && compare.topic() == Question.STORE
+          ? compare
+          : null;
     }
 
-    public boolean holds(int part) {
-      return part < PARTS_HELD_MAX && (partsHeld >> part & 1) != 0;
+    public Query holding(int parts) {
+      return new Query(to, tag, hops, urgent, reach, parts, question);
     }
   }
 
-  /** One of the parts of an {@link Answer} to your query. */
+  /**
+   * An {@link Answer} to your query, or a share of it: any {@code parts} of them give all of it.
+   */
   record Reply(@Nullable DeviceId to, int tag, int index, int parts, byte[] bytes)
       implements Pulling {
-    public static final int PARTS_MAX = 255;
+    public static final int PARTS_MAX = 128;
 
     public Reply {
-      Malformed.unless(index < parts, Flaw.OUT_OF_RANGE);
+      Malformed.unless(0 < parts && parts <= PARTS_MAX, Flaw.OUT_OF_RANGE);
     }
   }
 

@@ -62,7 +62,7 @@ final class PullCodec {
       boolean isLong = query.reach() > 0 || query.partsHeld() > 0;
       int flags = (query.urgent() ? URGENT : 0) | (isLong ? LONG : 0);
       WireWriter out = head(item, flags | query.hops()).fixed(Item.Query.TAG_BYTES, query.tag());
-      if (isLong) out.u8(query.reach()).varlong(query.partsHeld());
+      if (isLong) out.u8(query.reach()).u8(query.partsHeld());
       question(query.question(), out);
       return new Item.Extension(QUERY, out.toBytes());
     }
@@ -85,7 +85,7 @@ final class PullCodec {
     int tag = (int) in.fixed(Item.Query.TAG_BYTES);
     boolean isLong = (flags & LONG) != 0;
     int reach = isLong ? in.u8() : 0;
-    long partsHeld = isLong ? in.varlong() : 0;
+    int partsHeld = isLong ? in.u8() : 0;
     Malformed.unless(reach <= Item.Query.REACH_MAX, Flaw.OUT_OF_RANGE);
     Malformed.unless(isLong == (reach > 0 || partsHeld > 0), Flaw.NOT_CANONICAL);
     return new Item.Query(
@@ -101,14 +101,7 @@ final class PullCodec {
   private static Question question(WireReader in) {
     int kind = in.u8();
     return switch (kind) {
-      case COMPARE, BARE_COMPARE ->
-          new Question.Compare(
-              Fields.hint(in),
-              Fields.range(0, in),
-              in.varint(),
-              Fields.hints(in),
-              in.varint(),
-              kind == COMPARE);
+      case COMPARE, BARE_COMPARE -> compare(Fields.hint(in), kind == COMPARE, in);
       case PAGE -> new Question.PageOf(PageQuery.read(in));
       case MINE -> new Question.Mine(DeviceId.read(in), Fields.hint(in));
       case SEARCH ->
@@ -123,6 +116,17 @@ final class PullCodec {
     };
   }
 
+  private static Question compare(int topic, boolean withNeeds, WireReader in) {
+    return new Question.Compare(
+        topic,
+        Fields.range(0, in),
+        in.varint(),
+        Fields.hints(in),
+        in.varint(),
+        withNeeds,
+        topic == Question.STORE ? in.fixed(Question.Compare.CHECK_BYTES) : 0);
+  }
+
   private static void question(Question question, WireWriter out) {
     if (question instanceof Question.Compare compare) {
       Fields.range(
@@ -131,6 +135,8 @@ final class PullCodec {
           out.u8(compare.withNeeds() ? COMPARE : BARE_COMPARE).fixed(4, compare.topic()));
       Fields.hints(compare.sums(), out.varint(compare.count()));
       out.varint(compare.listed());
+      if (compare.topic() == Question.STORE)
+        out.fixed(Question.Compare.CHECK_BYTES, compare.check());
     } else if (question instanceof Question.PageOf page) {
       page.page().write(out.u8(PAGE));
     } else if (question instanceof Question.Mine mine) {

@@ -13,20 +13,37 @@ public sealed interface Question {
   /** The topic of the questions that are about no one room. */
   int PEOPLE = EventId.VENUE.hint() + 3;
 
+  /** The topic of all that a node holds. Only a neighbour is asked about it. */
+  int STORE = EventId.VENUE.hint() - 1;
+
   /** The hint of the room that it is about, or one of the venue's topics. */
   int topic();
 
   /**
    * I hold so many events in this range of a topic, with these power sums. Which do I lack?
    *
-   * @param listed if the sums do not tell, list so many of your last events in the range
+   * @param listed if the sums do not tell, list so many of your last events in the range, or of
+   *     your first for {@link #STORE}
    * @param withNeeds also name what those rest on
+   * @param check for {@link #STORE}, a salt and a hash of the ids, since sums show only hints
    */
   record Compare(
-      int topic, Range range, int count, List<Integer> sums, int listed, boolean withNeeds)
+      int topic,
+      Range range,
+      int count,
+      List<Integer> sums,
+      int listed,
+      boolean withNeeds,
+      long check)
       implements Question {
     public static final int SUMS_MAX = 40;
-    public static final int LISTED_MAX = 1_000;
+    public static final int LISTED_MAX = 3_000;
+    public static final int CHECK_BYTES = 6;
+
+    public Compare(
+        int topic, Range range, int count, List<Integer> sums, int listed, boolean withNeeds) {
+      this(topic, range, count, sums, listed, withNeeds, 0);
+    }
 
     public Compare(int topic, Range range, int count, List<Integer> sums, int listed) {
       this(topic, range, count, sums, listed, true);

@@ -60,13 +60,15 @@ public final class HeldRooms {
   public final NameTopics names;
 
   private final Holdings holdings;
+  private final HeldSet held;
   private final Proofs proofs;
   private final Timers.Alarm read;
   private final Map<Integer, RoomHints> ready = new HashMap<>();
   private final Map<Integer, Reading> readings = new LinkedHashMap<>();
   private @Nullable Map<Integer, List<EventId>> idsByRoom;
 
-  HeldRooms(Holdings holdings, Proofs proofs, Timers timers) {
+  HeldRooms(Holdings holdings, HeldSet held, Proofs proofs, Timers timers) {
+    this.held = held;
     this.holdings = holdings;
     this.names = new NameTopics(holdings);
     this.proofs = proofs;
@@ -104,7 +106,9 @@ public final class HeldRooms {
   }
 
   public boolean knows(int topic) {
-    return idsByRoom().containsKey(topic) || !roomsNamedBy(topic).isEmpty();
+    return topic == Question.STORE
+        || idsByRoom().containsKey(topic)
+        || !roomsNamedBy(topic).isEmpty();
   }
 
   /** None unless it is one of the {@link NameTopics}. */
@@ -116,6 +120,7 @@ public final class HeldRooms {
 
   /** Null if the room is unknown, or has yet to be read. */
   public @Nullable RoomHints of(int room) {
+    if (room == Question.STORE) return held;
     RoomHints hints = ready.get(room);
     if (hints == null && !roomsNamedBy(room).isEmpty())
       return names.of(NameTopics.twinOf(room), roomsNamedBy(room));

@@ -4,7 +4,6 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.sync.frame.Range;
 import harbor.sync.frame.Scramble;
-import harbor.sync.sketch.Drawers;
 import harbor.sync.time.Fading;
 import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
@@ -69,9 +68,6 @@ public final class HeldSet extends RoomHints {
 
   private int blocksSummed;
 
-  /** Made when first wanted: most nodes start and stop without. */
-  private @Nullable Drawers sketch;
-
   public HeldSet(Holdings holdings, Timers timers) {
     this.timers = timers;
     this.caughtUp = new Fading(timers, RECENT_MILLIS / 2);
@@ -86,7 +82,7 @@ public final class HeldSet extends RoomHints {
     oldestCargoClock = Long.MAX_VALUE;
     deliveredTo = 0;
     blocksSummed = 0;
-    sketch = null;
+
     forgetSums();
     holdings.forEach((clock, id) -> insertListing(size, Range.positionOf(clock, id.hint()), id));
     hintSet = new HintSet(size);
@@ -204,14 +200,6 @@ public final class HeldSet extends RoomHints {
     return random.nextInt(32) == 0 ? random.nextInt(1 << 16) : USUAL_SALT;
   }
 
-  public Drawers sketch() {
-    if (sketch == null) {
-      sketch = new Drawers();
-      for (int i = 0; i < size; i++) sketch.add(hints[i]);
-    }
-    return sketch;
-  }
-
   private long sumBefore(int index) {
     int block = index / BLOCK;
     if (block >= blockSums.length) blockSums = Arrays.copyOf(blockSums, 2 * block);
@@ -233,21 +221,17 @@ public final class HeldSet extends RoomHints {
     return sum;
   }
 
-  public List<Integer> hints(Range range) {
-    List<Integer> found = new ArrayList<>();
-    for (int i = indexOf(range), end = indexAfter(range.to()); i < end; i++) found.add(hints[i]);
-    stepCount += (long) STEPS_PER_LISTED * found.size();
-    return found;
+  /** What a {@link harbor.sync.frame.Question.Compare} says of the ids in a range. */
+  public long check(Range range, int salt) {
+    return (long) salt << Integer.SIZE | hash(range, salt) >>> Integer.SIZE;
   }
 
-  /**
-   * The start of a range that holds about {@code count} events; more only if they share a position.
-   */
-  public Range head(Range range, int count) {
-    int first = indexOf(range);
-    if (first + count >= indexAfter(range.to())) return range;
-    long next = positions[first + count];
-    return new Range(range.from(), next > range.from() ? next - 1 : next);
+  /** A search for what is not held would go through millions. */
+  @Override
+  public List<Integer> among(Range range, List<Integer> candidates) {
+    List<Integer> held = new ArrayList<>(candidates);
+    held.removeIf(hint -> !hasHint(hint));
+    return super.among(range, held);
   }
 
   /** The positions of the events that were added lately, ascending. */
@@ -393,7 +377,7 @@ public final class HeldSet extends RoomHints {
     middles[index] = id.middle();
     size++;
     forgetSums(position);
-    if (sketch != null) sketch.add(id.hint());
+
     blocksSummed = Math.min(blocksSummed, index / BLOCK);
   }
 }

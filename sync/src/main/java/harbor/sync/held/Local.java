@@ -51,7 +51,7 @@ public final class Local {
     this.inDemand = new InDemand(holdings, held);
     this.spurned = new Spurned(timers);
     this.proofs = new Proofs(holdings, held, spurned);
-    this.rooms = new HeldRooms(holdings, proofs, timers);
+    this.rooms = new HeldRooms(holdings, held, proofs, timers);
     this.rates = new Rates(timers);
     this.ages = new Ages(timers);
     this.timers = timers;

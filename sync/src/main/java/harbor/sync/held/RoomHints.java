@@ -4,6 +4,7 @@ import harbor.sync.frame.Range;
 import harbor.sync.sketch.PowerSums;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -89,9 +90,22 @@ public class RoomHints {
     HintSet sought = new HintSet();
     candidates.forEach(sought::add);
     Set<Integer> found = new LinkedHashSet<>();
-    for (int i = indexOf(range), end = indexAfter(range.to()); i < end; i++)
-      if (sought.contains(hints[i])) found.add(hints[i]);
-    return new ArrayList<>(found);
+    for (int i = indexAfter(range.to()) - 1, first = indexOf(range);
+        i >= first && found.size() < candidates.size();
+        i--) if (sought.contains(hints[i])) found.add(hints[i]);
+    List<Integer> inOrder = new ArrayList<>(found);
+    Collections.reverse(inOrder);
+    return inOrder;
+  }
+
+  /**
+   * The start of a range that holds about {@code count} events; more only if they share a position.
+   */
+  public Range head(Range range, int count) {
+    int first = indexOf(range);
+    if (first + count >= indexAfter(range.to())) return range;
+    long next = positions[first + count];
+    return new Range(range.from(), next > range.from() ? next - 1 : next);
   }
 
   /** The end of a range that holds so many events, at least one; more if they share a position. */

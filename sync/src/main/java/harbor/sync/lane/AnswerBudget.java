@@ -58,9 +58,6 @@ public final class AnswerBudget {
   /** Twenty listings of everything. */
   private final Reserve names;
 
-  /** Apart from those, since one empty listing calls for offers of everything. */
-  private final Reserve offers;
-
   /** Copies for phones that hardly listen: three times everything, with all its copies. */
   private final Reserve repeats;
 
@@ -80,7 +77,6 @@ public final class AnswerBudget {
                         + local.longEvents.excessBytes()));
     this.repeats = new Reserve(() -> Repeater.COPIES * events.forHistory.getAsLong());
     this.names = new Reserve(() -> 100L * local.held.size());
-    this.offers = new Reserve(() -> 100L * local.held.size());
   }
 
   /** A frame's items share what it pays, or one frame could buy an answer from everyone. */
@@ -98,11 +94,9 @@ public final class AnswerBudget {
       overheard(slice);
     } else if (item instanceof Item.Share share) {
       overheard(events, share.bytes().length);
-    } else if (item instanceof Item.Listing listing) {
+    } else if (item instanceof Item.Reply reply) {
       // With those that were missed, or each node would be left a reserve of its own to give away.
-      overheard(names, (Integer.BYTES * listing.hints().size() + FRAME_BYTES) * 9 / 8);
-    } else if (item instanceof Item.Have have && have.tone() == Item.Tone.BULK) {
-      overheard(offers, Integer.BYTES * have.hints().size());
+      overheard(names, (reply.bytes().length + FRAME_BYTES) * 9 / 8);
     }
   }
 
@@ -114,7 +108,7 @@ public final class AnswerBudget {
   /** The copies are paid from their sender's reserve for repeats, and are one answer here. */
   private boolean isRepeat(Item item) {
     if (local.timers.since(sleeperAt) > SLEEPER_MILLIS) return false;
-    if (!(item instanceof Item.Slice || item instanceof Item.Listing)) return false;
+    if (!(item instanceof Item.Slice || item instanceof Item.Reply)) return false;
     int hash = Arrays.hashCode(Frame.encode(item));
     Long firstAt = firstHeardAt.get(hash);
     if (firstAt != null && local.timers.since(firstAt) <= Repeater.PERIOD_MILLIS) return true;
@@ -136,11 +130,6 @@ public final class AnswerBudget {
   /** For listings and digests. If so, it is spent. */
   public boolean affordsNames(int bytes) {
     return affords(names, bytes);
-  }
-
-  /** For what many may be about to say. If so, it is spent. */
-  boolean affordsOffer() {
-    return affords(offers, Offers.BYTES);
   }
 
   /** For the {@link Repeater}. If so, it is spent. */

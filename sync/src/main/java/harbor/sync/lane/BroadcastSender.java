@@ -24,8 +24,6 @@ final class BroadcastSender extends Sender {
   Lane.@Nullable Trailer trailer;
   boolean hub;
 
-  private final Train train;
-
   /** Frames that were heard with a cycle. */
   private final Fading heldBack;
 
@@ -35,7 +33,7 @@ final class BroadcastSender extends Sender {
     super(lane, local);
     this.queue = new QueueGauge(timers);
     this.congestion = new Congestion(timers, lane.crowd, queue);
-    this.train = new Train(timers);
+
     this.heldBack = new Fading(timers, 1_500);
   }
 
@@ -54,7 +52,6 @@ final class BroadcastSender extends Sender {
     pacer.noteUnpaced(congestion.unpacedBytesPerSecond());
     // A full channel has shown what it carries, which may be far less than the first guess.
     if (isCongested()) pacer.expect(congestion.peakLoad() / 1_000);
-    if (!lane.doubt.isRaised()) train.heard(frame, from, bytesOnAir).ifPresent(pacer::expect);
     return frame.items();
   }
 

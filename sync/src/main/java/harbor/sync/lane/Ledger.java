@@ -10,7 +10,6 @@ public final class Ledger {
     long spokenAt = Timers.LONG_AGO;
     long airedAt = Timers.LONG_AGO;
     long servedAt = Timers.LONG_AGO;
-    long listedAt = Timers.LONG_AGO;
     long parcelledAt = Timers.LONG_AGO;
     long claimedAt = Timers.LONG_AGO;
     int servings;
@@ -67,16 +66,6 @@ public final class Ledger {
   public boolean wasParcelledWithin(long millis, int hint) {
     Entry entry = entries.get(hint);
     return entry != null && timers.since(entry.parcelledAt) <= millis;
-  }
-
-  /** It was in a listing, by anyone. */
-  public void listed(int hint) {
-    entry(hint).listedAt = timers.now();
-  }
-
-  public boolean wasListedWithin(long millis, int hint) {
-    Entry entry = entries.get(hint);
-    return entry != null && timers.since(entry.listedAt) <= millis;
   }
 
   /** This node put it on the air, perhaps with a claim for a receipt. */

@@ -5,7 +5,6 @@ import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.function.IntPredicate;
 
 /**
  * Events that others on a lane seem to lack, and that many may hold: said only if nobody else does.
@@ -14,7 +13,6 @@ public final class Offers {
   /** What one costs the lane: a hint, from each of the few who speak before they hear another. */
   public static final int BYTES = 32;
 
-  private static final long PAGING_MILLIS = 5_000;
   private static final int COUNT_MAX = 8_192;
 
   private static final long HELD_UP_MAX_MILLIS = 60_000;
@@ -30,9 +28,6 @@ public final class Offers {
   private final Timers.Alarm turn;
   private Map<Integer, Offer> offers = new Latest<>(COUNT_MAX);
 
-  private IntPredicate feed = hint -> false;
-  private long pagedAt = Timers.LONG_AGO;
-
   Offers(Lane lane, Timers timers) {
     this.lane = lane;
     this.timers = timers;
@@ -45,19 +40,6 @@ public final class Offers {
   public void add(int hint, Item.Tone tone, long holdMillis) {
     offers.putIfAbsent(hint, new Offer(timers.now(), timers.now() + holdMillis, tone));
     if (!turn.isSet()) turn.after(holdMillis + turnMillis(tone, holdMillis));
-  }
-
-  /** Catch-up is first shown to this, and not offered if it says that it will send it. */
-  public void leaveTo(IntPredicate feed) {
-    this.feed = feed;
-  }
-
-  /** For catch-up that an unsigned item calls for. Returns false once no more can be afforded. */
-  public boolean addIfAffordable(int hint) {
-    if (offers.containsKey(hint)) return true;
-    if (!lane.budget.affordsOffer()) return false;
-    if (!feed.test(hint)) add(hint, Item.Tone.BULK, 0);
-    return true;
   }
 
   /** Talk that is left to a bridge is held only by the few who could be one. */
@@ -118,15 +100,5 @@ public final class Offers {
   /** A map that is merely cleared keeps its largest table. */
   void clear() {
     offers = new Latest<>(COUNT_MAX);
-  }
-
-  /** The peer has just been given a page of names. */
-  public void notePage() {
-    pagedAt = timers.now();
-  }
-
-  /** Such a peer is offered no backlog: that would take the room that its next page needs. */
-  public boolean isPeerPaging() {
-    return timers.since(pagedAt) < PAGING_MILLIS;
   }
 }

@@ -295,7 +295,7 @@ final class Pacer {
     if (!isLimited()) return;
     double share = Math.min(rate * 1.1, Math.max(delivered, rate * 0.6));
     // What a crowd leaves over for a moment is not the capacity, which is slow to unlearn.
-    if (timers.since(crowdedAt) > CROWDED_MILLIS) capacity = share;
+    if (timers.since(crowdedAt) > CROWDED_MILLIS) capacity = Math.max(share, capacity * drain);
     // On a quick link a short delay is more often a busy processor than a queue, and no pace cures
     // that. A lower pace than this has shown that the link is not quick.
     boolean mayBeBusy = quick && queueMillis < BUSY_PROCESSOR_MILLIS && rate >= usualRate / 2;

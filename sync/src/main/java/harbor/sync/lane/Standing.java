@@ -14,8 +14,14 @@ public final class Standing {
   /** Whether such a comparison has ever matched, so that it holds this node's enrolment. */
   public boolean hasMatched;
 
-  /** When listings last showed too large a difference, and where those had got to. */
+  /** When a sweep last showed too large a difference, and where its range began. */
   public long abandonedAt = Timers.LONG_AGO;
 
   public long abandonedTo;
+
+  /** When it last asked about this node's store. */
+  public long sweptAt = Timers.LONG_AGO;
+
+  /** When it was last told that another was being given the listing. */
+  public long passedOverAt = Timers.LONG_AGO;
 }

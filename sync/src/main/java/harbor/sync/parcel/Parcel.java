@@ -49,9 +49,18 @@ public final class Parcel {
   static Parcel of(List<Event> events, int shareBytesMax, boolean deflated) {
     List<byte[]> singles = new ArrayList<>();
     for (Event event : events) singles.add(Wrapping.single(event.bytes()));
+    return cut(deflated ? Wrapping.bundled(singles) : singles, shareBytesMax);
+  }
+
+  /** A parcel whose only content is these bytes. */
+  public static Parcel of(byte[] content, int shareBytesMax) {
+    return cut(List.of(Wrapping.single(content)), shareBytesMax);
+  }
+
+  private static Parcel cut(List<byte[]> wrappings, int shareBytesMax) {
     WireWriter line = new WireWriter();
     List<Integer> starts = new ArrayList<>();
-    for (byte[] wrapped : deflated ? Wrapping.bundled(singles) : singles) {
+    for (byte[] wrapped : wrappings) {
       starts.add(line.size());
       line.bytes(wrapped);
     }
@@ -75,7 +84,7 @@ public final class Parcel {
    * @param shares by their index, all of one length. With fewer than {@code size}, the mixes among
    *     them are of no use
    */
-  static Parcel from(int size, NavigableMap<Integer, byte[]> shares) {
+  public static Parcel from(int size, NavigableMap<Integer, byte[]> shares) {
     byte[][] plain = new byte[size][];
     shares.headMap(size).forEach((index, share) -> plain[index] = share);
     Parcel parcel = new Parcel(plain);
@@ -83,11 +92,11 @@ public final class Parcel {
     return parcel;
   }
 
-  int size() {
+  public int size() {
     return plain.length;
   }
 
-  byte[] share(int index) {
+  public byte[] share(int index) {
     if (index < size()) return Objects.requireNonNull(plain[index]);
     byte[] mix = new byte[share(0).length];
     addKnown(mix, index);
@@ -95,7 +104,7 @@ public final class Parcel {
   }
 
   /** The bytes of each event that lies wholly in the shares at hand. They may be anything. */
-  List<byte[]> contents() {
+  public List<byte[]> contents() {
     List<byte[]> found = new ArrayList<>();
     WireWriter run = new WireWriter();
     for (byte[] share : plain) {

@@ -2,6 +2,7 @@ package harbor.sync.pull;
 
 import harbor.sync.held.Local;
 import harbor.sync.lane.Neighbour;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,6 +17,7 @@ final class Fetch {
   private final Host host;
   private final Transfers transfers;
   private final Set<Integer> awaited = new LinkedHashSet<>();
+  private final Set<Integer> leftToHost = new HashSet<>();
   private List<Neighbour> nearby = List.of();
   private int turn;
   private int gained;
@@ -40,6 +42,12 @@ final class Fetch {
     deal(hint);
   }
 
+  /** For an event that has been asked for by name already. */
+  void await(int hint) {
+    awaited.add(hint);
+    leftToHost.add(hint);
+  }
+
   /** Has these peers take turns at giving what has yet to be asked for. */
   void dealTo(List<Neighbour> peers) {
     nearby = peers;
@@ -60,6 +68,7 @@ final class Fetch {
     for (Iterator<Integer> each = awaited.iterator(); each.hasNext(); ) {
       int hint = each.next();
       if (transfers.awaits(hint) || host.isAtHand(hint)) continue;
+      if (leftToHost.contains(hint) && host.isFetching(hint)) continue;
       each.remove();
       if (local.held.hasHint(hint)) gained++;
       else if (!local.spurned.contains(hint)) missed++;
@@ -67,8 +76,11 @@ final class Fetch {
     return awaited.size();
   }
 
+  /** As of the last review, but exact once the last has been stored. */
   int awaitedCount() {
-    return awaited.size();
+    return transfers.isIdle() && awaited.stream().allMatch(local.held::hasHint)
+        ? 0
+        : awaited.size();
   }
 
   int gained() {

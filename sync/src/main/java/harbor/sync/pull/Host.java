@@ -9,11 +9,23 @@ public interface Host {
   /** Whether the node lacks events on purpose, so that digests do not vouch for its own rooms. */
   boolean isPartial();
 
-  /** Whether a comparison of whole stores is bringing a backlog. */
+  /** Whether that is by its own lack, and not only for having met someone who lacks much. */
+  boolean hasMissed();
+
+  /** Whether a comparison of whole stores is open. Anyone can keep one so. */
   boolean isReconciling();
+
+  /** Whether it is bringing a backlog. */
+  boolean isSweepingBacklog();
 
   /** Whether the event has come, and waits to be stored. */
   boolean isAtHand(int hint);
+
+  /** Whether the event is being asked for outside the pull. */
+  boolean isFetching(int hint);
+
+  /** Whether spare air carries more old events of any room, with so many on order already. */
+  boolean takesMore(Neighbour from, int onOrder);
 
   /** The node lacks the event, and must go on knowing that even if it cannot get it. */
   void noteGap(int hint, Neighbour namedBy);

@@ -37,18 +37,26 @@ final class Lookup {
   private static final long STEPS_SPAN_MILLIS = 20_000;
   private static final int STEPS_PER_SQUARED_SUM = 40;
   private static final int STEPS_PER_READ = 400;
+  private static final int STEPS_PER_NAME = 10;
 
   /** Its creator names a room at once. */
   private static final int OPENING_EVENTS = 8;
 
   private static final int COUNTED_MAX = 4_096;
 
+  /** One frame may be full of questions, and a phone has other things to do. */
+  private static final int READS_AT_ONCE_MAX = 2_500;
+
+  private static final long READS_SPAN_MILLIS = 100;
+
   private final Local local;
   private final Fading steps;
+  private final Fading reads;
 
   Lookup(Local local) {
     this.local = local;
     this.steps = new Fading(local.timers, STEPS_SPAN_MILLIS);
+    this.reads = new Fading(local.timers, READS_SPAN_MILLIS);
   }
 
   /** The sum by which two nodes can tell that they hold the same few events. */
@@ -65,6 +73,8 @@ final class Lookup {
    */
   @Nullable Answer answer(Question question, boolean whole) {
     if (steps.count() > STEPS_MAX * (local.isServer ? SERVERS_MULTIPLE : 1)) return null;
+    if (!local.isServer && reads.count() > READS_AT_ONCE_MAX) return null;
+
     if (question instanceof Question.Compare compare) return compare(compare, whole);
     if (question instanceof Question.PageOf page) return page(page.page(), whole);
     if (question instanceof Question.Mine mine) {
@@ -87,8 +97,13 @@ final class Lookup {
     Answer difference = difference(theirs, mine, whole);
     if (difference != null) return difference;
     if (theirs.listed() == 0) return Answer.bare(Answer.Form.UNKNOWN, whole, count);
-    Range listed = mine.tail(range, theirs.listed());
+    boolean isOldestFirst = theirs.topic() == Question.STORE;
+    Range listed =
+        isOldestFirst
+            ? mine.head(range, theirs.listed())
+            : mine.tail(range, Math.min(theirs.listed(), RoomSweep.LISTED_ON_A_NETWORK));
     List<Integer> names = bounded(mine.in(listed));
+    steps.add((double) STEPS_PER_NAME * names.size());
     return new Answer(
         Answer.Form.LISTING,
         whole,
@@ -96,7 +111,7 @@ final class Lookup {
         theirs.withNeeds() ? needsOf(names) : List.of(),
         names,
         List.of(),
-        listed.from(),
+        isOldestFirst ? listed.to() : listed.from(),
         null);
   }
 
@@ -109,7 +124,7 @@ final class Lookup {
     steps.add((double) mine.costOfSums(range, size) + STEPS_PER_SQUARED_SUM * size * size);
     List<Integer> differing = mine.sums(range, size).differenceFrom(theirs.sums()).orElse(null);
     if (differing == null) return null;
-    if (differing.isEmpty()) return lead == 0 ? Answer.bare(Answer.Form.SAME, whole, count) : null;
+    if (differing.isEmpty()) return lead == 0 ? Answer.bare(likeness(theirs), whole, count) : null;
     steps.add(count / 4.0);
     List<Integer> names = mine.among(range, differing);
     List<Integer> lacks = new ArrayList<>(differing);
@@ -125,6 +140,14 @@ final class Lookup {
         lacks,
         0,
         null);
+  }
+
+  private Answer.Form likeness(Question.Compare theirs) {
+    if (theirs.topic() != Question.STORE) return Answer.Form.SAME;
+    long before = local.held.stepCount();
+    long check = local.held.check(theirs.range(), (int) (theirs.check() >>> Integer.SIZE));
+    steps.add((double) (local.held.stepCount() - before));
+    return check == theirs.check() ? Answer.Form.SAME : Answer.Form.TWINS;
   }
 
   private @Nullable Answer page(PageQuery query, boolean whole) {
@@ -205,6 +228,7 @@ final class Lookup {
 
   private <T> List<T> read(List<T> rows) {
     steps.add((double) STEPS_PER_READ * Math.max(1, rows.size()));
+    reads.add(rows.size());
     return new ArrayList<>(rows);
   }
 

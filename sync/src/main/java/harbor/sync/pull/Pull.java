@@ -32,12 +32,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a phone gets the rooms that it wants, and only those. It compares one room with one node that
- * keeps it, through any strangers between them, and asks for what it lacks at a pace that it sets
- * itself: first the newest page of every room, then the rest.
- *
- * <p>It is silent for as long as comparisons of whole stores show that nothing is missing. Servers
- * hold everything that way, so they only answer.
+ * How a node finds and gets what it lacks, at a pace that it sets itself. A phone compares each of
+ * its rooms with one node that keeps it, through any strangers between them: first the newest page
+ * of every room, then the rest. Where spare air lets it sweep a neighbour's whole store, as servers
+ * always do, that vouches for its rooms.
  */
 public final class Pull {
   /** Fewer are most likely talk that is on its way. */
@@ -72,6 +70,7 @@ public final class Pull {
   private final Map<Integer, Interest> topics = new HashMap<>();
 
   private final List<Interest> interests = new ArrayList<>();
+  private final List<StoreSweep> storeSweeps = new ArrayList<>();
   private final Map<PageQuery, Errand> pages = new LinkedHashMap<>();
   private final Map<PageQuery, Long> pagedAt = new Latest<>(64);
 
@@ -118,6 +117,13 @@ public final class Pull {
     else if (item instanceof Item.Get get) transfers.heard(get, from);
     else if (item instanceof Item.Lack lack) transfers.heard(lack, from);
     tick.within(item instanceof Item.Reply ? 0 : BUSY_TICK_MILLIS);
+  }
+
+  public StoreSweep sweepStore(Neighbour source, StoreSweep.Plan plan, StoreSweep.Owner owner) {
+    StoreSweep sweep = new StoreSweep(means, source, plan, owner);
+    storeSweeps.add(sweep);
+    tick.within(0);
+    return sweep;
   }
 
   /** Whatever becomes of a summary, it shows whether its sender has gained on this node. */
@@ -178,6 +184,8 @@ public final class Pull {
   public void stored(Arrival arrival) {
     transfers.fill(arrival.event());
     if (!wasPulled(arrival.event())) introductions.stored(arrival);
+    // The node is level with the commit of the last event, and not a tick later.
+    if (!storeSweeps.isEmpty() && transfers.isIdle()) advanceStoreSweeps();
     if (local.isServer) return;
     Event event = arrival.event();
     if (concernsOwnUser(event)) {
@@ -232,6 +240,10 @@ public final class Pull {
     return interests.stream().allMatch(interest -> interest.isSettledSince(millis));
   }
 
+  public int orderCount() {
+    return transfers.count();
+  }
+
   public boolean hasOrders() {
     return !transfers.isIdle();
   }
@@ -251,7 +263,8 @@ public final class Pull {
 
   /** Whether any are, as of the last look. It is cheap. */
   public boolean isBehind() {
-    return local.timers.since(behindAt) <= IDLE_TICK_MILLIS;
+    return local.timers.since(behindAt) <= IDLE_TICK_MILLIS
+        && (!transfers.isIdle() || interests.stream().anyMatch(Interest::isBehind));
   }
 
   /** When others last spoke of them, if it {@link #isBehind}. */
@@ -289,7 +302,7 @@ public final class Pull {
     roomsChanged = false;
     boolean isInDoubt = mayLackRooms();
     for (EventId room : local.holdings.roomsOf(local.self().user())) {
-      if (topics.containsKey(room.hint())) continue;
+      if (topics.containsKey(room.hint()) || room.hint() == Question.STORE) continue;
       Interest interest = keep(room.hint(), room);
       if (isInDoubt) interest.doubt();
       introductions.keep(room);
@@ -308,13 +321,15 @@ public final class Pull {
     queries.review(up != null && !up.lane.isBroadcast());
     responder.review();
     transfers.review();
+    advanceStoreSweeps();
     if (!local.isServer) pursue();
     boolean isBusy =
         queries.size() > 0
             || !transfers.isIdle()
             || !responder.isIdle()
             || !pages.isEmpty()
-            || searches.isBusy();
+            || searches.isBusy()
+            || !storeSweeps.isEmpty();
     boolean isWatchful = !local.isServer && (host.isPartial() || isBehind());
     for (Interest interest : interests) {
       isBusy |= interest.isRunning();
@@ -322,6 +337,11 @@ public final class Pull {
     }
     if (isBusy || isWatchful)
       tick.within(isBusy || isUnproved() ? BUSY_TICK_MILLIS : IDLE_TICK_MILLIS);
+  }
+
+  private void advanceStoreSweeps() {
+    for (StoreSweep sweep : List.copyOf(storeSweeps))
+      if (sweep.advance()) storeSweeps.remove(sweep);
   }
 
   private void pursue() {
@@ -415,6 +435,7 @@ public final class Pull {
   private final class Own implements Responder.Keeper {
     @Override
     public boolean keepsWhole(int topic) {
+      if (topic == Question.STORE) return local.isServer || !host.hasMissed();
       Interest interest = topics.get(topic);
       return local.isServer
           || (interest != null ? interest.isWhole() : introductions.keepsWhole(topic));
@@ -445,7 +466,11 @@ public final class Pull {
         else rouseSubscribers(surplus.topic());
         return true;
       }
-      if (!local.isServer && !topics.containsKey(surplus.topic())) return false;
+      boolean isOfStore = surplus.topic() == Question.STORE;
+      if (isOfStore
+          ? !host.takesMore(from, transfers.count())
+          : !local.isServer && !topics.containsKey(surplus.topic())) return false;
+      if (isOfStore) for (int hint : surplus.hints()) host.noteGap(hint, from);
       if (!local.canStore() || !transfers.hasRoomFor(from)) return true;
       RoomHints mine = local.rooms.of(surplus.topic());
       List<Integer> lacking = new ArrayList<>(surplus.hints());

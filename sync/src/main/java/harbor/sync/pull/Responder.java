@@ -10,10 +10,10 @@ import harbor.sync.held.RoomHints;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
+import harbor.sync.parcel.Parcel;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -36,6 +36,7 @@ final class Responder {
   private static final int HOLDERS_MAX = 1_024;
   private static final int PART_OVERHEAD_BYTES = 20;
   private static final int QUEUED_FRAMES_MAX = 512;
+  private static final double SPARE_SHARE = 0.15;
   private static final long MEMORY_MILLIS = 30_000;
   private static final int LONG_ROUND_TRIP_MILLIS = 1_000;
   static final int SEARCHED_PEERS_MAX = 7;
@@ -70,6 +71,7 @@ final class Responder {
     final long askedAt;
     byte @Nullable [] answer;
     long repliedAt = Timers.LONG_AGO;
+    int partsSent;
 
     Case(Neighbour asker, Item.Query query, long askedAt) {
       this.asker = asker;
@@ -84,6 +86,7 @@ final class Responder {
   private final Queries queries;
   private final Transfers transfers;
   private final Lookup lookup;
+  private final StoreAnswers store;
   private final Map<Key, Case> cases = new Latest<>(CASES_MAX);
   private final Map<Passage, Canvass<Case>> forwarded = new LinkedHashMap<>();
   private final Map<Seen, Boolean> seen = new Latest<>(256);
@@ -100,6 +103,7 @@ final class Responder {
     this.queries = queries;
     this.transfers = transfers;
     this.lookup = new Lookup(local);
+    this.store = new StoreAnswers(local, lookup);
   }
 
   boolean isIdle() {
@@ -115,8 +119,7 @@ final class Responder {
       known.query = query;
       if (local.timers.since(known.repliedAt) <= asker.lane.roundTripMillis() / 2) return;
       send(known);
-      if (query.urgent() && query.partsHeld() != 0 && Window.isRoomy(asker.lane))
-        asker.lane.doAgain(() -> send(known));
+
       return;
     }
     if (openCounts.getOrDefault(asker.lane, 0) >= OPEN_PER_LANE_MAX) return;
@@ -160,8 +163,10 @@ final class Responder {
   private List<Neighbour> nextFor(Item.Query query, Neighbour asker) {
     int topic = query.question().topic();
     // Everyone keeps the sanctions, and the proof of an overdraft goes only between neighbours.
-    if (topic == HeldRooms.VENUE || keeper.keepsWhole(topic) || query.hops() == Item.Query.HOPS_MAX)
-      return List.of();
+    if (topic == HeldRooms.VENUE
+        || topic == Question.STORE
+        || keeper.keepsWhole(topic)
+        || query.hops() == Item.Query.HOPS_MAX) return List.of();
     Neighbour up = routes.upstream();
     if (up != null && isWorthAsking(up, query, asker)) return List.of(up);
     if (HeldRooms.isOfTheVenue(topic)) return List.of();
@@ -260,7 +265,10 @@ final class Responder {
   private void answerHere(Case open) {
     Question question = open.query.question();
     boolean isTooSoon = question instanceof Question.PageOf && keeper.isCatchingUp();
-    Answer answer = lookup.answer(question, keeper.keepsWhole(question.topic()) && !isTooSoon);
+    boolean whole = keeper.keepsWhole(question.topic()) && !isTooSoon;
+    Question.Compare ofStore = open.query.ofStore();
+    Answer answer =
+        ofStore != null ? store.answer(ofStore, open.asker, whole) : lookup.answer(question, whole);
     if (answer == null) waiting.add(open);
     else reply(open, answer, false);
   }
@@ -276,9 +284,9 @@ final class Responder {
     Lane lane = open.asker.lane;
     if (!lane.isBroadcast()) cases.remove(new Key(open.asker, open.query.tag()));
     else open.answer = bytes;
-    if (!isPaid && !affords(lane, bytes)) return;
-    send(open, bytes);
-    if (open.query.urgent() && Window.isRoomy(lane)) lane.doAgain(() -> send(open));
+    send(open, bytes, isPaid);
+    if (open.query.urgent() && open.partsSent == 1 && Window.isRoomy(lane))
+      lane.doAgain(() -> send(open));
   }
 
   private void close(Case open) {
@@ -286,27 +294,34 @@ final class Responder {
   }
 
   private void send(Case answered) {
-    if (answered.answer != null && affords(answered.asker.lane, answered.answer))
-      send(answered, answered.answer);
+    if (answered.answer != null) send(answered, answered.answer, false);
   }
 
-  private static boolean affords(Lane lane, byte[] answer) {
+  private static boolean affords(Lane lane, int bytes) {
     return lane.queuedBytes(Priority.RECONCILIATION) < QUEUED_FRAMES_MAX * lane.room()
-        && lane.budget.affordsNames(PART_OVERHEAD_BYTES + answer.length);
+        && lane.budget.affordsNames(bytes);
   }
 
-  private void send(Case answered, byte[] answer) {
+  private void send(Case answered, byte[] answer, boolean isPaid) {
     Lane lane = answered.asker.lane;
     answered.repliedAt = local.timers.now();
     int size = lane.room() - PART_OVERHEAD_BYTES;
-    int parts = (answer.length + size - 1) / size;
+    Parcel parcel = answer.length <= size ? null : Parcel.of(answer, size);
+    int parts = parcel == null ? 1 : parcel.size();
+    int owed = Math.max(1, parts - answered.query.partsHeld());
+    if (parcel != null
+        && !lane.link.isLossless()
+        && !answered.asker.isAsleep()
+        && (lane.isBroadcast() || Window.isRoomy(lane)))
+      owed += (int) Math.round(SPARE_SHARE * owed + Math.sqrt(owed));
+    if (!isPaid && !affords(lane, owed * (PART_OVERHEAD_BYTES + answer.length / parts))) return;
     boolean overtakes =
         (answered.query.urgent() || parts == 1)
             && !lane.isBroadcast()
             && lane.queuedBytes(Priority.LIVE) < 4_000;
-    for (int i = 0; i < parts && parts <= Item.Reply.PARTS_MAX; i++) {
-      if (answered.query.holds(i)) continue;
-      byte[] part = Arrays.copyOfRange(answer, i * size, Math.min(answer.length, (i + 1) * size));
+    for (; owed > 0 && parts <= Item.Reply.PARTS_MAX; owed--) {
+      int i = answered.partsSent++ % Parcel.SHARES_MAX;
+      byte[] part = parcel == null ? answer : parcel.share(i);
       lane.send(
           overtakes ? Priority.LIVE : Priority.RECONCILIATION,
           new Item.Reply(answered.asker.address(), answered.query.tag(), i, parts, part));

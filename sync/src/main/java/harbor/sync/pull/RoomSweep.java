@@ -28,7 +28,9 @@ final class RoomSweep extends Sweep {
   private static final int REPAIR_MAX = 8;
 
   private static final int LISTED_ON_BLUETOOTH = 300;
-  private static final int LISTED_ON_A_NETWORK = 1_000;
+
+  /** No more are given, since each is read for its needs. */
+  static final int LISTED_ON_A_NETWORK = 1_000;
 
   private final Means means;
   private final Scout scout;
@@ -50,7 +52,7 @@ final class RoomSweep extends Sweep {
       int topic,
       @Nullable EventId room,
       boolean pressing) {
-    super(means, source, reach, topic);
+    super(means, source, reach, topic, new Stretch(Range.ALL, 0, 0));
     this.means = means;
     this.scout = new Scout(means, topic);
     this.room = room;
@@ -120,7 +122,7 @@ final class RoomSweep extends Sweep {
   }
 
   private boolean isLeftToReconciliation() {
-    return hasOpened() && !means.host().isPartial() && means.host().isReconciling();
+    return hasOpened() && !means.host().isPartial() && means.host().isSweepingBacklog();
   }
 
   @Override

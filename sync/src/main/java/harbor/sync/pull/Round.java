@@ -47,13 +47,17 @@ abstract class Round {
     return fetch.awaitedCount();
   }
 
+  final boolean hasFailed() {
+    return failed || fetch.missed() >= missedMax();
+  }
+
   /** A few events that can never be had must not hold up the rest. */
-  boolean hasFailed() {
-    return failed || fetch.missed() >= Pull.BEHIND_FROM;
+  int missedMax() {
+    return Pull.BEHIND_FROM;
   }
 
   /** Whether every answer came from a node that keeps the topic whole. */
-  final boolean isVouchedFor() {
+  public final boolean isVouchedFor() {
     return whole;
   }
 
@@ -77,6 +81,10 @@ abstract class Round {
 
   final void fail() {
     failed = true;
+  }
+
+  final int unansweredCount() {
+    return unanswered;
   }
 
   final boolean isAsking() {

@@ -1,11 +1,13 @@
 package harbor.sync.pull;
 
 import harbor.sync.frame.Item;
+import harbor.sync.lane.Doubt;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -14,12 +16,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /** The events of one urgency that are to come from one neighbour, and the asking for them. */
 final class Supply {
   private static final int GET_OVERHEAD_BYTES = 16;
   private static final int HINTS_PER_GET_MAX = 300;
   private static final int TRIES_MAX = 6;
+  private static final int SHORT_MAX = 12;
+  private static final int FUTILE_PER_REQUEST_MAX = 4;
 
   /** A connection loses nothing, so silence means a jam further on, or a peer that lies. */
   private static final long URGENT_STALL_MILLIS = 10_000;
@@ -29,9 +34,20 @@ final class Supply {
   /** A source must not hold an event back for ever by bringing others. */
   private static final int STALLS_PER_EVENT = 4;
 
+  /**
+   * A source whose reserve is spent answers only what a request pays for: a message, for so many.
+   */
+  private static final int COPIES_THAT_PAY = 12;
+
+  private static final int CREDIT_PER_GAIN = 3;
+  private static final int CREDIT_MAX = 300;
+
   private static final class Request {
     long askedAt;
     int tries;
+
+    /** The tries that have had their time. */
+    int failures;
   }
 
   final Neighbour source;
@@ -42,6 +58,12 @@ final class Supply {
   private final Set<Integer> queued = new LinkedHashSet<>();
   private final Map<Integer, Request> owed = new LinkedHashMap<>();
   private long progressAt;
+  private boolean hasDelivered;
+
+  /**
+   * How many more requests may pay. Made-up names must not set that off, so only events earn it.
+   */
+  private int credit;
 
   /** When the latest request was made that has been answered at the first try. */
   private long answeredUpTo = Timers.LONG_AGO;
@@ -49,6 +71,7 @@ final class Supply {
   Supply(Neighbour source, boolean urgent, Timers timers) {
     this.source = source;
     this.urgent = urgent;
+    this.credit = source.lane.doubt.isRaised() ? 0 : CREDIT_MAX / 6;
     this.timers = timers;
     this.window = new Window(source.lane, timers, urgent);
     this.progressAt = timers.now();
@@ -73,6 +96,11 @@ final class Supply {
     return owed.containsKey(hint);
   }
 
+  boolean wasAskedInVain(int hint) {
+    Request request = owed.get(hint);
+    return request != null && request.tries > 2;
+  }
+
   void remove(int hint) {
     queued.remove(hint);
     owed.remove(hint);
@@ -82,12 +110,19 @@ final class Supply {
     Request request = owed.get(hint);
     if (request == null) return;
     window.delivered();
+    hasDelivered = true;
+    credit = Math.min(CREDIT_MAX, credit + CREDIT_PER_GAIN);
     progressAt = timers.now();
     if (request.tries == 1) answeredUpTo = Math.max(answeredUpTo, request.askedAt);
   }
 
   boolean isEmpty() {
     return queued.isEmpty() && owed.isEmpty();
+  }
+
+  /** Whether all of it takes a fraction of a second. */
+  boolean isShort() {
+    return queued.size() + owed.size() <= SHORT_MAX;
   }
 
   long idleMillis() {
@@ -118,8 +153,10 @@ final class Supply {
    * Asks again for what was lost, and returns what it has given up.
    *
    * @param isMending a parcel from the source is still being completed
+   * @param isDiverted whether another has named the event, and can be asked instead
+   * @param isBegun whether a part of it has come, and the rest is being asked for
    */
-  List<Integer> review(boolean isMending) {
+  List<Integer> review(boolean isMending, IntPredicate isDiverted, IntPredicate isBegun) {
     Lane lane = source.lane;
     long roundTrip = lane.bulkRoundTripMillis();
     long stall = (urgent ? URGENT_STALL_MILLIS : BACKFILL_STALL_MILLIS) + TRIES_MAX * roundTrip;
@@ -134,35 +171,73 @@ final class Supply {
     List<Integer> lost = new ArrayList<>();
     // What keeps the source busy may be another backlog, which no page should wait for.
     boolean mayBeComing = (isMending || source.isBacklogged()) && !(urgent && Window.isRoomy(lane));
-    boolean isQuiet =
-        timers.since(progressAt) > (mayBeComing ? TRIES_MAX * roundTrip : roundTrip / 4);
+    long comingMax = roundTrip * (isShort() && !source.isBacklogged() ? TRIES_MAX / 2 : TRIES_MAX);
+    boolean isQuiet = timers.since(progressAt) > (mayBeComing ? comingMax : roundTrip / 4);
+    int triesMax =
+        lane.isBroadcast()
+            ? lane.doubt.tries(2 * TRIES_MAX) + (hasDelivered ? 2 : 0)
+            : 2 * TRIES_MAX;
+    int backOffMax = hasDelivered ? 2 : triesMax;
+    boolean hasEnded = !isMending && !source.gaveCatchUpWithin(roundTrip / 2);
     owed.forEach(
         (hint, request) -> {
           long waited = timers.since(request.askedAt);
           long patience =
-              roundTrip * (urgent && Window.isRoomy(lane) ? 5 : 4 + 4L * request.tries) / 4;
+              roundTrip
+                  * (urgent && Window.isRoomy(lane)
+                      ? 5
+                      : 4 + 4L * Math.min(request.tries, backOffMax))
+                  / 4;
           boolean isLost =
               lane.isBroadcast()
                   && waited > patience
                   && (isQuiet || (!isMending && request.askedAt + roundTrip < answeredUpTo));
-          if (waited > STALLS_PER_EVENT * stall || (isLost && request.tries == 2 * TRIES_MAX))
+          if (isLost && hasEnded && isDiverted.test(hint)) hopeless.add(hint);
+          else if (waited > STALLS_PER_EVENT * stall || (isLost && request.tries >= triesMax))
             hopeless.add(hint);
-          else if (isLost) lost.add(hint);
+          else if (isLost
+              && (urgent || !lane.isBroadcast() || !isBegun.test(hint) || waited > 2 * patience))
+            lost.add(hint);
         });
     request(lost);
     return hopeless;
   }
 
   private void request(List<Integer> hints) {
+    Lane lane = source.lane;
+    List<Integer> first = new ArrayList<>();
+    List<Integer> paying = new ArrayList<>();
+    List<Integer> plain = new ArrayList<>();
+    int futile = 0;
+
     for (int hint : hints) {
       Request request = Objects.requireNonNull(owed.get(hint));
       request.askedAt = timers.now();
-      request.tries++;
+      if (++request.tries == 1 || !lane.isBroadcast() || source.isBacklogged()) {
+        first.add(hint);
+        continue;
+      }
+      if (request.failures++ % 2 == (isShort() ? 0 : 1)) plain.add(hint);
+      if (!hasDelivered
+          && request.failures == Doubt.TRIES_BEFORE_FUTILE
+          && futile++ < FUTILE_PER_REQUEST_MAX) lane.doubt.noteFutile();
+      paying.addAll(Collections.nCopies(credit-- > 0 ? COPIES_THAT_PAY : 1, hint));
     }
+    credit = Math.max(0, credit);
+    Function<List<Integer>, Item> get = some -> new Item.Get(source.address(), urgent, some);
+    // A lost request for a backlog is noticed only when all the rest has come.
     send(
-        source.lane,
-        hints,
-        Window.isRoomy(source.lane),
-        some -> new Item.Get(source.address(), urgent, some));
+        lane,
+        first,
+        Window.isRoomy(lane) || (lane.isBroadcast() && first.size() >= Pull.BEHIND_FROM),
+        get);
+
+    // Parcels that fail may have been poisoned, and the last few events are cheap to get twice.
+    send(
+        lane,
+        plain,
+        false,
+        some -> new Item.Want(source.address(), some, List.of(), true, Item.Manner.INSISTENT));
+    send(lane, paying, false, get);
   }
 }

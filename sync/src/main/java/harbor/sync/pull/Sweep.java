@@ -7,17 +7,20 @@ import harbor.sync.held.RoomHints;
 import harbor.sync.lane.Neighbour;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One comparison of a topic with one source, from its newest events to its oldest. Power sums show
- * a small difference at once. A range in which much is missing is listed, and any other is halved.
+ * One comparison of a topic with one source. Power sums show a small difference at once. A range in
+ * which much is missing is listed, and any other is divided. A room goes from its newest events to
+ * its oldest, and the whole store the other way.
  */
 abstract class Sweep extends Round {
 
@@ -28,6 +31,10 @@ abstract class Sweep extends Round {
   private static final int LISTED_PER_NEWS = 8;
 
   private static final int LISTED_MIN = 48;
+
+  /** What a part is cut to hold. By chance some get twice as many, which their sums still show. */
+  private static final int DIFFERENCES_PER_PART = 20;
+
   private static final int OFFERS_AT_ONCE = 4;
   private static final int OFFERED_MAX = 4_096;
 
@@ -40,7 +47,9 @@ abstract class Sweep extends Round {
   record Stretch(Range range, int lead, int differences) {}
 
   final int topic;
-  private final ArrayDeque<Stretch> stretches = new ArrayDeque<>();
+  private final Range whole;
+  private final boolean isOldestFirst;
+  private final Queue<Stretch> stretches;
   private final ArrayDeque<Integer> surplus = new ArrayDeque<>();
 
   /** Whether the last listing had authors that were new here. */
@@ -50,10 +59,17 @@ abstract class Sweep extends Round {
   private int countAtStart;
   private int offered;
 
-  Sweep(Means means, Neighbour source, int reach, int topic) {
+  /** The most names that the open questions may bring. */
+  private int namesAsked;
+
+  Sweep(Means means, Neighbour source, int reach, int topic, Stretch all) {
     super(means, source, reach);
     this.topic = topic;
-    stretches.add(new Stretch(Range.ALL, 0, 0));
+    this.whole = all.range;
+    this.isOldestFirst = topic == Question.STORE;
+    Comparator<Stretch> byAge = Comparator.comparingLong(each -> each.range.from());
+    this.stretches = new PriorityQueue<>(isOldestFirst ? byAge : byAge.reversed());
+    stretches.add(all);
   }
 
   /** Whether something else must come before this stretch. It may begin that. */
@@ -64,6 +80,15 @@ abstract class Sweep extends Round {
 
   int listedMin() {
     return LISTED_MIN;
+  }
+
+  int questionsAtOnce() {
+    return 1;
+  }
+
+  /** See {@link Question.Compare}. */
+  long checkOf(Range range) {
+    return 0;
   }
 
   abstract boolean isUrgent(Stretch stretch);
@@ -77,20 +102,23 @@ abstract class Sweep extends Round {
   @Override
   boolean advance() {
     int awaited = fetch.review();
-    if (isAsking()) return false;
-    for (int i = 0; i < OFFERS_AT_ONCE && !hasFailed() && !surplus.isEmpty(); i++) offer();
+    if (unansweredCount() >= (hasFailed() ? 1 : questionsAtOnce())) return false;
     if (hasFailed()) {
       fetch.cancel();
       return true;
     }
+    int free = questionsAtOnce() - unansweredCount();
+    for (int i = 0; i < OFFERS_AT_ONCE && !surplus.isEmpty(); i++) offer();
     if (stretches.isEmpty()) return awaited == 0 && !isAsking();
     RoomHints mine = local.rooms.of(topic);
-    boolean isKnown = local.rooms.knows(topic);
-    if (mine == null && isKnown) return false;
-    if (putsOff(stretches.element(), mine)) return false;
+    if ((mine == null && local.rooms.knows(topic)) || putsOff(stretches.element(), mine))
+      return false;
+    int ahead = Window.isRoomy(source.lane) ? 2 * listedMax() : listedMax() / 2;
     if (mine == null) fail();
-    else if (awaited < (Window.isRoomy(source.lane) ? 2 * listedMax() : listedMax() / 2))
-      compare(stretches.element(), mine);
+    else
+      for (;
+          free > 0 && !stretches.isEmpty() && awaited < ahead && namesAsked < listedMax();
+          free--) compare(stretches.remove(), mine);
     return false;
   }
 
@@ -116,41 +144,83 @@ abstract class Sweep extends Round {
 
   private void compare(Stretch stretch, RoomHints mine) {
     int count = mine.count(stretch.range);
-    boolean opens = !opened;
     long needed =
         stretch.differences == 0
             ? OPENING_SUMS
             : stretch.differences * 5L / 4 + (stretch.lead == 0 ? OPENING_SUMS : SPARE_SUMS);
     boolean fitsSums = stretch.differences < Question.Compare.SUMS_MAX;
-    boolean lists =
-        count <= (long) LISTED_PER_NEWS * stretch.differences && (!fitsSums || count < needed);
-    if (!fitsSums && !lists && halve(stretch, mine)) return;
-    int sums = fitsSums && !lists ? (int) Math.min(needed, Question.Compare.SUMS_MAX) : 1;
-    int listed =
-        fitsSums && !lists
-            ? 0
-            : (int)
-                Math.min(
-                    listedMax(), Math.max(listedMin(), stretch.differences + (long) SPARE_SUMS));
+    boolean lists = isWorthListing(stretch, count) && (!fitsSums || count < needed);
+    if (!fitsSums && !lists && divide(stretch, mine)) compare(stretches.remove(), mine);
+    else if (fitsSums && !lists)
+      ask(stretch, mine, (int) Math.min(needed, Question.Compare.SUMS_MAX), 0);
+    // Once the lane's reserve is spent, only a long question pays for its answer.
+    else
+      ask(
+          stretch,
+          mine,
+          isOldestFirst && source.lane.isBroadcast() ? Question.Compare.SUMS_MAX : 1,
+          namesToList(stretch, count));
+  }
+
+  /** A listing from the start would begin with just what one who is half way through holds. */
+  private boolean isWorthListing(Stretch stretch, int count) {
+    long shared = (long) count + Math.min(0, stretch.lead);
+    int sharedMax = stretch.range.equals(whole) ? listedMax() / 4 : listedMax();
+    return shared <= (long) LISTED_PER_NEWS * stretch.differences
+        && (!isOldestFirst || shared <= sharedMax);
+  }
+
+  private int namesToList(Stretch stretch, int count) {
+    // A digest leaves out the newest events, and a second listing for those would end up last.
+    long wanted =
+        isOldestFirst
+            ? 2L * ((long) stretch.differences + count)
+            : (long) stretch.differences + SPARE_SUMS;
+    return (int) Math.min(listedMax(), Math.max(listedMin(), wanted));
+  }
+
+  private void ask(Stretch stretch, RoomHints mine, int sums, int listed) {
+    Range range = stretch.range;
+    int count = mine.count(range);
+    boolean opens = !opened;
     boolean urgent = isUrgent(stretch);
     if (opens) countAtStart = count;
-    List<Integer> said = mine.sums(stretch.range, sums).first(sums);
+    namesAsked += listed;
     ask(
         new Question.Compare(
-            topic, stretch.range, count, said, listed, lacksNeeds && wantsNeeds(stretch, count)),
+            topic,
+            range,
+            count,
+            mine.sums(range, sums).first(sums),
+            listed,
+            lacksNeeds && wantsNeeds(stretch, count),
+            checkOf(range)),
         urgent,
         answer -> {
-          stretches.remove();
+          namesAsked -= listed;
           opened = true;
           if (opens) noteCount(answer.count());
           RoomHints now = local.rooms.of(topic);
-          if (now == null) fail();
+          if (now == null || !heeds(stretch, answer)) fail();
           else if (answer.form() == Answer.Form.DIFFERENCE) settle(stretch, answer, now, urgent);
           else if (answer.form() == Answer.Form.LISTING) read(stretch, answer, now, urgent);
+          else if (answer.form() == Answer.Form.TWINS) seekTwins(stretch, now);
           else if (answer.form() == Answer.Form.UNKNOWN && listed == 0)
             narrow(stretch, answer, count, sums);
           else if (answer.form() != Answer.Form.SAME) fail();
         });
+  }
+
+  /** Sees every answer first. Returns whether the sweep is to go on. */
+  boolean heeds(Stretch stretch, Answer answer) {
+    return answer.form() != Answer.Form.TWINS;
+  }
+
+  /** Each side holds another event under one hint. Once few are left, all of them are fetched. */
+  private void seekTwins(Stretch stretch, RoomHints mine) {
+    int count = mine.count(stretch.range);
+    if (count <= questionsAtOnce() || !cut(stretch.range, questionsAtOnce(), 0, mine))
+      order(List.of(), mine.in(stretch.range), false, true);
   }
 
   private void narrow(Stretch stretch, Answer answer, int count, int sums) {
@@ -159,24 +229,44 @@ abstract class Sweep extends Round {
     if (!answer.whole() && lead < -Question.Compare.SUMS_MAX) return;
     int beyondSums =
         sums > OPENING_SUMS ? Math.min(3 * sums, sums + Question.Compare.SUMS_MAX / 2) : sums;
-    stretches.push(new Stretch(stretch.range, lead, Math.max(Math.abs(lead), beyondSums)));
+    stretches.add(new Stretch(stretch.range, lead, Math.max(Math.abs(lead), beyondSums)));
   }
 
   /** What is missing is most likely the newest, so the first cut is near the end. */
-  private boolean halve(Stretch stretch, RoomHints mine) {
+  private boolean divide(Stretch stretch, RoomHints mine) {
     Range range = stretch.range;
-    boolean isFirst = range.equals(Range.ALL) && stretch.lead == stretch.differences;
-    // Where the counts hide them, the differences are most likely spread evenly.
-    int each = Math.abs(stretch.lead) < stretch.differences ? stretch.differences / 2 : 0;
-    int count = mine.count(range);
-    Range newer =
-        mine.tail(
-            range, Math.max(1, isFirst ? Math.min(count / 2, stretch.differences) : count / 2));
+    if (!range.equals(whole) || !(isOldestFirst || stretch.lead == stretch.differences)) {
+      int parts =
+          Math.max(
+              2, Math.min(questionsAtOnce(), 1 + (stretch.differences - 1) / DIFFERENCES_PER_PART));
+      int each = stretch.differences / parts;
+      if (each <= DIFFERENCES_PER_PART) return cut(range, parts, each * 3 / 2, mine);
+      // Where the counts hide them, the differences are most likely spread evenly.
+      return cut(range, parts, Math.abs(stretch.lead) < stretch.differences ? each : 0, mine);
+    }
+    int newest =
+        isOldestFirst
+            ? (int) Math.min(2L * stretch.differences, listedMax() / 2)
+            : stretch.differences;
+    Range newer = mine.tail(range, Math.max(1, Math.min(mine.count(range) / 2, newest)));
     if (newer.from() == range.from()) return false;
-    stretches.remove();
-    stretches.push(new Stretch(new Range(range.from(), newer.from() - 1), 0, each));
-    stretches.push(new Stretch(newer, stretch.lead, isFirst ? stretch.differences : each));
-    compare(stretches.element(), mine);
+    stretches.add(new Stretch(new Range(range.from(), newer.from() - 1), 0, 0));
+    stretches.add(new Stretch(newer, stretch.lead, stretch.differences));
+    return true;
+  }
+
+  /** Into equal parts, each with so many differences. Returns false if it cannot be cut. */
+  private boolean cut(Range range, int parts, int differences, RoomHints mine) {
+    int share = Math.max(1, mine.count(range) / parts);
+    List<Range> cuts = new ArrayList<>();
+    for (Range rest = range; ; ) {
+      Range newest = cuts.size() == parts - 1 ? rest : mine.tail(rest, share);
+      cuts.add(newest);
+      if (newest.from() == rest.from()) break;
+      rest = new Range(rest.from(), newest.from() - 1);
+    }
+    if (cuts.size() == 1) return false;
+    for (Range part : cuts) stretches.add(new Stretch(part, 0, differences));
     return true;
   }
 
@@ -186,31 +276,42 @@ abstract class Sweep extends Round {
     int expected = answer.count() + answer.lacks().size() - answer.names().size();
     if (mine.count(stretch.range) > expected) lacking.removeAll(mine.among(stretch.range, lacking));
     order(answer.needs(), lacking, urgent, spreads(stretch, answer));
-    noteSurplus(mine.among(stretch.range, answer.lacks()));
+    List<Integer> onlyHere = mine.among(stretch.range, answer.lacks());
+    noteSurplus(onlyHere.size(), onlyHere);
   }
 
   private void read(Stretch stretch, Answer listing, RoomHints mine, boolean urgent) {
     Range range = stretch.range;
-    if (!range.contains(listing.from())
-        || (listing.from() > range.from() && listing.names().size() < LISTED_MIN)) {
+    List<Integer> names = listing.names();
+    boolean isAll = listing.from() == (isOldestFirst ? range.to() : range.from());
+    if (!range.contains(listing.from()) || (!isAll && names.size() < LISTED_MIN / 2)) {
       fail();
       return;
     }
-    List<Integer> here = mine.in(new Range(listing.from(), range.to()));
-    List<Integer> lacking = without(listing.names(), here);
-    List<Integer> onlyHere = without(here, listing.names());
+    Range listed =
+        isOldestFirst
+            ? new Range(range.from(), listing.from())
+            : new Range(listing.from(), range.to());
+    // One who lacks so much is offered nothing, and has to ask.
+    boolean isFarAhead = mine.count(listed) > names.size() + OFFERED_MAX && isOldestFirst;
+    List<Integer> here = isFarAhead ? mine.among(listed, names) : mine.in(listed);
+    List<Integer> lacking = without(names, here);
+    List<Integer> onlyHere = without(here, names);
+    if (isOldestFirst) {
+      Collections.reverse(lacking);
+      Collections.reverse(onlyHere);
+    }
     lacksNeeds &=
         listing.needs().size() < LISTED_MIN
             || !listing.needs().stream().allMatch(local.held::hasHint);
+    noteSurplus(mine.count(listed) - names.size() + lacking.size(), onlyHere);
     order(listing.needs(), lacking, urgent, spreads(stretch, listing));
-    noteSurplus(onlyHere);
-    if (listing.from() == range.from()) return;
-    Range rest = new Range(range.from(), listing.from() - 1);
-    int lead = Math.max(0, listing.count() - listing.names().size()) - mine.count(rest);
+    if (isAll) return;
+    Range rest = range.without(listed).get(0);
+    int lead = Math.max(0, listing.count() - names.size()) - mine.count(rest);
     // Where each lacks some of the other's, the counts hide it. The rest is most likely alike.
-    long hidden =
-        2L * Math.min(lacking.size(), onlyHere.size()) * mine.count(rest) / listing.names().size();
-    stretches.push(
+    long hidden = 2L * Math.min(lacking.size(), onlyHere.size()) * mine.count(rest) / names.size();
+    stretches.add(
         new Stretch(rest, lead, (int) Math.min(Integer.MAX_VALUE, Math.abs(lead) + hidden)));
   }
 
@@ -223,19 +324,30 @@ abstract class Sweep extends Round {
     return rest;
   }
 
-  private void order(List<Integer> needs, List<Integer> lacking, boolean urgent, boolean spreads) {
+  void order(List<Integer> needs, List<Integer> lacking, boolean urgent, boolean spreads) {
     if (lacking.isEmpty()) return;
     fetch.addLacking(needs, source, urgent, false);
     for (int hint : lacking) fetch.add(hint, source, urgent, spreads);
   }
 
-  /** What has only just come here is most likely on its way there too. */
-  private void noteSurplus(Collection<Integer> hints) {
-    if (hints.isEmpty()) return;
-    Set<Integer> news =
-        new HashSet<>(local.held.newsWithin(3_000 + 2L * source.lane.roundTripMillis()));
+  /** The source lacks so many. Those that have only just come here are most likely on their way. */
+  private void noteSurplus(int count, List<Integer> hints) {
+    if (count == 0) return;
+    List<Integer> old = new ArrayList<>(hints);
+    old.removeAll(new HashSet<>(local.held.newsWithin(newsMillis())));
+    offerLater(count - hints.size() + old.size(), old);
+  }
+
+  long newsMillis() {
+    return 3_000 + 2L * source.lane.roundTripMillis();
+  }
+
+  /**
+   * @param count how many the source lacks. The hints may be fewer
+   */
+  void offerLater(int count, List<Integer> hints) {
     for (int hint : hints) {
-      if (news.contains(hint) || offered++ >= OFFERED_MAX) continue;
+      if (offered++ >= OFFERED_MAX) return;
       surplus.add(hint);
       if (local.held.isShared(hint)) surplus.add(hint);
     }

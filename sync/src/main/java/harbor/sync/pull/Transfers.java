@@ -81,6 +81,10 @@ final class Transfers {
     return orders.isEmpty();
   }
 
+  int count() {
+    return orders.size();
+  }
+
   /** Whether the event is on order for this node itself. */
   boolean awaits(int hint) {
     Order order = orders.get(hint);
@@ -179,7 +183,8 @@ final class Transfers {
           && !get.urgent()
           && lane.isStillDelivering(hint)) continue;
       boolean isHeld = !wasWrong && local.held.hasHint(hint);
-      if (isHeld && (goesInParcels(lane) || local.proofs.markers().contains(hint))) {
+      if (isHeld
+          && (goesInParcels(lane) || lane.isStream() || local.proofs.markers().contains(hint))) {
         forParcels.add(hint);
       } else if (wasWrong || !sendAtHand(hint, asker, get.urgent())) {
         if (source == null || !canForward || !forward(hint, source, asker, get.urgent()))
@@ -238,7 +243,8 @@ final class Transfers {
 
   void review() {
     for (Supply supply : new ArrayList<>(supplies.values()))
-      if (!supply.isEmpty()) giveUp(supply.review(host.awaitsParcel(supply.source)));
+      if (!supply.isEmpty())
+        giveUp(supply.review(host.awaitsParcel(supply.source), this::isDiverted, host::isFetching));
     supplies.values().removeIf(supply -> supply.idleMillis() > SUPPLY_MEMORY_MILLIS);
     ask();
   }
@@ -250,6 +256,11 @@ final class Transfers {
     return !supplies.isEmpty() || !sources.isEmpty();
   }
 
+  private boolean isDiverted(int hint) {
+    Order order = orders.get(hint);
+    return order != null && order.supply.source != order.origin;
+  }
+
   private boolean forward(int hint, Neighbour source, Neighbour asker, boolean urgent) {
     if (orderCounts.getOrDefault(asker.lane, 0) >= ORDERS_PER_LANE_MAX) return false;
     if (order(hint, source, urgent).askers.put(asker, urgent) == null)
@@ -259,7 +270,10 @@ final class Transfers {
 
   private Order order(int hint, Neighbour source, boolean urgent) {
     Order order = orders.get(hint);
-    if (order != null && (!urgent || order.supply.urgent || order.supply.isAsked(hint)))
+    // Whoever names an event first may have left, or may lie.
+    boolean isStuck =
+        order != null && order.supply.source != source && order.supply.wasAskedInVain(hint);
+    if (order != null && !isStuck && (!urgent || order.supply.urgent || order.supply.isAsked(hint)))
       return order;
     if (order == null) order = new Order(supplyOf(source, urgent));
     orders.put(hint, order);
@@ -283,7 +297,10 @@ final class Transfers {
     for (Supply supply : supplies.values()) {
       Supply ahead = supply.urgent ? null : supplies.get(new Key(supply.source, true));
       // Parcels leave in the order in which they were packed, so backfill would hold up a page.
-      if (ahead == null || ahead.isEmpty() || !goesInParcels(supply.source.lane)) supply.ask();
+      if (ahead == null
+          || ahead.isEmpty()
+          || supply.isShort()
+          || !goesInParcels(supply.source.lane)) supply.ask();
     }
   }
 

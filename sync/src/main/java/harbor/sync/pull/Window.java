@@ -25,7 +25,7 @@ final class Window {
   private static final int NETWORK_MAX = 2_048;
 
   /** Each event goes ten times to a phone that hardly listens. */
-  private static final int ASLEEP_MAX = 8;
+  private static final int ASLEEP_MAX = 24;
 
   /** A channel that a few phones can jam carries only a few events a second. */
   private static final int JAMMED_MAX = 2;
@@ -70,7 +70,7 @@ final class Window {
   private int sizeMax() {
     if (lane.isAsleep()) return ASLEEP_MAX;
     if (lane.channel.wasLatelyJammed() && !lane.link.isInDenseCrowd()) return JAMMED_MAX;
-    if (lane.isHurried()) return NETWORK_MAX;
+    if (lane.isHurried()) return NETWORK_MAX * (lane.isStream() ? 2 : 1);
     if (lane.isBroadcast() && lane.isSlow()) return BLUETOOTH_MAX / 2;
     return BLUETOOTH_MAX * Math.max(1, Math.min(6, lane.roundTripMillis() / 350));
   }

@@ -8,9 +8,6 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Standing;
 import harbor.sync.time.Fading;
 import harbor.sync.time.Timers;
-import java.util.Collection;
-import java.util.HashSet;
-import java.util.Set;
 
 /**
  * Which differences between two stores are mended. A server gets all that it lacks. A phone gets it
@@ -45,9 +42,7 @@ public final class Appetites {
   private static final int MISSED_PER_HEARD = 4;
 
   private static final int CROWD_FROM = 16;
-  private static final int LISTINGS_FROM = 100;
   private static final long REFILL_MILLIS = 120_000;
-  private static final long LISTINGS_MEMORY_MILLIS = 60_000;
   private static final long ABANDONED_MILLIS = 300_000;
 
   private final Local local;
@@ -70,11 +65,6 @@ public final class Appetites {
   /** How much talk it has stored since it last had to do without other rooms. */
   private int keptUpWith;
 
-  /** What listings have lately shown phones to lack. */
-  private Set<Integer> listed = Set.of();
-
-  private long listedAt = Timers.LONG_AGO;
-
   public Appetites(Local local, Air air) {
     this.local = local;
     this.air = air;
@@ -85,6 +75,15 @@ public final class Appetites {
   /** Whether it lacks events on purpose, so that digests do not vouch for its own rooms. */
   public boolean isPartial() {
     return partial || air.isFed();
+  }
+
+  public boolean hasMissed() {
+    return hasMissed;
+  }
+
+  /** To be level with one who lacks events on purpose vouches for no room. */
+  void noteLevelWithPartial() {
+    partial |= !local.isServer;
   }
 
   /** An old event of a room that this node does not want has come. */
@@ -133,15 +132,7 @@ public final class Appetites {
     return isPartial() || 2L * count * air.copies(lane) >= COPIES_MAX;
   }
 
-  /** Whether to list a whole store would cost two phones more than what they may mend is worth. */
-  boolean allowsOnlySketches(Neighbour neighbour) {
-    return !local.isServer
-        && !neighbour.saysServer()
-        && (limit(neighbour) < LISTINGS_FROM
-            || (isPartial() && neighbour.lane.link.isInDenseCrowd()));
-  }
-
-  boolean hasAbandoned(Neighbour neighbour) {
+  private boolean hasAbandoned(Neighbour neighbour) {
     return local.timers.since(neighbour.standing().abandonedAt) < ABANDONED_MILLIS;
   }
 
@@ -149,10 +140,6 @@ public final class Appetites {
   void abandon(Neighbour neighbour, Range range) {
     neighbour.standing().abandonedAt = local.timers.now();
     neighbour.standing().abandonedTo = range.from();
-  }
-
-  void heard(Item.Appetite appetite, Neighbour neighbour) {
-    neighbour.standing().appetite = appetite;
   }
 
   /** Whether to look into a range in which the neighbour holds so many more events, or fewer. */
@@ -164,26 +151,10 @@ public final class Appetites {
     return Math.max(1, Math.abs(deficit)) <= limit(neighbour);
   }
 
-  /**
-   * Counts can be near and stores far apart, which only listings show. Returns whether all that
-   * those have lately shown a phone to lack is still little enough.
-   */
-  boolean admits(
-      Neighbour neighbour, Range range, Set<Integer> lacking, Collection<Integer> surplus) {
-    Standing standing = neighbour.standing();
-    if (local.timers.since(listedAt) > LISTINGS_MEMORY_MILLIS) {
-      listed = new HashSet<>();
-      listedAt = local.timers.now();
-    }
-    int limit = limit(neighbour) + Math.min((int) taken.count(), Item.Appetite.EVENTS_MAX);
-    if (listed.size() <= limit) {
-      if (!local.isServer) listed.addAll(lacking);
-      if (!standing.appetite.wantsAll()) listed.addAll(surplus);
-    }
-    if (listed.size() <= limit) return true;
-    listedAt = Timers.LONG_AGO;
-    abandon(neighbour, range);
-    return false;
+  /** Counts can be near and stores far apart. Whether what phones lack is still little enough. */
+  boolean admits(Neighbour neighbour, int lacking, int surplus) {
+    long count = (local.isServer ? 0L : lacking) + (neighbour.saysServer() ? 0 : surplus);
+    return count <= limit(neighbour) + Math.min((int) taken.count(), Item.Appetite.EVENTS_MAX);
   }
 
   void noteMatch(Neighbour neighbour, Range range) {
@@ -192,7 +163,7 @@ public final class Appetites {
     partial &=
         local.held.size() < mostCounted && local.timers.since(mostCountedAt) < ABANDONED_MILLIS;
     hasMissed &= partial;
-    partial |= !local.isServer && neighbour.standing().appetite.hasMissed();
+    if (neighbour.standing().appetite.hasMissed()) noteLevelWithPartial();
     neighbour.standing().apart = false;
     neighbour.standing().hasMatched = true;
   }

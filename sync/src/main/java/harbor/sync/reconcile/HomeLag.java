@@ -1,61 +1,64 @@
 package harbor.sync.reconcile;
 
 import harbor.room.identity.Role;
-import harbor.sync.frame.Range;
+import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.pull.Pull;
+import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
-import java.util.Objects;
-import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Whether the home server holds events that this node lacks. What others say of gaps is soon
  * forgotten, since anyone may lie. The home server's word comes over TLS, so it stands until a
- * {@link Stocktake} with that server, begun afterwards, is done. Every new stream begins one too.
+ * sweep of that server, begun afterwards, has brought all. Every new stream calls for one too.
  */
 public final class HomeLag {
   private static final long REVIEW_MILLIS = 1_000;
+  private static final long RETRY_MAX_MILLIS = 30_000;
+  private static final int OWED_MAX = 4_096;
 
   /** For a comparison that has shown no lack, and does not end. */
   private static final long PATIENCE_MILLIS = 120_000;
 
   private final Local local;
-  private final BiConsumer<Neighbour, Range> ask;
-  private final BooleanSupplier isIdle;
+  private final Pull pull;
+  private final Predicate<Neighbour> sweep;
+  private final Map<Integer, Boolean> owed = new Latest<>(OWED_MAX);
   private final Timers.Alarm review;
   private final boolean atHome;
   private @Nullable Neighbour home;
-  private @Nullable Stocktake stocktake;
-  private @Nullable Pull pull;
   private boolean isLeftToPull;
   private long streamAt;
   private boolean behind;
+  private boolean isProved = true;
+  private long doubtedAt;
+  private long sweptAt = Timers.LONG_AGO;
+  private int tries;
   private Tally tally = Tally.NONE;
 
   /**
-   * @param isIdle whether no question is open and no catch-up is on order
+   * @param sweep begins one with the home server, unless a catch-up is under way. Tells which
    */
-  HomeLag(Local local, BooleanSupplier isIdle, BiConsumer<Neighbour, Range> ask) {
-    this.isIdle = isIdle;
+  HomeLag(Local local, Pull pull, Predicate<Neighbour> sweep) {
+    this.pull = pull;
     this.local = local;
-    this.ask = ask;
+    this.sweep = sweep;
     this.review = local.timers.alarm(this::review);
     this.atHome = local.device.enrolment().badge().role() == Role.HOME;
   }
 
   /** Whether the home server has shown that it holds more, and that is not proved to have come. */
   public boolean isBehind() {
-    return pending() != null && behind;
+    return isPending() && behind;
   }
 
   /** Whether a new stream is open, and has yet to show if this node is behind. */
   public boolean isComparing() {
-    Stocktake pending = pending();
-    return pending != null && hearsHome() && pending.ageMillis() < PATIENCE_MILLIS;
+    return isPending() && hearsHome() && local.timers.since(doubtedAt) < PATIENCE_MILLIS;
   }
 
   /** Whether a stream is open on which the home server has spoken. */
@@ -70,7 +73,8 @@ public final class HomeLag {
 
   /** Whether the home server has named an event that has not come. */
   public boolean lacksNamedEvents() {
-    return stocktake != null && stocktake.isOwedAny();
+    owed.keySet().removeIf(this::isSettled);
+    return !owed.isEmpty();
   }
 
   /** An earlier run was behind. */
@@ -81,7 +85,8 @@ public final class HomeLag {
 
   /** The owner has other proof, or waits no longer. */
   public void clear() {
-    stocktake = null;
+    isProved = true;
+    owed.clear();
     behind = false;
     isLeftToPull = false;
     tally = Tally.NONE;
@@ -89,7 +94,7 @@ public final class HomeLag {
 
   /** Catch-up can come before any count. */
   public void fedBy(Neighbour speaker) {
-    if (isHome(speaker) && !behind) fallBehind().reopen(Range.ALL);
+    if (isHome(speaker) && !behind) fallBehind();
   }
 
   void heard(Neighbour speaker) {
@@ -98,55 +103,67 @@ public final class HomeLag {
     home = speaker;
     streamAt = local.timers.now();
     isLeftToPull = false;
-    begin();
+    sweptAt = streamAt;
+    tries = 0;
+    doubt();
   }
 
-  void counted(Tally count, Neighbour speaker) {
-    if (isHome(speaker) && behind && count.saysMoreThan(tally)) tally = count;
+  void counted(Item.Summary summary, Neighbour speaker) {
+    if (!isHome(speaker)) return;
+    for (Item.Digest digest : summary.digests())
+      if (digest.count() > local.held.count(digest.range())) fallBehind();
+    Tally count = Tally.of(summary);
+    if (behind && count.saysMoreThan(tally)) tally = count;
   }
 
-  void lacksSomeIn(Range range, Neighbour speaker) {
-    if (isHome(speaker)) fallBehind().reopen(range);
+  /**
+   * @param isSwept a sweep has found it, and will not end well without it
+   */
+  void named(int hint, Neighbour speaker, boolean isSwept) {
+    if (!isHome(speaker) || isSettled(hint)) return;
+    owed.put(hint, true);
+    if (isSwept) foundBehind(speaker);
+    else fallBehind();
   }
 
-  void named(int hint, Neighbour speaker) {
-    if (isHome(speaker) && !isSettled(hint)) fallBehind().owe(hint);
+  /** A sweep has shown it, whose own end will be proof enough. */
+  void foundBehind(Neighbour speaker) {
+    long before = doubtedAt;
+    if (isHome(speaker)) fallBehind();
+    doubtedAt = before;
   }
 
-  void prove(Neighbour speaker, Range range, Set<Integer> lacking) {
-    if (isHome(speaker) && stocktake != null) stocktake.prove(range, lacking);
+  /** This node holds all that the speaker held at that time. */
+  void prove(Neighbour speaker, long atMillis) {
+    if (!isHome(speaker)) return;
+    tries = 0;
+    isProved |= atMillis >= doubtedAt;
   }
 
-  /** From now on, the pull gives the proof wherever the whole stores are too far apart. */
-  public void relyOn(Pull rooms) {
-    pull = rooms;
-  }
-
+  /** The whole stores are too far apart, so the sweeps of single rooms give the proof. */
   void waive(Neighbour speaker) {
     if (!isHome(speaker)) return;
-    if (stocktake == null) begin();
-    Objects.requireNonNull(stocktake).waive();
+    if (!isPending()) doubtedAt = local.timers.now();
+    isProved = true;
+    owed.clear();
     isLeftToPull = true;
   }
 
   private boolean awaitsPull() {
-    if (!isLeftToPull || pull == null || home == null || !home.isApart()) return false;
+    if (!isLeftToPull || home == null || !home.isApart()) return false;
     behind |= hearsHome() && pull.isBehind();
     return pull.isBehind() || !hearsHome() || !pull.isSettledSince(streamAt);
   }
 
-  private Stocktake fallBehind() {
-    Stocktake open = stocktake == null ? begin() : stocktake;
+  private void fallBehind() {
     behind = true;
-    review.within(REVIEW_MILLIS);
-    return open;
+    doubt();
   }
 
-  private Stocktake begin() {
-    Stocktake fresh = new Stocktake(local, this::isSettled);
-    stocktake = fresh;
+  private void doubt() {
+    isProved = false;
+    doubtedAt = local.timers.now();
     review.within(REVIEW_MILLIS);
-    return fresh;
   }
 
   /** A void event is never stored, and a home server that is full cannot learn that it is void. */
@@ -154,25 +171,23 @@ public final class HomeLag {
     return local.held.hasHint(hint) || local.spurned.contains(hint);
   }
 
-  private @Nullable Stocktake pending() {
-    if (stocktake != null && stocktake.isDone() && !awaitsPull()) clear();
-    return stocktake;
+  private boolean isPending() {
+    if (!isProved || awaitsPull()) return true;
+    if (behind || isLeftToPull) clear();
+    return false;
   }
 
   private void review() {
-    Stocktake pending = pending();
-    Neighbour server = home;
-    if (pending == null || server == null || !server.lane.isOpen()) return;
-    if (!behind && !isComparing()) return;
+    if (isProved || home == null || !hearsHome() || !(behind || isComparing())) return;
     review.after(REVIEW_MILLIS);
-    pending.persist();
-    if (local.canStore() && isIdle.getAsBoolean())
-      pending
-          .question(server.lane.bulkRoundTripMillis())
-          .ifPresent(range -> ask.accept(server, range));
+    long gap =
+        Math.min(RETRY_MAX_MILLIS, (long) home.lane.bulkRoundTripMillis() * (1 + 5L * tries));
+    if (local.timers.since(sweptAt) < gap || !local.canStore() || !sweep.test(home)) return;
+    sweptAt = local.timers.now();
+    tries++;
   }
 
-  private boolean isHome(Neighbour speaker) {
+  boolean isHome(Neighbour speaker) {
     return !atHome && speaker.lane.isStream();
   }
 }

@@ -25,12 +25,6 @@ final class Stalemates {
     this.timers = timers;
   }
 
-  /** Whether looking into it has had time to work, and has not. */
-  boolean isStubborn(DeviceId speaker, int hintSum) {
-    Looks looks = known.get(new Difference(speaker, hintSum));
-    return looks != null && timers.since(looks.firstAt()) > EAGER_MILLIS / 2;
-  }
-
   /** If so, it counts as looked into. */
   boolean isWorthALook(DeviceId speaker, int hintSum) {
     Difference difference = new Difference(speaker, hintSum);

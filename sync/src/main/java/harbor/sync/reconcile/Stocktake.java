@@ -1,128 +1,74 @@
 package harbor.sync.reconcile;
 
-import harbor.sync.frame.Range;
-import harbor.sync.held.Local;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.function.IntPredicate;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.link.Link;
+import harbor.sync.time.Timers;
+import java.util.EnumMap;
+import java.util.Map;
 
 /**
- * Proof that this node has, since it started, come to hold all that some neighbour on one link
+ * Whether this node has, since it started, come to hold all that some neighbour on each medium
  * does. No node can tell that its disk is an old copy, and counts cannot show it: two events gained
- * hide two lost. So every range must be seen to match, or be listed and what it lacked have come.
+ * hide two lost. So it takes a matching digest of everything, or a sweep.
  */
 final class Stocktake {
-  private static final int RANGES_MAX = 256;
-  private static final int OWED_MAX = 4_096;
+  /** A full neighbour never matches, and a liar need not answer. */
+  private static final long PATIENCE_MILLIS = 120_000;
 
-  /** What was listed may have been made up. After so long with none of it, all is proved anew. */
-  private static final long STALL_MILLIS = 30_000;
+  private static final long MAKE_DO_MILLIS = 30_000;
+  private static final int TRIES_MAX = 5;
 
-  /** For a neighbour who will never match, as a full one. */
-  private static final int FRUITLESS_ASKS_MAX = 5;
+  private final class Proof {
+    final long beganAt = timers.now();
+    long triedAt = beganAt;
+    long heardAt;
+    int tries;
+    boolean isDone;
+  }
 
-  private static final long ABSENCE_MILLIS = 120_000;
+  private final Timers timers;
+  private final Map<Link.Medium, Proof> byMedium = new EnumMap<>(Link.Medium.class);
 
-  private final Local local;
-  private final IntPredicate isSettled;
-  private final long beganAt;
-  private final Set<Integer> owed = new HashSet<>();
-  private List<Range> unproved = List.of(Range.ALL);
-  private long progressAt;
-  private long askedAt;
-  private long heardAt;
-  private int fruitlessAsks;
+  Stocktake(Timers timers) {
+    this.timers = timers;
+  }
 
-  Stocktake(Local local) {
-    this(local, local.held::hasHint);
+  /** Whether to sweep one who has just been heard. Digests come unasked, and are given time to. */
+  boolean callsForSweep(Neighbour neighbour, boolean mayAsk) {
+    Proof proof = on(neighbour);
+    if (proof.isDone || !mayAsk) return false;
+    if (timers.since(proof.heardAt) > PATIENCE_MILLIS) proof.tries = 0;
+    proof.heardAt = timers.now();
+    long gap = (1_000 + 3L * neighbour.lane.bulkRoundTripMillis()) * (1 + proof.tries);
+    if (timers.since(proof.triedAt) < gap || proof.tries == TRIES_MAX) return false;
+    proof.triedAt = timers.now();
+    proof.tries++;
+    return true;
+  }
+
+  /** It holds all that the neighbour does, or all of that which it is to fetch. */
+  void end(Neighbour neighbour) {
+    on(neighbour).isDone = true;
   }
 
   /**
-   * @param isSettled whether the event with a hint is no longer waited for
+   * The neighbour holds too little to prove anything. There may be no other, so that has an end.
    */
-  Stocktake(Local local, IntPredicate isSettled) {
-    this.isSettled = isSettled;
-    this.local = local;
-    this.beganAt = local.timers.now();
-    this.progressAt = beganAt;
-    this.askedAt = beganAt;
+  void makeDo(Neighbour neighbour) {
+    if (timers.since(on(neighbour).beganAt) > MAKE_DO_MILLIS) end(neighbour);
   }
 
-  /** In this range a neighbour holds what this node does, and the {@code lacking} besides. */
-  void prove(Range range, Set<Integer> lacking) {
-    // Names that a liar gave must not outlast an honest neighbour's word on everything.
-    if (range.equals(Range.ALL) && local.timers.since(progressAt) > STALL_MILLIS && !isDone())
-      startAfresh();
-    if (owed.size() + lacking.size() > OWED_MAX && !owed.containsAll(lacking)) return;
-    List<Range> rest = new ArrayList<>();
-    for (Range each : unproved) rest.addAll(each.without(range));
-    if (rest.size() > RANGES_MAX || rest.equals(unproved)) return;
-    unproved = rest;
-    owed.addAll(lacking);
-    if (lacking.isEmpty()) fruitlessAsks = 0;
-    progressAt = local.timers.now();
+  /** Whether one is done, and none is still worth waiting for. */
+  boolean isLevel() {
+    return !isPending() && byMedium.values().stream().anyMatch(proof -> proof.isDone);
   }
 
-  /** What is left is more than this node is to fetch. */
-  void waive() {
-    unproved = List.of();
-    owed.clear();
+  boolean isPending() {
+    return byMedium.values().stream()
+        .anyMatch(proof -> !proof.isDone && timers.since(proof.beganAt) < PATIENCE_MILLIS);
   }
 
-  /** A neighbour has since counted more in this range than this node holds. */
-  void reopen(Range range) {
-    List<Range> rest = new ArrayList<>(List.of(range));
-    for (Range each : unproved) rest.addAll(each.without(range));
-    rest.sort(Comparator.comparingLong(Range::from));
-    unproved = rest.size() > RANGES_MAX ? List.of(Range.ALL) : rest;
-  }
-
-  /** A neighbour has since named an event that this node lacks. */
-  void owe(int hint) {
-    if (owed.size() < OWED_MAX) owed.add(hint);
-    else unproved = List.of(Range.ALL);
-  }
-
-  /** For a neighbour that is worth asking again, after a pause, however often that has failed. */
-  void persist() {
-    if (local.timers.since(askedAt) > STALL_MILLIS) fruitlessAsks = 0;
-  }
-
-  boolean isOwedAny() {
-    if (owed.removeIf(isSettled::test)) progressAt = local.timers.now();
-    return !owed.isEmpty();
-  }
-
-  boolean isDone() {
-    return unproved.isEmpty() && !isOwedAny();
-  }
-
-  /**
-   * What to ask a neighbour who has just been heard. Digests come unasked, and are given time to.
-   */
-  Optional<Range> question(int roundTripMillis) {
-    if (local.timers.since(heardAt) > ABSENCE_MILLIS) fruitlessAsks = 0;
-    heardAt = local.timers.now();
-    long gap = (1_000 + 3L * roundTripMillis) * (1 + fruitlessAsks);
-    if (local.timers.since(askedAt) < gap || fruitlessAsks == FRUITLESS_ASKS_MAX || isDone())
-      return Optional.empty();
-    if (unproved.isEmpty() && local.timers.since(progressAt) > STALL_MILLIS) startAfresh();
-    if (unproved.isEmpty()) return Optional.empty();
-    askedAt = heardAt;
-    fruitlessAsks++;
-    return Optional.of(new Range(unproved.get(0).from(), unproved.get(unproved.size() - 1).to()));
-  }
-
-  private void startAfresh() {
-    owed.clear();
-    unproved = List.of(Range.ALL);
-  }
-
-  long ageMillis() {
-    return local.timers.since(beganAt);
+  private Proof on(Neighbour neighbour) {
+    return byMedium.computeIfAbsent(neighbour.lane.link.medium(), medium -> new Proof());
   }
 }

@@ -10,8 +10,8 @@ import java.util.Optional;
  * large the sets, and wherever the differences lie. Nothing smaller could.
  */
 public final class PowerSums {
-  /** As many as fit the smallest frame. */
-  public static final int SIZE_MAX = 56;
+  /** As many as fit the smallest frame, with their question. */
+  public static final int SIZE_MAX = 40;
 
   private final int[] sums;
 

@@ -68,7 +68,7 @@ class HeldSetTest {
   private void agree(HeldSet held, List<Event> events, Range range) {
     List<Event> inside = events.stream().filter(each -> range.contains(positionOf(each))).toList();
     assertThat(held.count(range)).isEqualTo(inside.size());
-    assertThat(held.hints(range).stream().sorted().toList())
+    assertThat(held.in(range).stream().sorted().toList())
         .isEqualTo(inside.stream().map(each -> each.id().hint()).sorted().toList());
     int salt = random.nextInt(2);
     long sum = inside.stream().mapToLong(each -> setOf(List.of(each)).hash(Range.ALL, salt)).sum();

@@ -7,7 +7,6 @@ import harbor.sync.Shelf;
 import harbor.sync.Tap;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
-import harbor.sync.frame.Range;
 import harbor.sync.held.Local;
 import harbor.sync.link.Link;
 import harbor.sync.time.Timers;
@@ -25,16 +24,13 @@ class SlowLaneTest {
   private final Tap tap = new Tap(Link.Medium.BLUETOOTH, Link.Mode.BROADCAST, FRAME_BYTES);
   private final Local local = new Local(Samples.CY, new Shelf(List.of()), timers, new Random(1));
   private final Lane lane =
-      new Lane(tap, Link.EVERYONE, local, new AnswerBudget(local, tap.mode()));
+      new Lane(new SlowRadio(), Link.EVERYONE, local, new AnswerBudget(local, tap.mode()));
   private final Neighbour ben = lane.crowd.named(Samples.BEN.id());
 
   @BeforeEach
-  void slowDownAndFillTheQueue() {
-    Item listing = new Item.Listing(Range.ALL, 0, 0, List.of(), null, Samples.CY.id());
-    for (int i = 0; i < 20; i++) {
-      pass(300);
-      lane.heard(new Frame(0, Samples.BEN.id(), false, List.of(listing)), FRAME_BYTES);
-    }
+  void fillTheQueue() {
+    pass(6_000);
+    lane.heard(new Frame(0, Samples.BEN.id(), false, List.of()), FRAME_BYTES);
     for (int i = 0; i < 200; i++)
       lane.send(Priority.BULK, new Item.Share(0, 128, i, new byte[480]));
     pass(10);
@@ -77,5 +73,33 @@ class SlowLaneTest {
     long end = timers.now() + millis;
     for (long next = timers.ring(); next <= end; next = timers.ring()) timers.moveTo(next);
     timers.moveTo(end);
+  }
+
+  /** It says that it sends a frame in 250 ms. */
+  private final class SlowRadio implements Link {
+    @Override
+    public Medium medium() {
+      return tap.medium();
+    }
+
+    @Override
+    public Mode mode() {
+      return tap.mode();
+    }
+
+    @Override
+    public int mtu() {
+      return tap.mtu();
+    }
+
+    @Override
+    public int bytesPerSecondMax() {
+      return 4 * FRAME_BYTES;
+    }
+
+    @Override
+    public void send(long peer, byte[] bytes) {
+      tap.send(peer, bytes);
+    }
   }
 }

@@ -242,12 +242,12 @@ class PullTest {
     Tap peer = rig.attach(Link.Medium.BLUETOOTH, Link.Mode.UNICAST, 244);
     Random random = new Random(1);
     for (int second = 0; second < 20; second++) {
-      if (second == 10) peer.sent().removeIf(item -> item instanceof Item.Ask);
+      if (second == 10) peer.sent().removeAll(peer.storeQueries());
       rig.hear(
           peer,
           Samples.BEN,
           new Item.Summary(0, List.of(new Item.Digest(Range.ALL, 3_500, second))));
-      for (Item.Query query : peer.sent(Item.Query.class)) {
+      for (Item.Query query : peer.roomQueries()) {
         List<Integer> madeUp = random.ints(3).boxed().toList();
         Answer lie =
             new Answer(Answer.Form.DIFFERENCE, true, 3, List.of(), madeUp, List.of(), 0, null);
@@ -257,7 +257,7 @@ class PullTest {
       assertThat(rig.sync.isBehind()).isTrue();
     }
     assertThat(peer.sent(Item.Get.class)).isNotEmpty();
-    assertThat(peer.sent(Item.Ask.class)).isNotEmpty();
+    assertThat(peer.storeQueries()).isNotEmpty();
   }
 
   @Test

@@ -7,6 +7,7 @@ import harbor.room.event.Kind;
 import harbor.sync.Rig;
 import harbor.sync.Tap;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Nodes with one connection each to the next, which carries the pull's items and no others. */
+/** Nodes with one connection each to the next, which carries the pull of rooms and nothing else. */
 final class Row {
   private static final long STEP_MILLIS = 100;
 
@@ -78,6 +79,7 @@ final class Row {
   }
 
   private boolean isCarried(Item item) {
+    if (item instanceof Item.Query query) return query.question().topic() != Question.STORE;
     return item instanceof Item.Pulling
         || item instanceof Item.Slice
         || (!isLossless && item instanceof Item.Share);

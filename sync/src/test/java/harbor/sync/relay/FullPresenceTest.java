@@ -37,6 +37,8 @@ class FullPresenceTest {
     // With its first listener it becomes a settled hub, and says so three times.
     beaconsBeside(Item.Office.LEAF, 0);
 
+    // With its first company it stops being a new hub, and says that three times.
+    beaconsBeside(Item.Office.LEAF, FULL);
     // One every 7 s or so is its usual pace.
     int usual = beaconsBeside(Item.Office.LEAF, FULL);
     assertThat(usual).isLessThan(11);

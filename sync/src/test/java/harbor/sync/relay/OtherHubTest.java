@@ -8,8 +8,6 @@ import harbor.sync.Tap;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Range;
 import harbor.sync.link.Link;
-import harbor.sync.sketch.Drawers;
-import harbor.sync.sketch.PowerSums;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,15 +28,13 @@ class OtherHubTest {
     Item digest = new Item.Summary(0, List.of(new Item.Digest(Range.ALL, NEWS.size(), 33)));
     rig.hear(air, Samples.BEN, newHubOf(Item.Partition.ofHub(100)), digest);
     rig.pass(3_000);
-    assertThat(air.sent(Item.Ask.class)).anyMatch(ask -> Samples.BEN.id().equals(ask.to()));
+    assertThat(air.storeQueries()).anyMatch(ask -> Samples.BEN.id().equals(ask.to()));
 
-    PowerSums sums = new PowerSums();
-    NEWS.forEach(sums::toggle);
-    Item sketch = new Item.Sketch(0, Drawers.COUNT, NEWS.size(), sums.first(16));
-    rig.hear(air, Samples.BEN, newHubOf(parent.partition()), sketch);
+    rig.hear(
+        air, Samples.BEN, newHubOf(parent.partition()), air.replyNaming(Samples.CY.id(), NEWS));
     rig.pass(5_000);
 
-    assertThat(air.sent(Item.Want.class)).anyMatch(want -> want.hints().containsAll(NEWS));
+    assertThat(air.sent(Item.Get.class)).anyMatch(get -> get.hints().containsAll(NEWS));
   }
 
   private static Item.Presence newHubOf(Item.Partition partition) {

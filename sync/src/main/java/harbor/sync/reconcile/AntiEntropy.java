@@ -1,0 +1,500 @@
+package harbor.sync.reconcile;
+
+import harbor.room.identity.DeviceId;
+import harbor.sync.fetch.Fetcher;
+import harbor.sync.frame.Item;
+import harbor.sync.frame.Question;
+import harbor.sync.frame.Range;
+import harbor.sync.held.HeldSet;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.pull.Pull;
+import harbor.sync.pull.StoreSweep;
+import harbor.sync.time.Latest;
+import harbor.sync.time.Timers;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when to sweep a neighbour's whole store: when its digest differs by no more than the
+ * {@link Appetites} allow, and until this node is proved to be level. The pull does the rest.
+ */
+public final class AntiEntropy {
+  private static final int SLIGHT = 8;
+  private static final int COMPARISONS_MAX = 16;
+  private static final int SWEEPS_WHILE_FULL_MAX = 4;
+  private static final long STRANGER_MILLIS = 10_000;
+  private static final long SUSPICION_GAP_MILLIS = 20_000;
+
+  /** However much is already on order, a difference is looked into after this long. */
+  private static final long DISTRACTION_MAX_MILLIS = 45_000;
+
+  private final Local local;
+  private final HeldSet held;
+  private final Fetcher fetcher;
+  private final Pull pull;
+  private final Appetites appetites;
+  private final Appetites.Air air;
+  private final Digests digests;
+  private final HomeLag homeLag;
+  private final Shortfall shortfall;
+  private final Stalemates stalemates;
+  private final Stocktake stocktake;
+  private final Map<Neighbour, Comparison> comparisons = new LinkedHashMap<>();
+  private final Map<DeviceId, Integer> sweepsWhileFull = new Latest<>(256);
+  private long attentiveAt;
+  private long distractedAt = Timers.LONG_AGO;
+  private long suspectedAt = Timers.LONG_AGO;
+  private long listedForAnotherAt = Timers.LONG_AGO;
+  private long comparisonCount;
+
+  public AntiEntropy(
+      Local local, Fetcher fetcher, Pull pull, Appetites appetites, Appetites.Air air) {
+    this.local = local;
+    this.held = local.held;
+    this.fetcher = fetcher;
+    this.pull = pull;
+    this.appetites = appetites;
+    this.air = air;
+    this.digests = new Digests(local, appetites);
+    this.homeLag =
+        new HomeLag(local, pull, home -> !isComparingWith(home) && compare(home, null, 0));
+    this.shortfall = new Shortfall(local);
+    this.stalemates = new Stalemates(local.timers);
+    this.stocktake = new Stocktake(local.timers);
+    // One damaged name would keep the node "catching up" for minutes, so its source is asked.
+    fetcher.onFailing(source -> suspect(source, !appetites.isPartial()));
+  }
+
+  /**
+   * @param unsettledMillis how far back events are still being repaired, if that is known
+   */
+  public Item.Summary summary(Lane lane, long unsettledMillis) {
+    return digests.summary(lane, unsettledMillis);
+  }
+
+  /** How often a neighbour's holdings have been compared with this node's since it started. */
+  public long comparisonCount() {
+    return comparisonCount;
+  }
+
+  /** Whether it has been proved, since the start, to hold all that its neighbours do. */
+  public boolean isLevel() {
+    return stocktake.isLevel();
+  }
+
+  /** Whether it has met someone, and that proof is still being gathered. */
+  public boolean isTakingStock() {
+    return stocktake.isPending();
+  }
+
+  /** Whether a neighbour has lately counted or listed events that this node does not hold yet. */
+  public boolean isBehind() {
+    return shortfall.isFresh() || orderedCount() > 0;
+  }
+
+  public int missingCount() {
+    return Math.max(shortfall.size(), backlogCount());
+  }
+
+  /** How many old events are on order. */
+  public int backlogCount() {
+    return Math.min(orderedCount(), pull.orderCount()) + fetcher.credibleBulkCount();
+  }
+
+  public OptionalLong gapsSpokenOfAt() {
+    return shortfall.spokenOfAt();
+  }
+
+  public HomeLag homeLag() {
+    return homeLag;
+  }
+
+  public boolean isComparing() {
+    return !comparisons.isEmpty();
+  }
+
+  /** Whether a long catch-up is coming, by this node's sweep or by one that it has given way to. */
+  public boolean isSweepingBacklog() {
+    return comparisons.keySet().stream()
+            .anyMatch(source -> source.lane.isBusy() || source.lane.isBringingCatchUp())
+        && missingCount() > 3 * SLIGHT;
+  }
+
+  private boolean isComparingWith(Neighbour neighbour) {
+    return comparisons.containsKey(neighbour);
+  }
+
+  /**
+   * For every frame.
+   *
+   * @param mayAsk the neighbour is the one to turn to on its lane
+   */
+  public void heard(Neighbour neighbour, boolean mayAsk) {
+    Lane lane = neighbour.lane;
+    homeLag.heard(neighbour);
+    boolean isFree = mayAsk && !isComparing();
+    // A hub hears few digests, and would be long in learning that it lacks nothing.
+    if (stocktake.callsForSweep(
+            neighbour, isFree && local.canStore() && backlogCount() < 6 * SLIGHT)
+        || (isFree && comparisonCount == 0 && lane.isBroadcast() && lane.isSpeaker()))
+      compare(neighbour, null, 0);
+    // While catch-up flows nobody asks, so a stranger who replays a little could hold up the rest.
+    if (mayAsk
+        && lane.isBroadcast()
+        && neighbour.isSpeaker()
+        && lane.isBusy()
+        && missingCount() > 3 * SLIGHT
+        && lane.noticesTrickle()) {
+      compare(neighbour, null, 0);
+      Comparison waiting = comparisons.get(neighbour);
+      if (waiting != null && waiting.sweep == null) waiting.begin();
+    }
+  }
+
+  /**
+   * A hub that was never heard before has walked in. A quiet one's digest may be long in coming.
+   */
+  public void heardHub(Neighbour hub) {
+    boolean settled = local.timers.since(local.startedAt) > SUSPICION_GAP_MILLIS;
+    suspect(hub, settled && hub.knownMillis() < STRANGER_MILLIS && !hub.lane.doubt.isRaised());
+  }
+
+  /**
+   * A neighbour's talk is far ahead of what is held here. That tells of a split before any digest.
+   */
+  public void heardFarAhead(Neighbour neighbour) {
+    // Leaves would each ask another author, and be given the same listing by all of them.
+    suspect(neighbour, !neighbour.lane.isBroadcast() || neighbour.lane.isSpeaker());
+  }
+
+  /**
+   * @param mayAct if not, the node still knows, and says, that it is behind
+   */
+  public void heard(Item.Summary whole, Neighbour speaker, boolean mayAct) {
+    Item.Summary summary = withinAppetite(whole, speaker);
+    shortfall.counted(summary.digests(), speaker);
+    homeLag.counted(summary, speaker);
+    if (!mayAct) return;
+    comparisonCount++;
+    List<Item.Digest> widestFirst = new ArrayList<>(summary.digests());
+    widestFirst.sort(Comparator.comparingInt(digest -> -Math.abs(leadOf(digest))));
+    for (Item.Digest digest : widestFirst) {
+      if (matches(digest, summary.salt())) {
+        // A name may have only just overtaken this word.
+        if (digest.range().equals(Range.ALL))
+          prove(speaker, local.timers.now(), speaker.lane.bulkRoundTripMillis(), 0);
+      } else if (isWorthALook(digest, summary.salt(), speaker)) {
+        compare(speaker, digest, summary.salt());
+        return;
+      }
+    }
+  }
+
+  /** Catch-up that is offered is a gap too. */
+  public void named(int hint, Neighbour speaker) {
+    if (held.hasHint(hint)) return;
+    shortfall.named(hint, speaker);
+    homeLag.named(hint, speaker, false);
+  }
+
+  /** An old event that this node lacked has come from the neighbour. */
+  public void supplied(Neighbour neighbour) {
+    shortfall.supplied(neighbour);
+  }
+
+  /**
+   * A question has a count, as a digest does. One who is far ahead offers nothing, and is swept.
+   */
+  public void asked(Question.Compare question, Neighbour asker) {
+    Item.Digest word = new Item.Digest(question.range(), question.count(), 0);
+    // Whoever has been away may have brought much too, and only a sweep gets that from several
+    // radios.
+    boolean mayHaveMuch =
+        asker.lane.isBroadcast()
+            && !isComparing()
+            && question.range().equals(Range.ALL)
+            && Math.min(-leadOf(word), word.count()) >= StoreSweep.FAR_FROM;
+    if ((leadOf(word) >= StoreSweep.FAR_FROM || mayHaveMuch)
+        && !isComparingWith(asker)
+        && (local.isServer || !asker.isApart()))
+      heard(new Item.Summary(0, List.of(word), null, asker.standing().appetite), asker, true);
+  }
+
+  public void overheard(Question.Compare question, Neighbour asker, Neighbour source) {
+    Lane lane = source.lane;
+    long apart = Math.abs((long) question.count() - held.count(question.range()));
+    if (question.listed() > 4 * (apart + StoreSweep.FAR_FROM)
+        && source.silentMillis() < STRANGER_MILLIS) listedForAnotherAt = local.timers.now();
+    for (Comparison own : comparisons.values()) {
+      if (own.source.lane != lane) continue;
+      // Another who lacks the same will ask for the events. A speaker may hear more than that one.
+      boolean lacksTheSame =
+          apart <= Math.abs(own.lead()) / 4 + StoreSweep.inFlight(lane)
+              && (own.source == source || !lane.isSpeaker());
+      boolean isBeingServed = own.lead() < 0 && (own.source == source || own.source == asker);
+      if (lacksTheSame || (isBeingServed && !lane.isSpeaker())) own.turn.giveWay();
+    }
+  }
+
+  private int orderedCount() {
+    if (comparisons.isEmpty()) return 0;
+    int count = 0;
+    for (Comparison each : comparisons.values())
+      if (each.sweep != null) count += each.sweep.orderedCount();
+    return count;
+  }
+
+  private void suspect(Neighbour neighbour, boolean hasCause) {
+    if (!hasCause
+        || neighbour.isApart()
+        || neighbour.lane.isBusy()
+        || neighbour.lane.isCongested()
+        || isComparing()
+        || backlogCount() > 3 * SLIGHT
+        || local.timers.since(suspectedAt) < SUSPICION_GAP_MILLIS) return;
+    suspectedAt = local.timers.now();
+    compare(neighbour, null, 0);
+  }
+
+  /**
+   * Without the digests that are let go, so that nothing takes those for a sign of being behind.
+   */
+  private Item.Summary withinAppetite(Item.Summary summary, Neighbour speaker) {
+    speaker.standing().appetite = summary.appetite();
+    List<Item.Digest> heeded = new ArrayList<>();
+    for (Item.Digest digest : summary.digests()) {
+      if (heeds(digest, summary.salt(), speaker)) {
+        heeded.add(digest);
+        continue;
+      }
+      letGo(speaker, leadOf(digest));
+      Item.Digest newest = summary.newest();
+      if (heeded.isEmpty()
+          && newest != null
+          && appetites.hasKeptUpWith(newest.count())
+          && heeds(newest, summary.salt(), speaker)) heeded.add(newest);
+      break;
+    }
+    return new Item.Summary(summary.salt(), heeded, null, summary.appetite());
+  }
+
+  private boolean heeds(Item.Digest digest, int salt, Neighbour speaker) {
+    if (!matches(digest, salt)) return appetites.mends(speaker, digest.range(), leadOf(digest));
+    if (digest.count() > 0) appetites.noteMatch(speaker, digest.range());
+    held.deliver(digest.range(), digest.delivered());
+    return true;
+  }
+
+  private boolean matches(Item.Digest digest, int salt) {
+    return leadOf(digest) == 0 && held.hash(digest.range(), salt) == digest.hash();
+  }
+
+  private int leadOf(Item.Digest digest) {
+    return digest.count() - held.count(digest.range());
+  }
+
+  /** A server proves nothing by a phone that holds little. A phone has nothing more to prove. */
+  private void letGo(Neighbour speaker, int lead) {
+    comparisonCount++;
+    appetites.noteLetGo(speaker, lead);
+    if (local.isServer) {
+      stocktake.makeDo(speaker);
+    } else {
+      stocktake.end(speaker);
+      homeLag.waive(speaker);
+      shortfall.forget(speaker, local.timers.now() - speaker.lane.roundTripMillis() / 2);
+    }
+  }
+
+  /** This node holds all that the speaker held at that time, and so many more. */
+  private void prove(Neighbour speaker, long atMillis, long overtakingMillis, int surplus) {
+    homeLag.prove(speaker, atMillis);
+    // One who lacks much itself may have lost its disk too, and proves nothing.
+    if (surplus >= SLIGHT) return;
+    stocktake.end(speaker);
+    shortfall.forget(speaker, atMillis - overtakingMillis);
+    fetcher.forget(speaker);
+  }
+
+  private boolean isWorthALook(Item.Digest digest, int salt, Neighbour speaker) {
+    Lane lane = speaker.lane;
+    int lead = leadOf(digest);
+    if (lead <= 0 && mayBeInFlight(digest.range(), -lead, lane)) return false;
+    if (isComparingWith(speaker)) return true;
+    // All that is said to a sleeper goes ten times, so it asks for itself, and one neighbour at a
+    // time.
+    if ((speaker.isAsleep() && lead < 0) || (lane.isAsleep() && comparisons.size() > 1))
+      return false;
+    // One who is behind while catch-up flows is most likely being served.
+    boolean flows =
+        lane.isBusy()
+            || lane.isGivingCatchUp()
+            || (lane.isBroadcast() && lane.wasBusy() && !speaker.isSpeaker());
+    if (lead < 0 ? flows : !lane.doubt.isGrave() && isOnOrder(lead, lane)) return false;
+    return stalemates.isWorthALook(
+        speaker.device, (int) (digest.hash() - held.hash(digest.range(), salt)));
+  }
+
+  /** What has only just come here may still be on its way there. The next digest will tell. */
+  private boolean mayBeInFlight(Range range, int surplus, Lane lane) {
+    long millis = (lane.isQuietCrowd() ? 2 : 1) * Digests.settleMillis(lane);
+    int inFlight = held.addedWithin(millis).subSet(range.from(), true, range.to(), true).size();
+    return inFlight > 0 && surplus <= inFlight;
+  }
+
+  private boolean isOnOrder(int lead, Lane lane) {
+    // A leaf only waits for the catch-up that it knows by name, and its turn sees to that.
+    long count =
+        (long) fetcher.count()
+            - (lane.isBroadcast() && !lane.isSpeaker() && lead >= StoreSweep.FAR_FROM
+                ? fetcher.bulkCount()
+                : 0);
+    for (Comparison each : comparisons.values())
+      if (each.sweep != null) count += each.sweep.expectedCount();
+    if (count == 0 || 2 * count < lead) return false;
+    if (local.timers.since(distractedAt) > DISTRACTION_MAX_MILLIS / 3)
+      attentiveAt = local.timers.now();
+    distractedAt = local.timers.now();
+    if (local.timers.since(attentiveAt) < DISTRACTION_MAX_MILLIS) return true;
+    attentiveAt = local.timers.now();
+    return false;
+  }
+
+  /**
+   * Returns whether a comparison is now open.
+   *
+   * @param digest the one that differs, if any has been heard
+   */
+  private boolean compare(Neighbour source, Item.@Nullable Digest digest, int salt) {
+    Comparison open = comparisons.get(source);
+    if (open == null) {
+      if (!hasPlaceFor(source)) return false;
+      open = new Comparison(source, digest);
+      comparisons.put(source, open);
+      Lane lane = source.lane;
+      if (lane.isBroadcast()
+          && open.lead() >= StoreSweep.FAR_FROM
+          && local.timers.since(listedForAnotherAt) < 3L * lane.bulkRoundTripMillis())
+        open.turn.defer();
+    }
+    if (digest != null) {
+      open.digest = digest;
+      open.salt = salt;
+      open.digestAt = local.timers.now();
+    }
+    return true;
+  }
+
+  private boolean hasPlaceFor(Neighbour source) {
+    // A phone has no air for other rooms then, but a stocktake has to end.
+    boolean isPulling = appetites.isPartial() && pull.isBehind();
+    if ((isPulling || air.isSwamped(source.lane)) && !local.isServer && !isTakingStock())
+      return false;
+    // Made-up names must not leave a hub, or a peer, without a place.
+    boolean isKnown = source.isSpeaker() || !source.lane.isBroadcast();
+    boolean isRumour = !source.lane.isSpeaker() && source.lane.doubt.isRaised();
+    int places = isKnown ? 2 * COMPARISONS_MAX : isRumour ? 1 : COMPARISONS_MAX;
+    if (comparisons.size() >= places && !homeLag.isHome(source)) return false;
+    // A full node will never agree with anyone, but may hold what nobody else does.
+    if (!local.canStore())
+      return sweepsWhileFull.merge(source.device, 1, Integer::sum) <= SWEEPS_WHILE_FULL_MAX;
+    sweepsWhileFull.clear();
+    return true;
+  }
+
+  /** A sweep of one neighbour's store, from the wait for its turn to its end. */
+  private final class Comparison implements StoreSweep.Owner {
+    final Neighbour source;
+    final Turn turn;
+    Item.@Nullable Digest digest;
+    int salt;
+    long digestAt;
+    @Nullable StoreSweep sweep;
+    private Range range = Range.ALL;
+    private boolean wasAnswered;
+
+    Comparison(Neighbour source, Item.@Nullable Digest digest) {
+      this.digest = digest;
+      this.source = source;
+      this.turn = new Turn(source.lane, local, this::lead, this::takeTurn);
+    }
+
+    int lead() {
+      return digest == null ? 0 : leadOf(digest);
+    }
+
+    /** Whoever has asked meanwhile has also offered what the source lacked. */
+    private void takeTurn() {
+      if (sweep != null || comparisons.get(source) != this) return;
+      boolean isMet =
+          (digest != null && matches(digest, salt)) || (turn.hasWaited() && lead() <= 0);
+      if (isMet || !source.lane.isOpen()) comparisons.remove(source);
+      else begin();
+    }
+
+    void begin() {
+      turn.cancel();
+      // After a split, what the digest leaves out as unsettled is missing here too.
+      if (digest != null && (source.isApart() || isBlurredByTalk(digest))) range = digest.range();
+      sweep = pull.sweepStore(source, new StoreSweep.Plan(range, lead(), salt), this);
+    }
+
+    /** Talk that is on its way would outnumber a slight difference, and hide twins. */
+    private boolean isBlurredByTalk(Item.Digest heard) {
+      return (Math.abs(lead()) < SLIGHT && StoreSweep.inFlight(source.lane) > SLIGHT)
+          || (lead() == 0 && (int) heard.hash() == (int) held.hash(heard.range(), salt));
+    }
+
+    @Override
+    public boolean counted(Range asked, int count) {
+      wasAnswered = true;
+      comparisonCount++;
+      if (!asked.equals(range)) return true;
+      Item.Digest word = new Item.Digest(range, count, 0);
+      if (leadOf(word) != 0 && !appetites.mends(source, range, leadOf(word))) {
+        letGo(source, leadOf(word));
+        return false;
+      }
+      if (leadOf(word) >= StoreSweep.FAR_FROM) {
+        shortfall.counted(List.of(word), source);
+        homeLag.foundBehind(source);
+      }
+      return true;
+    }
+
+    @Override
+    public boolean admits(int lacking, int surplus) {
+      if (local.isServer || appetites.admits(source, lacking, surplus)) return true;
+      appetites.abandon(source, range);
+      letGo(source, 0);
+      return false;
+    }
+
+    @Override
+    public boolean named(int hint) {
+      shortfall.named(hint, source);
+      homeLag.named(hint, source, true);
+      return fetcher.isComing(hint, source);
+    }
+
+    @Override
+    public void ended(StoreSweep last) {
+      sweep = null;
+      if (!wasAnswered && source.lane.isBroadcast()) source.lane.doubt.noteFutile();
+      if (!last.isVouchedFor()) appetites.noteLevelWithPartial();
+      if (last.hasProved()) prove(source, last.beganAt(), 0, last.surplusCount());
+      if (last.wasPassedOver() && turn.defer()) return;
+      comparisons.remove(source);
+      // The source has counted more meanwhile, and its next digest may be minutes away.
+      if (digestAt > last.beganAt() && last.hasProved() && lead() > 0)
+        compare(source, digest, salt);
+    }
+  }
+}
