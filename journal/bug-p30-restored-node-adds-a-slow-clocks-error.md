@@ -12,7 +12,7 @@ The bug is fixed wherever the node can ask somebody who knows. The status is tha
 
 **Cause.** A node that has lost both its store and `keys/order` did not see a room's last events arrive. It guessed the room's clock from each event's time plus its age, and a slow wall clock makes an event seem older. [K7](bug-k7-p6-order-after-a-lost-disk.md) removed that guess only where `keys/order` survives.
 
-**Fix.** The node [asks hosts and the room's members](../docs/sync.md#custody) for the clock, and its first messages wait for the answer. A neighbour may have had the events late too, and then its clock may be behind. So every node notes up to where a room's events leave it in doubt, and says so in its answer. The age of an event that somebody had on time is no longer used. Hosts clear one another's doubts, so the home server can vouch for what a gateway saw while it was cut off.
+**Fix.** The node [asks hosts and the room's members](../docs/starting.md#the-rooms-clocks) for the clock, and its first messages wait for the answer. A neighbour may have had the events late too, and then its clock may be behind. So every node notes up to where a room's events leave it in doubt, and says so in its answer. The age of an event that somebody had on time is no longer used. Hosts clear one another's doubts, so the home server can vouch for what a gateway saw while it was cut off.
 
 For the other events the guess remains. The node goes by its own last event, unless all the later ones give an earlier time. It takes others' events into account only where they can show a later jump, and then takes the lowest estimate. A lone author outweighs its own event only if the room has seemed silent for less than a tenth of their difference. If somebody has just spoken by the clock that it knows, it guesses nothing.
 

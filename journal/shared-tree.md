@@ -1,7 +1,7 @@
 # One shared tree
 
 In `small-rooms`, 300 phones talk in 300 rooms of two to eight, and each message went out about 380 times for three readers. Hubs broadcast everything, every listener was a well, and the crossings between their basins carried everything again.
-[An earlier attempt](stopping-the-flood.md) at one tree had failed on loops, on lists of 55 rooms, and on the backlog when the talk ended. [The manual](../docs/sync.md#the-shared-tree) has the design that replaced the basins.
+[An earlier attempt](stopping-the-flood.md) at one tree had failed on loops, on lists of 55 rooms, and on the backlog when the talk ended. [The manual](../docs/trees.md#the-shared-tree) has the design that replaced the basins.
 
 **Every figure is one simulated run on seed 1,** unless seeds are named. The pull and carrying changed beside this work, so only rows that are said to share a base can be compared. `sr` is the first 190 s of `small-rooms`, with no history and no latecomers. The gateway dies at 120 s.
 

@@ -91,7 +91,7 @@ Seed 15 looks like the checker's fault. A phone leaves a room before it joins, a
 
 ## What can be deleted next
 
-The pull has 3,100 lines, and the tour, the rounds of rooms and the diversion had 1,200. It has not yet replaced the comparison of whole stores.
+The pull has 3,100 lines, and the tour, the rounds of rooms and the diversion had 1,200. It has since [replaced the comparison of whole stores](one-reconciler.md), and this was the estimate.
 
 | What | Lines | What must be true first |
 | --- | --- | --- |
