@@ -14,9 +14,11 @@ import harbor.room.wire.Malformed;
 import harbor.sync.frame.Fragments;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Range;
 import harbor.sync.frame.SignedIds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -101,7 +103,7 @@ final class NodeAudit implements Audit {
                     frame.venueTag() == Frame.tagOf(self.venue())
                         && !frame.sender().equals(self.id()))
             .flatMap(frame -> frame.items().stream())
-            .anyMatch(item -> item instanceof Item.Summary summary && countsMore(summary, replica));
+            .anyMatch(item -> item instanceof Item.Summary summary && countsMore(summary));
     // A count does not show the rooms, so it tells nothing to a phone that leaves some rooms out.
     if (behind && !replica.isPartial() && !replica.status().catchingUp()) {
       breach("has been told of events that it lacks, and does not say that it is catching up");
@@ -162,9 +164,17 @@ final class NodeAudit implements Audit {
                     .anyMatch(each -> ids.names(each.id()) && keeps(durable(), each.id())));
   }
 
-  private static boolean countsMore(Item.Summary summary, Replica replica) {
-    return summary.digests().stream().mapToLong(Item.Digest::count).sum()
-        > replica.status().eventsHeld();
+  private boolean countsMore(Item.Summary summary) {
+    List<Item.Digest> digests = summary.digests();
+    int[] lacking = digests.stream().mapToInt(Item.Digest::count).toArray();
+    disk.events()
+        .forEachHeld(
+            (clock, id) -> {
+              long position = Range.positionOf(clock, id.hint());
+              for (int i = 0; i < lacking.length; i++)
+                if (digests.get(i).range().contains(position)) lacking[i]--;
+            });
+    return Arrays.stream(lacking).anyMatch(count -> count > 0);
   }
 
   private EventStore durable() {
