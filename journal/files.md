@@ -24,6 +24,7 @@ A relay passes blocks on as they come, unchecked. Storing and checking at each h
 ## Measured
 
 - On a busy machine a photo of 5.9 MB became 302 kB in 1.5 s, and showed at a second gateway's browser 3.4 s after Send. Three of those seconds were the lane's first guess of 100 kB/s for Wi-Fi. Sending around the pacer was not tried, since a hall's requests would then add up ahead of talk.
+- 100 kB through a stranger, on broadcasts that lose a tenth, took 41 to 152 s on 40 seeds, since one lost frame fails a search and the next ring waits longer. With each seek and answer sent twice it takes 42 to 68 s.
 - `FilesTest` holds the p90 of talk to within half a second while a file fills the same Bluetooth radio. A hall in which hundreds fetch at once has not been simulated.
 
 ## Polls

@@ -86,6 +86,10 @@ sealed interface BlobMessage {
   }
 
   default void sendOn(Lane lane) {
-    SideChannel.send(lane, encode());
+    byte[] bytes = encode();
+    SideChannel.send(lane, bytes);
+    // A search needs every one of its frames, there and back, and the next is a long wait away.
+    if (lane.isBroadcast() && (this instanceof Seek || this instanceof Have))
+      lane.doAgain(() -> SideChannel.send(lane, bytes));
   }
 }
