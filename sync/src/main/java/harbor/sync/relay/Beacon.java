@@ -16,6 +16,7 @@ import java.util.function.LongConsumer;
 final class Beacon {
   private static final long BRISK_MILLIS = 2_500;
   private static final long CALM_MILLIS = 7_000;
+  private static final long SOUNDING_MILLIS = 300;
 
   /** People are shown who is online, and three or four lost beacons must not make that flicker. */
   private static final long ONLINE_MILLIS = 5_000;
@@ -132,9 +133,20 @@ final class Beacon {
 
   /** In a rush, frames that overtook a beacon would make its count of them wrong. */
   private long lingerMillis() {
-    return copiesOwed > 0 || lane.rush.wasSeenWithin(Rush.WAKE_MILLIS)
+    return copiesOwed > 0 || isSounding() || lane.rush.wasSeenWithin(Rush.WAKE_MILLIS)
         ? 0
         : ownPaceMillis() * 3 / 4;
+  }
+
+  /**
+   * In a silent crowd, a new hub's beacons are all that its links can be measured by. They must be
+   * known before a rush, since a hub that is elected in the middle of one has to begin again.
+   */
+  private boolean isSounding() {
+    return election.office() == Item.Office.NEW_HUB
+        && HubTable.mayBeRushed(lane)
+        && lane.traffic.count() < 1
+        && !lane.isCongested();
   }
 
   private long ownPaceMillis() {
@@ -154,7 +166,9 @@ final class Beacon {
     spokeAt = local.timers.now();
     if (!said.equals(news())) copiesOwed = COPIES;
     said = news();
-    if (--copiesOwed > 0) next.after(lane.roundTripMillis() / 2);
+    copiesOwed--;
+    if (isSounding()) next.after(SOUNDING_MILLIS);
+    else if (copiesOwed > 0) next.after(lane.roundTripMillis() / 2);
     else if (lane.isSpeaker()) next.after(local.about((double) ownPaceMillis()));
     copiesOwed = Math.max(0, copiesOwed);
   }
