@@ -65,11 +65,22 @@ The wait is bought with air, within the promised 3×. `rejoin` pays the same, fr
 | A bridge takes back a silent deputy's events at once, and asks each deputy three times | `HallsTest`'s long catch-up, on 27 seeds: a mean of 8.7 s against 9.7, and 12.9 s at worst against 13.3 |
 | Deputies for what a gateway gets from the internet | None, so it was dropped |
 
+## Sounding
+
+A hub in a silent hall sent a dozen frames before the rush, too few to tell a link of 63% from one of 90%. Leaves kept far parents, and hubs took weak links for good ones. A new hub in a silent crowd of over 100 now sends three beacons a second for its first 30 s.
+
+| `keynote-hall`'s rush, caught up in s | 11 | 12 | 13 | 14 | 16 | 18 | 19 | 20 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 11 | 11 | over 58 | 49 | 54 | 12 | 34 | 26 |
+| With sounding | 10 | 13 | 38 | 16 | 54 | 13 | 12 | 13 |
+
+On seed 13, three leaves moved to a hub that was elected during the rush, and asked for what had come before only when it had finished. On seed 16 a hub lost a whole parcel over a link of 75%, got it by name, and only named it to its leaves.
+
 ## Not reached
 
 **`keynote-hall` does not hold 20 s on seven seeds of eight.** The last runs of seeds 1 to 8 took 11 to 15 s, but most of those had guided the work. With the pull merged in, seeds 11 to 17 took 27, 12, 35, 11, 37, 67 and 62 s, at 1.5 to 3.2×, on builds a few changes apart.
 In the four misses that were traced, the election had not settled when the rush began, 70 s after the phones started. Either a corner had no near hub, or hubs were elected and resigned in the middle of it. On seeds 15 to 17, all but two to four phones were level within 20 s.
-Left to try: let a new hub send a burst of small frames, so that its links are known before they are needed; and let a weak leaf pull from a neighbour.
+Those runs were before sounding. Left to try: keep a leaf with its first supplier until the rush is over; and let a weak leaf pull from a neighbour.
 
 
 In `rejoin` the parcels are over after 13 s, and in `rejoin-bridge` after 49. The rest is rounds of comparing, after lost listings and requests, which this change does not touch.
