@@ -24,6 +24,21 @@ After a split, the side that did not have the last word is cited by nobody. So t
 Links count too. Without them, a window that first opens narrow releases talk whose link is missing, and may then widen over that link in the same commit, which breaks a sender's order.
 A link counts only against the goal at which its talk was first looked at. Its age is rounded, so checking it against every later page would cost a round trip for each author in doubt.
 
+## What no parent can show
+
+The first version passed every fuzzed seed, and broke the promise 16 times in `summit-links`. There 500 people post within 9 s, so nearly every post is cited by nobody. Phones that had a part of the rush gave pages with no loose end, which lacked 20 to 100 messages.
+
+| Option | Verdict |
+| --- | --- |
+| Talk states how much its author has seen | Exact, but a new field in the signed form, and of no use until the window covers all that was counted |
+| Only servers give pages | A venue without one would have no windows |
+| **Notice the rush, and there also ask for a fresh word** | Chosen. Elsewhere the proof stands alone |
+
+Three things were needed beside the keeper's word. It must be fresh: a page that a cut-off gateway gave a minute ago says nothing once the internet is back. It must count the later talk, since the part that is already in the window can gain holes.
+And a phone that has none of the rush sees a plain chain, so the first words after a rush cite three parents. Those who post during it pay nothing.
+
+Closing a gap over a rush still rests on a keeper's count and on links. A member that is receiving a backlog now declines to be a keeper.
+
 ## What cannot be known
 
 A parent that is lost with its phone looks the same as one that is withheld. Never giving up would let one made-up parent keep every gap open for good. So a keeper's word is taken, but only after a minute's search.

@@ -1,6 +1,7 @@
 package harbor.node;
 
 import harbor.room.Action;
+import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
@@ -33,6 +34,11 @@ public final class Backfill implements Paging, Duty {
 
   /** A client that still waits, or still has the room open, says so again within this time. */
   private static final long INTEREST_MILLIS = 60_000;
+
+  private static final int COUNTED_MAX = 2_048;
+
+  /** So much talk may be on its way at any time. */
+  private static final int IN_FLIGHT_MAX = 8;
 
   /** Listeners hear of progress in this many steps. */
   private static final int PROGRESS_STEPS = 50;
@@ -111,6 +117,8 @@ public final class Backfill implements Paging, Duty {
         (room, filling) -> {
           EventId talk = filling.obstacle();
           if (talk != null) wanted.add(new PageQuery.Before(room, talk, SCROLL_MESSAGES));
+          PageQuery again = filling.awaitsWord() ? next(room, 2 * SCROLL_MESSAGES) : null;
+          if (again != null) wanted.add(again);
         });
     return List.copyOf(wanted);
   }
@@ -135,7 +143,20 @@ public final class Backfill implements Paging, Duty {
 
   @Override
   public @Nullable Page page(PageQuery query) {
-    return archive.history().page(query);
+    Page page = archive.history().page(query);
+    if (page == null) return null;
+    int later = talkAfter(query);
+    return new Page(page.events(), page.end().asTold(later, archive.isHost), page.reads() + later);
+  }
+
+  private int talkAfter(PageQuery query) {
+    History history = archive.history();
+    Placed end = query instanceof PageQuery.Before before ? history.placed(before.event()) : null;
+    if (end == null) return 0;
+    int count = 0;
+    for (Placed each : archive.store.events().pageAfter(query.room(), end.key(), COUNTED_MAX))
+      if (each.kind().isTalk() && history.verdict(each).isAccepted()) count++;
+    return count;
   }
 
   @Override
@@ -203,14 +224,18 @@ public final class Backfill implements Paging, Duty {
     if (start != null && query instanceof PageQuery.Before before) {
       Filling filling = fillingOf(room, start);
       if (byKeeper) filling.searchedBefore(before.event());
-      if (before.event().equals(start.id())) filling.reachFor(end.start());
-    } else if (start != null && end.start().compareTo(start) < 0) {
-      fillingOf(room, start).reachFor(end.start());
-    } else if (query instanceof PageQuery.Newest && skipped(room, start, end) >= SKIPPED_MIN) {
+      if (!before.event().equals(start.id())) return;
+    }
+    boolean widens = start != null && end.start().compareTo(start) < 0;
+    if (!widens) {
+      if (!(query instanceof PageQuery.Newest) || skipped(room, start, end) < SKIPPED_MIN) return;
       blindCuts.forget(room);
       fillings.remove(room);
-      fillingOf(room, end.start()).open();
     }
+    Filling filling = fillingOf(room, end.start());
+    if (byKeeper && talkAfter(query) >= end.laterTalk() - IN_FLIGHT_MAX) filling.vouch(end);
+    if (widens) filling.reachFor(end.start());
+    else filling.open();
   }
 
   /** No honest holder could go on from a made-up place. */

@@ -6,15 +6,22 @@ import harbor.room.event.Kind;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.window.LooseEnds;
+import harbor.room.window.PageEnd;
+import harbor.room.window.Paging;
+import harbor.sync.time.Timers;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One room's gap, from its opening to its closing. What a holder says only sets a goal, since the
- * holder may be behind, or lie. The window follows as far as its {@link LooseEnds} let it.
+ * holder may be behind, or lie. The window follows as far as its {@link LooseEnds} let it. Over a
+ * rush they prove too little, so there it also takes a keeper's fresh word.
  */
 final class Filling {
   /** For what a keeper may hold after all, since a jam can hold its last few events up. */
   private static final long LONG_SEARCH_MILLIS = 600_000;
+
+  /** For so long a phone may lack much of a rush and not know it, so only a server is believed. */
+  private static final long RUSH_SPREADS_MILLIS = 600_000;
 
   /** A later start releases more talk, which may be loose too. Hostile talk could go on so. */
   private static final int RETREATS_MAX = 8;
@@ -22,6 +29,7 @@ final class Filling {
   private static final int LAST_EVENTS = 256;
 
   private final Archive archive;
+  private final Clock clock;
   private final EventId room;
   private final OrderKey beginning;
   private final LooseEnds ofPages;
@@ -33,6 +41,8 @@ final class Filling {
   /** A holder had nothing more to give, and nothing has spoken against that since. */
   private boolean isClaimed;
 
+  private @Nullable PageEnd vouched;
+  private long vouchedAt = Timers.LONG_AGO;
   private @Nullable EventId obstacle;
 
   /** How many of the current group's placed events it has seen. */
@@ -40,6 +50,7 @@ final class Filling {
 
   Filling(Archive archive, Clock clock, EventId room, OrderKey goal) {
     this.archive = archive;
+    this.clock = clock;
     this.room = room;
     this.goal = goal;
     beginning = new OrderKey(0, room);
@@ -52,11 +63,17 @@ final class Filling {
     OrderKey start = goal;
     move(start);
     for (int i = 0; i < RETREATS_MAX; i++) {
-      OrderKey proved = noLaterThanTheLastMessage(ofPages.wholeFrom(goal));
+      OrderKey proved = noLaterThanTheLastMessage(provedFrom());
       if (proved.compareTo(start) <= 0) return;
       start = proved;
       move(start);
     }
+  }
+
+  /** This node has all that a keeper had a moment ago, from the page on. */
+  void vouch(PageEnd page) {
+    vouched = page;
+    vouchedAt = clock.steadyMillis();
   }
 
   void reachFor(OrderKey page) {
@@ -104,8 +121,8 @@ final class Filling {
   void advance() {
     look();
     if (isHeldBack()) {
-      OrderKey proved = ofPages.wholeFrom(goal);
-      if (isInGap(proved)) move(proved);
+      OrderKey proved = provedFrom();
+      if (proved != null && isInGap(proved)) move(proved);
     }
     if (isClaimed && ofRoom.wholeFrom(beginning).equals(beginning)) history().closeGap(room);
   }
@@ -121,6 +138,22 @@ final class Filling {
     return (isHeldBack() && !ofPages.hasRead(goal)) || (isClaimed && !ofRoom.hasRead(beginning));
   }
 
+  /** Whether nothing but a keeper's word is lacking. */
+  boolean awaitsWord() {
+    return obstacle == null && ofPages.lastRushAt() != 0 && isHeldBack();
+  }
+
+  /** Null if it may be whole from nowhere. */
+  private @Nullable OrderKey provedFrom() {
+    OrderKey from = ofPages.wholeFrom(goal);
+    if (ofPages.lastRushAt() == 0) return from;
+    boolean isRecent = clock.wallMillis() - ofPages.lastRushAt() < RUSH_SPREADS_MILLIS;
+    if (vouched == null
+        || clock.steadyMillis() - vouchedAt > Paging.WORD_MILLIS
+        || (isRecent && !vouched.byServer())) return null;
+    return from.compareTo(vouched.start()) > 0 ? from : vouched.start();
+  }
+
   private boolean isHeldBack() {
     return isInGap(goal);
   }
@@ -131,12 +164,17 @@ final class Filling {
   }
 
   /** A client can be told of a gap only by a message that follows it. */
-  private OrderKey noLaterThanTheLastMessage(OrderKey place) {
-    if (place.equals(goal)) return place;
-    for (Placed each : archive.store.events().pageBefore(room, null, LAST_EVENTS))
-      if (each.kind() == Kind.MESSAGE && isAccepted(each))
-        return each.key().compareTo(place) < 0 ? each.key() : place;
-    return place;
+  private OrderKey noLaterThanTheLastMessage(@Nullable OrderKey place) {
+    if (goal.equals(place)) return goal;
+    for (Placed each : archive.store.events().pageBefore(room, null, LAST_EVENTS)) {
+      if (place != null && each.key().compareTo(place) >= 0 && isMessage(each)) return place;
+      if (isMessage(each)) return each.key();
+    }
+    return place != null ? place : archive.store.events().pageBefore(room, null, 1).get(0).key();
+  }
+
+  private boolean isMessage(Placed placed) {
+    return placed.kind() == Kind.MESSAGE && isAccepted(placed);
   }
 
   private void move(OrderKey start) {

@@ -70,7 +70,7 @@ final class Pager {
       beyond.add(each.id().hint());
       beyondTime = each.time();
     }
-    PageEnd end = new PageEnd(start, beyond, beyondTime, waitingTalk());
+    PageEnd end = new PageEnd(start, beyond, beyondTime, waitingTalk(), 0, false);
     return contents.toPage(end, scanned);
   }
 

@@ -81,17 +81,17 @@ final class Timeline {
   }
 
   /** The talk that new talk cites. Only the last is sought behind a crowd's joins. */
-  List<EventId> headsOfTalk() {
-    if (recentTalk != null) return recentTalk.heads();
+  List<EventId> headsOfTalkAt(long time) {
+    if (recentTalk != null) return recentTalk.headsAt(time);
     RecentTalk found = new RecentTalk();
-    List<Placed> page = page(true, null, RecentTalk.EVENTS_MAX);
+    List<Placed> page = page(true, null, STEP_EVENTS);
     while (!page.isEmpty()) {
       for (Placed each : page) if (verdicts.apply(each).isAccepted()) found.add(each);
       if (!found.isEmpty()) break;
       page = page(true, page.get(page.size() - 1).key(), 4 * STEP_EVENTS);
     }
     recentTalk = found;
-    return found.heads();
+    return found.headsAt(time);
   }
 
   /** Must hear of every change in the room, or else be told to {@link #forget}. */

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,6 +136,64 @@ class ProvedWindowTest {
     fetch(search);
     assertThat(window()).hasSize(60);
     assertThat(backfill().wanted()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "the holder has one post in {0}")
+  @ValueSource(ints = {2, 100})
+  void aPhonesPageOfARushMovesNoWindowAndAServersDoes(int oneIn) {
+    Peer behind = conference.bystander("behind");
+    talk(speakers, 100);
+    copy(keeper, behind);
+    List<Event> rush = rush(60);
+    for (int i = 0; i < rush.size(); i++)
+      if (i % oneIn == 0 || i >= rush.size() - 3) give(rush.get(i), behind);
+    give(firstWordsOf("dee"), behind);
+    take(newest(), requireNonNull(behind.replica().backfill().page(newest())), true);
+    assertThat(window()).hasSize(1);
+
+    Peer gateway = conference.gateway("gateway");
+    copy(keeper, gateway);
+    for (PageQuery query : backfill().wanted())
+      take(query, requireNonNull(gateway.replica().backfill().page(query)), true);
+    assertThat(window()).containsAll(rush);
+  }
+
+  @Test
+  void aWindowDoesNotWidenWhileAKeeperCountsMoreInIt() {
+    talk(speakers, 200);
+    Page beforeTheRush = page(newest());
+    List<Event> rush = rush(60);
+    take(newest(), beforeTheRush, true);
+    rush.subList(30, 60).forEach(post -> give(post, phone));
+    conference.pass(3_600_000);
+    fetch(requireNonNull(backfill().next(room, 50)));
+    assertThat(window()).hasSize(90);
+
+    rush.forEach(post -> give(post, phone));
+    backfill().wanted().forEach(this::fetch);
+    assertThat(window()).hasSize(220);
+  }
+
+  /** So many people say their first words at once, and none hears another. */
+  private List<Event> rush(int people) {
+    List<Peer> crowd = IntStream.range(0, people).mapToObj(i -> member("p" + i)).toList();
+    Page last = page(PageQuery.newest(room, 1));
+    List<Event> posts = new ArrayList<>();
+    for (Peer author : crowd) {
+      last.events().forEach(author::publish);
+      posts.add(author.post("me too"));
+    }
+    posts.forEach(keeper::publish);
+    return keeper.timeline().stream().filter(posts::contains).toList();
+  }
+
+  /** With its author's enrolment and join. */
+  private void give(Event post, Peer to) {
+    List<Event> events = new ArrayList<>();
+    keeper.disk.events().forEachEvent(events::add);
+    events.removeIf(each -> !post.id().author().equals(each.id().author()));
+    events.sort(Comparator.comparing(Event::kind));
+    events.forEach(to::publish);
   }
 
   static LongStream seeds() {

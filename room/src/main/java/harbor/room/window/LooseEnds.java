@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * author had seen, and links to that author's own. So whatever is missing leaves a <em>loose
  * end</em>: accepted talk that points to something that is not placed. The room is whole from its
  * last loose end on, whatever any holder has said.
+ *
+ * <p>That fails in a {@link #lastRushAt rush}, where most talk crosses on the air and nobody cites
+ * it.
  */
 public final class LooseEnds {
   /** What is cited may be lost with its phone, or made up. It is sought for at least so long. */
@@ -32,6 +35,8 @@ public final class LooseEnds {
   private static final int STRIKES_MAX = 3;
 
   private static final int AUTHORS_PER_LOSS = 2;
+  private static final int RUSH_EVENTS = 24;
+  private static final long RUSH_SPAN_MILLIS = 8_000;
   private static final int STEP_EVENTS = 128;
   private static final int STEPS_AT_ONCE = 16;
 
@@ -59,6 +64,8 @@ public final class LooseEnds {
   private long goalTime;
 
   private @Nullable End obstacle;
+  private final Map<Long, Integer> talkBySpan = new HashMap<>();
+  private long lastRushAt;
 
   public LooseEnds(
       EventStore store, EventId room, Predicate<Placed> isAccepted, LongSupplier clock) {
@@ -112,6 +119,11 @@ public final class LooseEnds {
     return ends.isEmpty() ? Objects.requireNonNull(readFrom) : ends.lastKey();
   }
 
+  /** The time of the last rush in what has been read, or of talk that tells of one. 0 if none. */
+  public long lastRushAt() {
+    return lastRushAt;
+  }
+
   public boolean hasRead(OrderKey from) {
     return readFrom != null && readFrom.compareTo(from) <= 0;
   }
@@ -156,8 +168,13 @@ public final class LooseEnds {
   }
 
   private void lookAt(Placed placed) {
-    if (placed.kind().isTalk() && !ends.containsKey(placed.key()))
-      file(new End(placed, clock.getAsLong(), placed.roomEvent().linkTimeBound() > goalTime));
+    if (!placed.kind().isTalk() || ends.containsKey(placed.key())) return;
+    RoomEvent talk = placed.roomEvent();
+    if (placed.time() > lastRushAt
+        && (talkBySpan.merge(placed.time() / RUSH_SPAN_MILLIS, 1, Integer::sum) >= RUSH_EVENTS
+            || talk.parentHints().size() == RoomEvent.PARENTS_MAX)
+        && isAccepted.test(placed)) lastRushAt = placed.time();
+    file(new End(placed, clock.getAsLong(), talk.linkTimeBound() > goalTime));
   }
 
   private void file(End end) {

@@ -14,21 +14,33 @@ import java.util.List;
  *     has a gap. Only the newest page has any
  * @param beyondTime the time of the earliest of those
  * @param waiting the hints of some talk that the holder cannot place. Only the newest page has any
+ * @param laterTalk how much talk the holder has after the page, up to some thousands
+ * @param byServer the holder is a gateway or a home server
  */
 public record PageEnd(
-    OrderKey start, List<Integer> beyond, long beyondTime, List<Integer> waiting) {
+    OrderKey start,
+    List<Integer> beyond,
+    long beyondTime,
+    List<Integer> waiting,
+    int laterTalk,
+    boolean byServer) {
   public static final int BEYOND_MAX = 30;
   public static final int WAITING_MAX = 16;
 
   public static PageEnd at(OrderKey start) {
-    return new PageEnd(start, List.of(), 0, List.of());
+    return new PageEnd(start, List.of(), 0, List.of(), 0, false);
+  }
+
+  public PageEnd asTold(int count, boolean isServer) {
+    return new PageEnd(start, beyond, beyondTime, waiting, count, isServer);
   }
 
   public static PageEnd read(WireReader in) {
     OrderKey start = new OrderKey(in.fixed(Long.BYTES) & Long.MAX_VALUE, EventId.read(in));
     List<Integer> beyond = in.list(BEYOND_MAX, PageEnd::readHint);
     long beyondTime = beyond.isEmpty() ? 0 : in.fixed(Long.BYTES);
-    return new PageEnd(start, beyond, beyondTime, in.list(WAITING_MAX, PageEnd::readHint));
+    List<Integer> waiting = in.list(WAITING_MAX, PageEnd::readHint);
+    return new PageEnd(start, beyond, beyondTime, waiting, in.varint(), in.bool());
   }
 
   public void write(WireWriter out) {
@@ -36,6 +48,7 @@ public record PageEnd(
     out.list(beyond, PageEnd::writeHint);
     if (!beyond.isEmpty()) out.fixed(Long.BYTES, beyondTime);
     out.list(waiting, PageEnd::writeHint);
+    out.varint(laterTalk).bool(byServer);
   }
 
   private static int readHint(WireReader in) {

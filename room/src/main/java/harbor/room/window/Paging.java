@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * its <em>gap</em>, whose talk may arrive in any order.
  */
 public interface Paging {
+  /** For so long a keeper's word on a page holds. Its side of a split may rejoin at any time. */
+  long WORD_MILLIS = 5_000;
+
   /**
    * Ask only for a room that this node keeps up with. Null if it cannot answer: it lacks the room,
    * or the event at which the query starts, or what is asked for lies in its own gap.

@@ -1,6 +1,7 @@
 package harbor.sync.pull;
 
 import harbor.room.window.PageEnd;
+import harbor.room.window.Paging;
 import harbor.sync.frame.Question;
 import harbor.sync.lane.Neighbour;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,13 @@ final class Errand extends Round {
     if (isAsking() || fetch.review() > 0) return false;
     if (fetch.missed() > 0) fail();
     if (!hasFailed() && end != null && question instanceof Question.PageOf page)
-      local.holdings.paging().fetched(page.page(), end, isVouchedFor());
+      local
+          .holdings
+          .paging()
+          .fetched(
+              page.page(),
+              end,
+              isVouchedFor() && local.timers.since(answeredAt()) <= Paging.WORD_MILLIS);
     return true;
   }
 }

@@ -9,6 +9,7 @@ import harbor.sync.held.RoomHints;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Rush;
+import harbor.sync.time.Fading;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,7 @@ final class Interest {
   private static final long RETRY_MILLIS = 500;
   private static final int MISSES_MAX = 4;
   private static final long PROMPTED_GAP_MILLIS = 3_000;
+  private static final long LATE_SPAN_MILLIS = 5_000;
   private static final long CLAIM_MEMORY_MILLIS = 120_000;
 
   /** Long enough for a single lost event to be asked for where it was cited. */
@@ -46,6 +48,10 @@ final class Interest {
   private final int topic;
   private final @Nullable EventId room;
   private final Starter starter;
+
+  /** While a backlog of the topic is coming in, more is most likely to follow. */
+  private final Fading lateEvents;
+
   private @Nullable Round round;
 
   /** Whose side last had a node that keeps the topic. */
@@ -98,6 +104,7 @@ final class Interest {
     this.topic = topic;
     this.room = room;
     this.starter = starter;
+    this.lateEvents = new Fading(local.timers, LATE_SPAN_MILLIS);
   }
 
   /** Nothing else vouches for it, so it is compared when its time has come. */
@@ -131,7 +138,8 @@ final class Interest {
   }
 
   /** An event of the topic has come unasked. */
-  void heard(Event event, Lane lane) {
+  void heard(Event event, Lane lane, boolean isLate) {
+    if (isLate) lateEvents.add(1);
     if (stranded != null || local.holdings.isPlaced(event.id())) return;
     stranded = event.id();
     strandedAt = local.timers.now() + SUSPICION_MILLIS + 2L * lane.roundTripMillis();
@@ -185,6 +193,7 @@ final class Interest {
     boolean mayLearnBetter = compared && !wasVouchedFor && routes.isInServersTree();
     return !isUnproved()
         && !mayLearnBetter
+        && lateEvents.count() < Pull.BEHIND_FROM
         && missingCount() < Pull.BEHIND_FROM
         && !hasGap()
         && !(isStrandedKnown && misses > 0);

@@ -199,7 +199,7 @@ public final class Pull {
     Interest interest = topics.get(HeldRooms.topicOf(event));
     Neighbour from = arrival.from();
     if (from != null && interest != null && !wasPulled(event) && host.isPartial())
-      interest.heard(event, from.lane);
+      interest.heard(event, from.lane, arrival.bulk() || local.ages.isOld(event));
   }
 
   /** For every event that has been placed, which may be long after it was stored. */

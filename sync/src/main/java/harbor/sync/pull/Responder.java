@@ -1,5 +1,6 @@
 package harbor.sync.pull;
 
+import harbor.room.window.PageQuery;
 import harbor.sync.frame.Answer;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Question;
@@ -163,12 +164,14 @@ final class Responder {
   private List<Neighbour> nextFor(Item.Query query, Neighbour asker) {
     int topic = query.question().topic();
     // Everyone keeps the sanctions, and the proof of an overdraft goes only between neighbours.
-    if (topic == HeldRooms.VENUE
-        || topic == Question.STORE
-        || keeper.keepsWhole(topic)
-        || query.hops() == Item.Query.HOPS_MAX) return List.of();
-    Neighbour up = routes.upstream();
+    if (topic == HeldRooms.VENUE || topic == Question.STORE || query.hops() == Item.Query.HOPS_MAX) return List.of();
+    boolean isKeeper = keeper.keepsWhole(topic);
+    // Over a rush, only a server's page moves a window.
+    boolean isForServer =
+        query.question() instanceof Question.PageOf of && of.page() instanceof PageQuery.Before;
+    Neighbour up = isKeeper && !isForServer ? null : routes.upstream();
     if (up != null && isWorthAsking(up, query, asker)) return List.of(up);
+    if (isKeeper) return List.of();
     if (HeldRooms.isOfTheVenue(topic)) return List.of();
     List<Neighbour> below = new ArrayList<>(routes.subscribers(topic));
     below.removeIf(each -> !isWorthAsking(each, query, asker));
@@ -240,7 +243,8 @@ final class Responder {
     boolean isWhole = found != null && found.answer().whole();
     if (found != null && isWhole) holders.put(topic, found.side());
     else for (Neighbour asked : passage.to) holders.remove(topic, asked);
-    if (found == null || (!isWhole && holdsMore(passage.question, found.worth()))) {
+    if (found == null
+        || (!isWhole && (keeper.keepsWhole(topic) || holdsMore(passage.question, found.worth())))) {
       search.askers.forEach(this::answerHere);
       return;
     }
