@@ -96,7 +96,7 @@ public final class NewcomerBenchmark {
     List<EventId> joined = rooms.subList(0, roomCount);
     joined.forEach(visit::join);
     visit.awaitJoined(joined);
-    return visit.awaitShown(visit.visitor, newestTalk(joined));
+    return visit.awaitInWindows(newestTalk(joined));
   }
 
   CatchUp catchUp(Link.Mode mode, int seed) {

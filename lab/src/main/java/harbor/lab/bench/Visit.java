@@ -1,5 +1,7 @@
 package harbor.lab.bench;
 
+import harbor.node.Gap;
+import java.util.Objects;
 import harbor.lab.air.Air;
 import harbor.lab.bench.Conference.Session;
 import harbor.lab.scenario.Scenario;
@@ -189,6 +191,18 @@ final class Visit {
   double awaitShown(Phone phone, List<EventId> events) {
     await(LOOK_MICROS, () -> events.stream().allMatch(id -> shows(phone, id)));
     return seconds();
+  }
+
+  /** The same for the visitor, which must also have proved that nothing between them is missing. */
+  double awaitInWindows(List<EventId> events) {
+    await(LOOK_MICROS, () -> events.stream().allMatch(id -> shows(visitor, id) && !isInGap(id)));
+    return seconds();
+  }
+
+  private boolean isInGap(EventId id) {
+    Placed placed = Objects.requireNonNull(visitor.replica.history().placed(id));
+    Gap gap = visitor.replica.backfill().gap(placed.room());
+    return gap != null && placed.key().compareTo(gap.end()) < 0;
   }
 
   private static boolean shows(Phone phone, EventId id) {

@@ -43,7 +43,9 @@ class NewcomerTest {
     "UNICAST, 1, 0, 12",
     "UNICAST, 4, 0, 20",
     "BROADCAST, 1, 0, 12",
-    "BROADCAST, 4, 0, 20"
+    "BROADCAST, 4, 0, 20",
+    "UNICAST, 1, 2, 20",
+    "BROADCAST, 1, 2, 20"
   })
   void nineOfTenShowTheNewestTalkInSeconds(Link.Mode mode, int rooms, int strangers, double limit) {
     double[] seconds =
@@ -51,22 +53,6 @@ class NewcomerTest {
 
     assertThat(seconds[8]).isLessThanOrEqualTo(limit);
     assertThat(seconds[9]).isLessThanOrEqualTo(3 * limit);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Each relayed event that is lost twice costs its hop a round trip",
-      withExceptions = AssertionError.class)
-  void soTheyDoThroughTwoStrangers() {
-    for (Link.Mode mode : Link.Mode.values()) nineOfTenShowTheNewestTalkInSeconds(mode, 1, 2, 20);
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void throughTwoStrangersNobodyWaitsAMinute(Link.Mode mode) {
-    double[] seconds = NewcomerBenchmark.sorted(10, seed -> BENCHMARK.open(1, 2, mode, seed));
-
-    assertThat(seconds[9]).isLessThanOrEqualTo(60);
   }
 
   @ParameterizedTest

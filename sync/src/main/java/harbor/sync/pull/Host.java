@@ -36,6 +36,9 @@ public interface Host {
   /** Sends held events in parcels, which mend their own losses. A marker is sent as its proof. */
   void parcel(List<Integer> hints, Neighbour to, boolean urgent);
 
+  /** The same at once, for events that are only passing through. */
+  void parcelForOthers(Neighbour to, List<Event> events);
+
   /** Whether a parcel from the neighbour is still being completed. */
   boolean awaitsParcel(Neighbour from);
 }

@@ -67,6 +67,7 @@ final class Transfers {
   private final Map<Integer, Neighbour> sources = new Latest<>(SOURCES_MAX);
 
   private final Map<DeviceId, Long> letDownAt = new Latest<>(64);
+  private final Map<Neighbour, List<Event>> unpacked = new LinkedHashMap<>();
   private final RelayCache cache = new RelayCache();
   private final Map<Integer, Boolean> pulled = new Latest<>(PULLED_MAX);
   private final Timers.Alarm ask;
@@ -294,6 +295,8 @@ final class Transfers {
   }
 
   private void ask() {
+    unpacked.forEach(host::parcelForOthers);
+    unpacked.clear();
     for (Supply supply : supplies.values()) {
       Supply ahead = supply.urgent ? null : supplies.get(new Key(supply.source, true));
       // Parcels leave in the order in which they were packed, so backfill would hold up a page.
@@ -352,17 +355,17 @@ final class Transfers {
     return !events.isEmpty();
   }
 
-  private static void send(Event event, Neighbour to, boolean urgent) {
-    Priority priority = urgent ? Priority.RECONCILIATION : Priority.BULK;
+  private void send(Event event, Neighbour to, boolean urgent) {
     to.lane.ledger.served(event.id().hint());
+    // A page is of use only once it is whole, and a loss would cost it a round trip on each hop.
+    if (urgent && !to.isAsleep() && goesInParcels(to.lane) && Window.isRoomy(to.lane)) {
+      unpacked.computeIfAbsent(to, each -> new ArrayList<>()).add(event);
+      ask.within(0);
+      return;
+    }
+    Priority priority = urgent ? Priority.RECONCILIATION : Priority.BULK;
     Runnable sending = () -> to.lane.sendEvent(priority, event, true, false, Item.Slice.HOPS_MAX);
     if (to.isAsleep()) to.lane.repeatForSleepers(sending);
     else sending.run();
-    // A page is of use only once it is whole, and a loss would cost it a round trip.
-    if (urgent
-        && !to.isAsleep()
-        && to.lane.isBroadcast()
-        && Window.isRoomy(to.lane)
-        && to.lane.budget.affordsEvents(1, event.bytes().length)) to.lane.doAgain(sending);
   }
 }
