@@ -253,11 +253,6 @@ final class Responder {
     transfers.noteSource(answer.needs(), side);
     transfers.noteSource(answer.names(), side);
     for (Case each : search.askers) reply(each, answer, true);
-    // Among a few, a round trip for each relay costs more than what the asker may already hold.
-    if (answer.form() == Answer.Form.PAGE
-        && Window.isRoomy(side.lane)
-        && side.lane.roundTripMillis() > LONG_ROUND_TRIP_MILLIS)
-      transfers.prefetch(answer.names(), side);
   }
 
   private boolean holdsMore(Question question, int theirs) {
@@ -291,6 +286,12 @@ final class Responder {
     send(open, bytes, isPaid);
     if (open.query.urgent() && open.partsSent == 1 && Window.isRoomy(lane))
       lane.doAgain(() -> send(open));
+    // Among a few, a round trip costs more than what the asker may already hold.
+    if (open.query.urgent()
+        && answer.form() == Answer.Form.PAGE
+        && Window.isRoomy(lane)
+        && lane.roundTripMillis() > LONG_ROUND_TRIP_MILLIS)
+      transfers.sendUnasked(answer.names(), open.asker);
   }
 
   private void close(Case open) {

@@ -28,7 +28,7 @@ import java.util.Set;
 final class Transfers {
   private static final int SOURCES_MAX = 32_768;
   private static final int ORDERS_PER_LANE_MAX = 4_096;
-  private static final int PREFETCHED_MAX = 512;
+  private static final int UNASKED_MAX = 512;
   private static final int PULLED_MAX = 8_192;
   private static final long SUPPLY_MEMORY_MILLIS = 30_000;
 
@@ -162,11 +162,11 @@ final class Transfers {
     if (order != null && order.askers.isEmpty() && !order.supply.isAsked(hint)) close(hint, order);
   }
 
-  /** Orders events for the cache, since someone is about to ask for them. */
-  void prefetch(List<Integer> hints, Neighbour source) {
-    for (int hint : hints)
-      if (orders.size() < PREFETCHED_MAX && !local.held.hasHint(hint) && !cache.has(hint))
-        order(hint, source, true);
+  /** The neighbour is about to ask for these. */
+  void sendUnasked(List<Integer> hints, Neighbour to) {
+    List<Integer> fresh = new ArrayList<>(hints.subList(0, Math.min(hints.size(), UNASKED_MAX)));
+    fresh.removeIf(to.lane.ledger::wasServed);
+    heard(new Item.Get(null, true, fresh), to);
   }
 
   void heard(Item.Get get, Neighbour asker) {
