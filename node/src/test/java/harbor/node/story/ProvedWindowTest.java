@@ -218,7 +218,8 @@ class ProvedWindowTest {
       if (backfill().hasGap(room))
         query = wanted.isEmpty() ? backfill().next(room, 30) : wanted.get(0);
     }
-    assertThat(window()).startsWith(all.get(0));
+    fetch(newest());
+    assertThat(window()).isEqualTo(all);
   }
 
   private Peer member(String name) {

@@ -35,17 +35,17 @@ final class Canvass<T> {
 
   private final Question question;
   private final List<Neighbour> silent;
-  private final ToLongFunction<Neighbour> letDownAt;
+  private final Reputation reputation;
   private final Timers timers;
   private final long startedAt;
   private final double patienceMillis;
   private final List<Found> found = new ArrayList<>();
 
   Canvass(
-      Item.Query query, List<Neighbour> sides, ToLongFunction<Neighbour> letDownAt, Timers timers) {
+      Item.Query query, List<Neighbour> sides, Reputation reputation, Timers timers) {
     this.question = query.question();
     this.silent = new ArrayList<>(sides);
-    this.letDownAt = letDownAt;
+    this.reputation = reputation;
     this.timers = timers;
     startedAt = timers.now();
     long most = PATIENCE_MILLIS + (long) PATIENCE_ROUND_TRIPS * sides.get(0).lane.roundTripMillis();
@@ -67,9 +67,9 @@ final class Canvass<T> {
     if (silent.isEmpty() || waited >= patienceMillis) return true;
     Found best = best();
     if (best == null || !best.answer.whole()) return false;
-    long record = letDownAt.applyAsLong(best.side);
+    int record = reputation.strikes(best.side);
     return waited >= patienceMillis / 2
-        || (hasNews(best) && silent.stream().allMatch(it -> letDownAt.applyAsLong(it) >= record));
+        || (hasNews(best) && silent.stream().allMatch(it -> reputation.strikes(it) >= record));
   }
 
   /** Failing a keeper's, it is that of whoever holds most. */
@@ -78,7 +78,7 @@ final class Canvass<T> {
         .max(
             Comparator.comparing((Found each) -> each.answer.whole())
                 .thenComparing(this::hasNews)
-                .thenComparing(each -> letDownAt.applyAsLong(each.side), Comparator.reverseOrder())
+                .thenComparing(each -> reputation.strikes(each.side), Comparator.reverseOrder())
                 .thenComparingInt(Found::worth))
         .orElse(null);
   }

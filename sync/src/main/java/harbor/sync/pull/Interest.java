@@ -289,7 +289,7 @@ final class Interest {
     return others.isEmpty()
         ? usual
         : misses > 0
-            ? transfers.likeliestOf(others)
+            ? transfers.reputation.anyOfTheBest(others, local.random)
             : others.get(local.random.nextInt(others.size()));
   }
 
@@ -311,7 +311,7 @@ final class Interest {
     if (isSettled && room != null && (hasGap() || last.isVouchedFor()))
       local.holdings.paging().whole(room, isKeepersWord);
     if (isSettled) settledAt = startedAt;
-    else if (last.fetch.gained() == 0) transfers.noteLetDown(last.source);
+    else if (last.fetch.gained() == 0) transfers.reputation.noteUseless(last.source);
     if (isSettled) witness = last.source;
     else if (witness == last.source) witness = null;
     unvouched =
@@ -335,7 +335,7 @@ final class Interest {
         local.about(
             (double) times * (Window.isRoomy(lane) ? 2 * GAP_MIN_MILLIS : GAP_UNDER_TALK_MILLIS));
     long gap = gapMillis * times;
-    if (!isSettled) gap = Math.min(gap, RETRY_MILLIS << Math.min(misses, 12));
+    if (!isSettled) gap = Math.min(gap, RETRY_MILLIS << Math.min(misses, Math.min(MISSES_MAX + misses / 4, 12)));
     dueAt = endedAt + local.about((double) (prompted ? Math.min(gap, PROMPTED_GAP_MILLIS) : gap));
   }
 

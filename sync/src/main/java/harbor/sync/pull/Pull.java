@@ -412,7 +412,7 @@ public final class Pull {
       if (!errand.hasFailed() && page instanceof PageQuery.Before)
         pagedTimes.merge(page, 1, Integer::sum);
       pagedCounts.merge(page.room().hint(), errand.sourceCount(), Math::max);
-      if (errand.hasFailed() || errand.fetch.gained() == 0) transfers.noteLetDown(errand.source);
+      if (errand.hasFailed() || errand.fetch.gained() == 0) transfers.reputation.noteUseless(errand.source);
       pagesFailed = errand.hasFailed() ? pagesFailed + 1 : 0;
     }
     for (PageQuery page : wantedPages()) {
@@ -424,7 +424,7 @@ public final class Pull {
       Neighbour source = routes.upstream();
       List<Neighbour> peers = routes.peers();
       if ((source == null || tries % 2 == 1) && !peers.isEmpty())
-        source = transfers.likeliestOf(peers);
+        source = transfers.reputation.anyOfTheBest(peers, local.random);
       if (source != null)
         pages.put(
             page,

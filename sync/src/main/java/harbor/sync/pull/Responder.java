@@ -181,11 +181,11 @@ final class Responder {
     if (query.reach() <= 2) {
       if (holder != null
           && (below.isEmpty() || below.contains(holder))
-          && !wantsSecondOpinion(query)) return List.of(holder);
+          && !wantsSecondOpinion(query, holder)) return List.of(holder);
       if (!below.isEmpty()) return List.of(below.get(local.random.nextInt(below.size())));
     } else if (holder != null) {
       // Only the asker can check what came, and it searches so widely because that was of no use.
-      transfers.noteLetDown(holder);
+      transfers.reputation.noteUseless(holder);
     }
     if (query.reach() == 0 && holder == null) return List.of();
     Set<Neighbour> others = new LinkedHashSet<>(below);
@@ -196,7 +196,8 @@ final class Responder {
     return List.copyOf(others);
   }
 
-  private boolean wantsSecondOpinion(Item.Query query) {
+  private boolean wantsSecondOpinion(Item.Query query, Neighbour holder) {
+    if (transfers.reputation.strikes(holder) > 0) return true;
     boolean opens =
         !(query.question() instanceof Question.Compare compare)
             || compare.range().equals(Range.ALL);
@@ -220,7 +221,7 @@ final class Responder {
     Passage passage = new Passage(next, query.question(), query.urgent(), reach);
     Canvass<Case> search =
         forwarded.computeIfAbsent(
-            passage, each -> new Canvass<>(query, next, transfers::letDownAt, local.timers));
+            passage, each -> new Canvass<>(query, next, transfers.reputation, local.timers));
     search.askers.add(first);
     if (search.askers.size() > 1) return;
     for (Neighbour to : next)

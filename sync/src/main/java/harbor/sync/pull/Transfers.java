@@ -57,6 +57,8 @@ final class Transfers {
     }
   }
 
+  final Reputation reputation = new Reputation();
+
   private final Local local;
   private final Host host;
   private final Map<Integer, Order> orders = new HashMap<>();
@@ -66,7 +68,6 @@ final class Transfers {
   /** Who named each event in an answer that this node passed on. */
   private final Map<Integer, Neighbour> sources = new Latest<>(SOURCES_MAX);
 
-  private final Map<DeviceId, Long> letDownAt = new Latest<>(64);
   private final Map<Neighbour, List<Event>> unpacked = new LinkedHashMap<>();
   private final RelayCache cache = new RelayCache();
   private final Map<Integer, Boolean> pulled = new Latest<>(PULLED_MAX);
@@ -112,22 +113,6 @@ final class Transfers {
   /** These events are being named to a neighbour, in an answer or an offer. */
   void noteNamed(List<Integer> hints, Neighbour to) {
     for (int hint : hints) cache.noteNamed(hint, to);
-  }
-
-  /** What it has named has not come, or was of no use. Its next event makes up for that. */
-  void noteLetDown(Neighbour source) {
-    letDownAt.put(source.device, local.timers.now());
-  }
-
-  long letDownAt(Neighbour source) {
-    return letDownAt.getOrDefault(source.device, Timers.LONG_AGO);
-  }
-
-  /** Any of those that have let this node down the longest ago. */
-  Neighbour likeliestOf(List<Neighbour> peers) {
-    List<Neighbour> shuffled = new ArrayList<>(peers);
-    Collections.shuffle(shuffled, local.random);
-    return Collections.min(shuffled, Comparator.comparingLong(this::letDownAt));
   }
 
   boolean hasRoomFor(Neighbour source) {
@@ -216,7 +201,7 @@ final class Transfers {
     if (order == null || from.lane != order.supply.source.lane || !order.supply.isAsked(hint))
       return false;
     order.supply.delivered(hint);
-    letDownAt.remove(order.supply.source.device);
+    reputation.noteDelivered(order.supply.source);
     fill(event);
     if (order.isOwn && !order.spreads) pulled.put(hint, true);
     if (!order.isOwn) cache.add(event, order.askers.keySet());
@@ -320,13 +305,13 @@ final class Transfers {
     for (int hint : hints) {
       Order order = orders.get(hint);
       if (order == null) continue;
+      if (order.supply.source.lane.isOpen()) reputation.noteMissedEvent(order.supply.source);
       if (order.supply.source != order.origin && order.origin.lane.isOpen()) {
         order.isBackAtOrigin = true;
         move(hint, order, supplyOf(order.origin, order.supply.urgent));
         continue;
       }
       close(hint, order);
-      noteLetDown(order.origin);
       sources.remove(hint, order.supply.source);
       for (Neighbour asker : order.askers.keySet())
         refusals.computeIfAbsent(asker, each -> new ArrayList<>()).add(hint);
