@@ -67,9 +67,9 @@ final class Canvass<T> {
     if (silent.isEmpty() || waited >= patienceMillis) return true;
     Found best = best();
     if (best == null || !best.answer.whole()) return false;
-    int record = reputation.strikes(best.side);
+    long record = reputation.rank(best.side);
     return waited >= patienceMillis / 2
-        || (hasNews(best) && silent.stream().allMatch(it -> reputation.strikes(it) >= record));
+        || (hasNews(best) && silent.stream().allMatch(it -> reputation.rank(it) >= record));
   }
 
   /** Failing a keeper's, it is that of whoever holds most. */
@@ -78,7 +78,7 @@ final class Canvass<T> {
         .max(
             Comparator.comparing((Found each) -> each.answer.whole())
                 .thenComparing(this::hasNews)
-                .thenComparing(each -> reputation.strikes(each.side), Comparator.reverseOrder())
+                .thenComparing(each -> reputation.rank(each.side), Comparator.reverseOrder())
                 .thenComparingInt(Found::worth))
         .orElse(null);
   }

@@ -262,15 +262,13 @@ final class Interest {
     prompted = false;
   }
 
-  /** Searches widen like AODV's rings. They grow rarer, since there may be nobody to find. */
+  /** Searches widen like AODV's rings. In a crowd they grow rarer, since there may be nobody to find. */
   private int reachOver(Lane lane) {
     boolean isRoomy = Window.isRoomy(lane);
     if (unvouched == 0) return !compared && isRoomy ? 1 : 0;
     if (misses == 0 && !isRoomy) return 0;
-    int ring = 1 + Integer.numberOfTrailingZeros(unvouched);
-    return Integer.bitCount(unvouched) == 1
-        ? Math.min(ring, Item.Query.REACH_MAX)
-        : isRoomy ? 1 : 0;
+    int ring = Integer.SIZE - Integer.numberOfLeadingZeros(unvouched);
+    return isRoomy || Integer.bitCount(unvouched) == 1 ? Math.min(ring, Item.Query.REACH_MAX) : 0;
   }
 
   private @Nullable Neighbour choose() {
@@ -321,7 +319,8 @@ final class Interest {
     compared |= isSettled || misses >= 2;
     misses = isSettled ? 0 : last.fetch.gained() >= Pull.BEHIND_FROM ? 1 : misses + 1;
     if (!isSettled && misses > 1 && room != null) routes.seekPeers();
-    inDoubt |= !isSettled;
+    // A new phone has nothing by which to tell that its first source has hidden a room.
+    inDoubt |= !isSettled || (room != null && local.startedEmpty && (unvouched > 0 || rounds < ROUNDS_PER_SECOND_OPINION));
 
     long most = local.held.size() == heldAtLastRound ? GAP_MAX_MILLIS : GAP_UNDER_TALK_MILLIS;
     heldAtLastRound = local.held.size();

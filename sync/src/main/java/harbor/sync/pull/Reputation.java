@@ -1,5 +1,6 @@
 package harbor.sync.pull;
 
+import harbor.sync.time.Timers;
 import harbor.sync.time.Latest;
 import harbor.room.identity.DeviceId;
 import harbor.sync.lane.Neighbour;
@@ -10,35 +11,41 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 
-/** How often each neighbour has let this node down since it last gave an event. */
+/**
+ * Ranks neighbours as sources: first those that have given what they named, then the untried, and
+ * then the others in turn. No failure counts for more than another, or an honest relay whose keeper
+ * had left would never be asked again.
+ */
 final class Reputation {
-  /** Anyone may lack a few. */
-  private static final int EVENTS_PER_STRIKE = 8;
+  private static final long DOUBT_MILLIS = 60_000;
 
-  private static final int EVENTS_PER_PAGE = 60;
+  private final Timers timers;
+  private final Map<DeviceId, Long> failedAt = new Latest<>(64);
 
-  private final Map<DeviceId, Integer> missed = new Latest<>(64);
-
-  void noteDelivered(Neighbour source) {
-    missed.put(source.device, -2 * EVENTS_PER_STRIKE + 1);
+  Reputation(Timers timers) {
+    this.timers = timers;
   }
 
-  void noteMissedEvent(Neighbour source) {
-    missed.merge(source.device, 1, Integer::sum);
+  void noteDelivered(Neighbour source) {
+    failedAt.put(source.device, Timers.LONG_AGO - 1);
   }
 
   void noteUseless(Neighbour source) {
-    missed.merge(source.device, EVENTS_PER_PAGE, Integer::sum);
+    failedAt.put(source.device, timers.now());
   }
 
-  /** -1 for one that has given what it named, and 0 for one that is untried. */
-  int strikes(Neighbour source) {
-    return missed.getOrDefault(source.device, 0) / EVENTS_PER_STRIKE;
+  /** The lower, the better. */
+  long rank(Neighbour source) {
+    return failedAt.getOrDefault(source.device, Timers.LONG_AGO);
+  }
+
+  boolean isDoubted(Neighbour source) {
+    return timers.since(rank(source)) < DOUBT_MILLIS;
   }
 
   Neighbour anyOfTheBest(List<Neighbour> peers, Random random) {
     List<Neighbour> shuffled = new ArrayList<>(peers);
     Collections.shuffle(shuffled, random);
-    return Collections.min(shuffled, Comparator.comparingInt(this::strikes));
+    return Collections.min(shuffled, Comparator.comparingLong(this::rank));
   }
 }

@@ -197,7 +197,7 @@ final class Responder {
   }
 
   private boolean wantsSecondOpinion(Item.Query query, Neighbour holder) {
-    if (transfers.reputation.strikes(holder) > 0) return true;
+    if (transfers.reputation.isDoubted(holder)) return true;
     boolean opens =
         !(query.question() instanceof Question.Compare compare)
             || compare.range().equals(Range.ALL);

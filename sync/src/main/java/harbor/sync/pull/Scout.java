@@ -18,7 +18,6 @@ import java.util.Set;
  */
 final class Scout {
   private static final int MISSING_FROM = 16;
-  private static final int STRIKES_MAX = 4;
   private static final long ASK_GAP_MILLIS = 20_000;
 
   /** What has yet to be asked for is dealt out anew this often, so no slow peer keeps its share. */
@@ -45,7 +44,7 @@ final class Scout {
     if (missing < MISSING_FROM || mine == null || local.timers.since(dealtAt) < DEAL_GAP_MILLIS)
       return;
     dealtAt = local.timers.now();
-    holders.removeIf(peer -> !peer.lane.isOpen() || means.transfers().reputation.strikes(peer) > STRIKES_MAX);
+    holders.removeIf(peer -> !peer.lane.isOpen() || means.transfers().reputation.isDoubted(peer));
     fetch.dealTo(List.copyOf(holders));
     if (holders.isEmpty() && !askedAt.isEmpty() && missing >= DIALLED_FROM)
       means.routes().seekPeers();

@@ -57,7 +57,7 @@ final class Transfers {
     }
   }
 
-  final Reputation reputation = new Reputation();
+  final Reputation reputation;
 
   private final Local local;
   private final Host host;
@@ -76,6 +76,7 @@ final class Transfers {
   Transfers(Local local, Host host) {
     this.local = local;
     this.host = host;
+    this.reputation = new Reputation(local.timers);
     this.ask = local.timers.alarm(this::ask);
   }
 
@@ -228,9 +229,12 @@ final class Transfers {
   }
 
   void review() {
-    for (Supply supply : new ArrayList<>(supplies.values()))
-      if (!supply.isEmpty())
-        giveUp(supply.review(host.awaitsParcel(supply.source), this::isDiverted, host::isFetching));
+    for (Supply supply : new ArrayList<>(supplies.values())) {
+      if (supply.isEmpty()) continue;
+      List<Integer> stalled = supply.review(host.awaitsParcel(supply.source), this::isDiverted, host::isFetching);
+      if (!stalled.isEmpty()) reputation.noteUseless(supply.source);
+      giveUp(stalled);
+    }
     supplies.values().removeIf(supply -> supply.idleMillis() > SUPPLY_MEMORY_MILLIS);
     ask();
   }
@@ -305,13 +309,13 @@ final class Transfers {
     for (int hint : hints) {
       Order order = orders.get(hint);
       if (order == null) continue;
-      if (order.supply.source.lane.isOpen()) reputation.noteMissedEvent(order.supply.source);
       if (order.supply.source != order.origin && order.origin.lane.isOpen()) {
         order.isBackAtOrigin = true;
         move(hint, order, supplyOf(order.origin, order.supply.urgent));
         continue;
       }
       close(hint, order);
+      reputation.noteUseless(order.origin);
       sources.remove(hint, order.supply.source);
       for (Neighbour asker : order.askers.keySet())
         refusals.computeIfAbsent(asker, each -> new ArrayList<>()).add(hint);
