@@ -89,10 +89,15 @@ final class Matchmaker {
     pauseMillis = 0;
   }
 
-  /** Some radios hold fewer connections than we want, and fail every further dial. */
-  void dialFailed(int phone, long nowMillis) {
+  /**
+   * Some radios hold fewer connections than we want, and fail every further dial.
+   *
+   * @param isAlone it holds none, so a run of failures is most likely bad luck
+   */
+  void dialFailed(int phone, boolean isAlone, long nowMillis) {
     shunnedUntil.put(phone, nowMillis + SHUN_MILLIS);
-    pauseMillis = Math.min(PAUSE_MAX_MILLIS, Math.max(Bluetooth.TICK_MILLIS, 2 * pauseMillis));
+    long longer = pauseMillis + pauseMillis / (isAlone ? 4 : 1);
+    pauseMillis = Math.min(PAUSE_MAX_MILLIS, Math.max(Bluetooth.TICK_MILLIS, longer));
     pausedUntilMillis = nowMillis + (long) (pauseMillis * random.nextDouble());
   }
 

@@ -313,7 +313,7 @@ final class Neighbourhood {
     channel.connection.close();
     if (channel.equals(dialling) && channel.dialled != null) {
       dialling = null;
-      matchmaker.dialFailed(channel.dialled.phone(), nowMillis);
+      matchmaker.dialFailed(channel.dialled.phone(), neighbours.isEmpty(), nowMillis);
     }
     if (neighbours.remove(channel)) {
       changedAtMillis = nowMillis;
