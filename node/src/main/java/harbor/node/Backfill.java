@@ -117,7 +117,8 @@ public final class Backfill implements Paging, Duty {
         (room, filling) -> {
           EventId talk = filling.obstacle();
           if (talk != null) wanted.add(new PageQuery.Before(room, talk, SCROLL_MESSAGES));
-          PageQuery again = filling.awaitsWord() ? next(room, 2 * SCROLL_MESSAGES) : null;
+          int messages = filling.messagesHeldBack();
+          PageQuery again = messages == 0 ? null : next(room, messages);
           if (again != null) wanted.add(again);
         });
     return List.copyOf(wanted);

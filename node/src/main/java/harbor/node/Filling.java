@@ -1,5 +1,6 @@
 package harbor.node;
 
+import harbor.room.window.PageQuery;
 import harbor.room.History;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
@@ -44,6 +45,7 @@ final class Filling {
   private @Nullable PageEnd vouched;
   private long vouchedAt = Timers.LONG_AGO;
   private @Nullable EventId obstacle;
+  private int messagesHeldBack;
 
   /** How many of the current group's placed events it has seen. */
   private int seen;
@@ -131,6 +133,8 @@ final class Filling {
     look();
     seen = 0;
     obstacle = isHeldBack() ? ofPages.obstacle() : isClaimed ? ofRoom.obstacle() : null;
+    if (!awaitsWord()) messagesHeldBack = 0;
+    else if (messagesHeldBack == 0) messagesHeldBack = countHeldBack();
   }
 
   /** Whether it has more of the store to read. */
@@ -139,8 +143,20 @@ final class Filling {
   }
 
   /** Whether nothing but a keeper's word is lacking. */
-  boolean awaitsWord() {
+  private boolean awaitsWord() {
     return obstacle == null && ofPages.lastRushAt() != 0 && isHeldBack();
+  }
+
+  /** How long a page is needed, if only a keeper's word is lacking. Otherwise 0. */
+  int messagesHeldBack() {
+    return messagesHeldBack;
+  }
+
+  private int countHeldBack() {
+    int count = 1;
+    for (Placed each : archive.store.events().pageAfter(room, goal, PageQuery.MESSAGES_MAX))
+      if (isInGap(each.key())) count++;
+    return Math.min(count, PageQuery.MESSAGES_MAX);
   }
 
   /** Null if it may be whole from nowhere. */
@@ -180,6 +196,7 @@ final class Filling {
   private void move(OrderKey start) {
     history().moveWindow(room, start);
     archive.group().gaps.add(room);
+    messagesHeldBack = 0;
     look();
   }
 

@@ -149,7 +149,7 @@ final class RetransmitBuffer {
     if (frame == null || lost.contains(frame)) return;
     // A report may have crossed the last copy. And a peer that goes on reporting may be lying.
     long gap =
-        lane.repeatRoundTripMillis() * 3L / 4
+        lane.repeatRoundTripMillis() * (frame.priority == Priority.BULK ? 6L : 3L) / 4
             << Math.min(8, Math.max(0, frame.resends - PROMPT_RESENDS));
     boolean isDue = frame.resends == 0 || timers.since(frame.sentAt) >= gap;
     if (isDue && lane.budget.affordsEvents(1, frame.bytes.length)) lost.add(frame);

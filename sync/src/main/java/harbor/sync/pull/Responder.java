@@ -288,8 +288,8 @@ final class Responder {
     if (open.query.urgent() && open.partsSent == 1 && Window.isRoomy(lane))
       lane.doAgain(() -> send(open));
     // Among a few, a round trip costs more than what the asker may already hold.
-    if (open.query.urgent()
-        && answer.form() == Answer.Form.PAGE
+    if (open.query.question() instanceof Question.PageOf of
+        && of.page() instanceof PageQuery.Newest
         && Window.isRoomy(lane)
         && lane.roundTripMillis() > LONG_ROUND_TRIP_MILLIS)
       transfers.sendUnasked(answer.names(), open.asker);
