@@ -1,6 +1,5 @@
 package harbor.node;
 
-import harbor.room.window.PageQuery;
 import harbor.room.History;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
@@ -8,6 +7,7 @@ import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.window.LooseEnds;
 import harbor.room.window.PageEnd;
+import harbor.room.window.PageQuery;
 import harbor.room.window.Paging;
 import harbor.sync.time.Timers;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,12 @@
 package harbor.lab.bench;
 
-import harbor.node.Gap;
-import java.util.Objects;
 import harbor.lab.air.Air;
 import harbor.lab.bench.Conference.Session;
 import harbor.lab.scenario.Scenario;
 import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
 import harbor.node.Answer;
+import harbor.node.Gap;
 import harbor.node.Request;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
@@ -28,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;

@@ -8,11 +8,9 @@ import harbor.lab.record.Line;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new phone pulls a long room through two strangers. A liar is connected to all three. */
 @Execution(CONCURRENT)
@@ -30,6 +28,8 @@ class FalseKeeperTest {
   @CsvSource({
     "deny, phone, false",
     "deny, gateway, true",
+    "boast, phone, true",
+    "boast, gateway, false",
     "counterfeit, phone, false",
     "greed, gateway, false"
   })
@@ -43,13 +43,6 @@ class FalseKeeperTest {
     long extraBytes = siege.airBytes("air", 0, END) - evesBytes - peace.airBytes("air", 0, END);
     assertThat(lastShown).as("while the liar is still at it").isLessThan(ATTACK_TO);
     assertThat((double) extraBytes / evesBytes).isLessThanOrEqualTo(4);
-  }
-
-  @Test
-  @ExpectedToFail("Each false page costs a stall, and the relays go back to the liar")
-  void soItDoesIfTheLiarNamesWhatItNeverGives() {
-    theRoomComesWithNoWrongAnswerAndLittleIsSentInReturn("boast", "phone", true);
-    theRoomComesWithNoWrongAnswerAndLittleIsSentInReturn("boast", "gateway", false);
   }
 
   private static Plan row(@Nullable String kind, String role, boolean isLate) {

@@ -8,7 +8,6 @@ import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +40,7 @@ final class Canvass<T> {
   private final double patienceMillis;
   private final List<Found> found = new ArrayList<>();
 
-  Canvass(
-      Item.Query query, List<Neighbour> sides, Reputation reputation, Timers timers) {
+  Canvass(Item.Query query, List<Neighbour> sides, Reputation reputation, Timers timers) {
     this.question = query.question();
     this.silent = new ArrayList<>(sides);
     this.reputation = reputation;

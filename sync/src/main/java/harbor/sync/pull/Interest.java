@@ -262,7 +262,10 @@ final class Interest {
     prompted = false;
   }
 
-  /** Searches widen like AODV's rings. In a crowd they grow rarer, since there may be nobody to find. */
+  /**
+   * Searches widen like AODV's rings. In a crowd they grow rarer, since there may be nobody to
+   * find.
+   */
   private int reachOver(Lane lane) {
     boolean isRoomy = Window.isRoomy(lane);
     if (unvouched == 0) return !compared && isRoomy ? 1 : 0;
@@ -320,7 +323,11 @@ final class Interest {
     misses = isSettled ? 0 : last.fetch.gained() >= Pull.BEHIND_FROM ? 1 : misses + 1;
     if (!isSettled && misses > 1 && room != null) routes.seekPeers();
     // A new phone has nothing by which to tell that its first source has hidden a room.
-    inDoubt |= !isSettled || (room != null && local.startedEmpty && (unvouched > 0 || rounds < ROUNDS_PER_SECOND_OPINION));
+    inDoubt |=
+        !isSettled
+            || (room != null
+                && local.startedEmpty
+                && (unvouched > 0 || rounds < ROUNDS_PER_SECOND_OPINION));
 
     long most = local.held.size() == heldAtLastRound ? GAP_MAX_MILLIS : GAP_UNDER_TALK_MILLIS;
     heldAtLastRound = local.held.size();
@@ -334,7 +341,8 @@ final class Interest {
         local.about(
             (double) times * (Window.isRoomy(lane) ? 2 * GAP_MIN_MILLIS : GAP_UNDER_TALK_MILLIS));
     long gap = gapMillis * times;
-    if (!isSettled) gap = Math.min(gap, RETRY_MILLIS << Math.min(misses, Math.min(MISSES_MAX + misses / 4, 12)));
+    if (!isSettled)
+      gap = Math.min(gap, RETRY_MILLIS << Math.min(misses, Math.min(MISSES_MAX + misses / 4, 12)));
     dueAt = endedAt + local.about((double) (prompted ? Math.min(gap, PROMPTED_GAP_MILLIS) : gap));
   }
 

@@ -412,7 +412,8 @@ public final class Pull {
       if (!errand.hasFailed() && page instanceof PageQuery.Before)
         pagedTimes.merge(page, 1, Integer::sum);
       pagedCounts.merge(page.room().hint(), errand.sourceCount(), Math::max);
-      if (errand.hasFailed() || errand.fetch.gained() == 0) transfers.reputation.noteUseless(errand.source);
+      if (errand.hasFailed() || errand.fetch.gained() == 0)
+        transfers.reputation.noteUseless(errand.source);
       pagesFailed = errand.hasFailed() ? pagesFailed + 1 : 0;
     }
     for (PageQuery page : wantedPages()) {

@@ -1,9 +1,9 @@
 package harbor.sync.pull;
 
-import harbor.sync.time.Timers;
-import harbor.sync.time.Latest;
 import harbor.room.identity.DeviceId;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.time.Latest;
+import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -164,7 +164,8 @@ final class Responder {
   private List<Neighbour> nextFor(Item.Query query, Neighbour asker) {
     int topic = query.question().topic();
     // Everyone keeps the sanctions, and the proof of an overdraft goes only between neighbours.
-    if (topic == HeldRooms.VENUE || topic == Question.STORE || query.hops() == Item.Query.HOPS_MAX) return List.of();
+    if (topic == HeldRooms.VENUE || topic == Question.STORE || query.hops() == Item.Query.HOPS_MAX)
+      return List.of();
     boolean isKeeper = keeper.keepsWhole(topic);
     // Over a rush, only a server's page moves a window.
     boolean isForServer =

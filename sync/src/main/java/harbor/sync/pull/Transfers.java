@@ -1,7 +1,6 @@
 package harbor.sync.pull;
 
 import harbor.room.event.Event;
-import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
@@ -10,8 +9,6 @@ import harbor.sync.lane.Priority;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -231,7 +228,8 @@ final class Transfers {
   void review() {
     for (Supply supply : new ArrayList<>(supplies.values())) {
       if (supply.isEmpty()) continue;
-      List<Integer> stalled = supply.review(host.awaitsParcel(supply.source), this::isDiverted, host::isFetching);
+      List<Integer> stalled =
+          supply.review(host.awaitsParcel(supply.source), this::isDiverted, host::isFetching);
       if (!stalled.isEmpty()) reputation.noteUseless(supply.source);
       giveUp(stalled);
     }
