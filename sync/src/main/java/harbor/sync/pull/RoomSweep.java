@@ -101,8 +101,10 @@ final class RoomSweep extends Sweep {
     } else if (room != null && fetch.gained() - gainedAtWidening >= PageQuery.MESSAGES_MAX) {
       gainedAtWidening += PageQuery.MESSAGES_MAX;
       PageQuery next = local.holdings.paging().next(room, PageQuery.MESSAGES_MAX);
+      // Behind a roomy lane's long queue of backfill, the window would fall ever further back.
+      boolean urgent = Window.isRoomy(source.lane);
       if (next != null)
-        widening = new Errand(means, source, reach, new Question.PageOf(next), false);
+        widening = new Errand(means, source, reach, new Question.PageOf(next), urgent);
     }
   }
 
