@@ -74,7 +74,7 @@ Each has a test that fails without its fix. Seeds 5, 19 and 195 of the third day
 
 Two simpler rules were weighed, and not built. Never believing a stranger would leave a gap for good with a room's only member in a hall with no server. Checking signatures at relays needs enrolments that a relay lacks, and stops no liar who has a badge.
 
-**Seed 61 is still wrong.** A stranger with 217 of a room's 414 events gave a newcomer its first page. The window then lacked 197 messages for 2.2 s, until a later page moved it. The phone already held a later message, whose missing parent might have warned it. Of seeds 61 to 100, seed 90 fails too, and was not traced: a window skipped 19 messages, where 20 is the least.
+**Seed 61 was still wrong,** until [windows were proved](proving-a-window.md). A stranger with 217 of a room's 414 events gave a newcomer its first page. The window then lacked 197 messages for 2.2 s, until a later page moved it. The phone already held a later message, whose missing parent might have warned it. Of seeds 61 to 100, seed 90 fails too, and was not traced: a window skipped 19 messages, where 20 is the least.
 
 Seed 15 looks like the checker's fault. A phone leaves a room before it joins, and is rightly refused. But the refusal is held until after the join was asked for, and `AnswerCheck` goes by the time of the refusal.
 

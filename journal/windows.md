@@ -78,4 +78,4 @@ These were tried at 40,000 events on 30 seeds, on builds a few commits apart. No
 | Asking again for the last 8 after a quarter of a round trip | 20.5 / 23.9 | 18.7 / 21.7 |
 | The last 12 sent loose, ahead of parcels | 20.0 / 22.9 | 18.7 / 20.0 |
 
-About one broadcast seed in 20 takes nearly a minute. In the one that was traced, the nearest stranger sent parcels of other events for 39 s. Coding each hop is the next thing to try.
+About one broadcast seed in 20 takes nearly a minute. In the one that was traced, the nearest stranger sent parcels of other events for 39 s. Coding each hop [met the limit](pages-through-strangers.md).
