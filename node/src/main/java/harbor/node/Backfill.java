@@ -100,7 +100,7 @@ public final class Backfill implements Paging, Duty {
   void anticipate(Request request) {
     if (archive.isHost) return;
     if (request.action() instanceof Action.Join)
-      want(PageQuery.newest(request.room(), SCROLL_MESSAGES));
+      want(PageQuery.newest(request.room(), PageQuery.OPENING_MESSAGES));
   }
 
   private void want(PageQuery query) {

@@ -12,6 +12,9 @@ public sealed interface PageQuery {
   /** A holder gives no more than this, whatever is asked. */
   int MESSAGES_MAX = 512;
 
+  /** The 50 that the app shows, and some for what is said while a phone finds its way in. */
+  int OPENING_MESSAGES = 60;
+
   EventId room();
 
   void write(WireWriter out);

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class Errand extends Round {
   private final Question question;
   private @Nullable PageEnd end;
+  private boolean isOver;
 
   Errand(Means means, Neighbour source, int reach, Question question, boolean urgent) {
     super(means, source, reach);
@@ -31,16 +32,12 @@ final class Errand extends Round {
 
   @Override
   boolean advance() {
-    if (isAsking() || fetch.review() > 0) return false;
+    if (isOver || isAsking() || fetch.review() > 0) return isOver;
+    isOver = true;
     if (fetch.missed() > 0) fail();
+    boolean isFresh = local.timers.since(answeredAt()) <= Paging.WORD_MILLIS;
     if (!hasFailed() && end != null && question instanceof Question.PageOf page)
-      local
-          .holdings
-          .paging()
-          .fetched(
-              page.page(),
-              end,
-              isVouchedFor() && local.timers.since(answeredAt()) <= Paging.WORD_MILLIS);
+      local.holdings.paging().fetched(page.page(), end, isVouchedFor() && isFresh);
     return true;
   }
 }

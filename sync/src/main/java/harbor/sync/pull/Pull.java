@@ -47,8 +47,7 @@ public final class Pull {
   private static final long BUSY_TICK_MILLIS = 100;
   private static final long IDLE_TICK_MILLIS = 1_000;
   private static final long TIDY_MILLIS = 120_000;
-  private static final long PAGE_RETRY_MILLIS = 2_000;
-  private static final int PAGE_DOUBLINGS_MAX = 5;
+
 
   private final Local local;
   private final Host host;
@@ -71,11 +70,7 @@ public final class Pull {
 
   private final List<Interest> interests = new ArrayList<>();
   private final List<StoreSweep> storeSweeps = new ArrayList<>();
-  private final Map<PageQuery, Errand> pages = new LinkedHashMap<>();
-  private final Map<PageQuery, Long> pagedAt = new Latest<>(64);
-
-  /** How often each page has come. If it is still wanted, its holder lacked what it was for. */
-  private final Map<PageQuery, Integer> pagedTimes = new Latest<>(64);
+  private final AwaitedPages pages;
 
   /** What pages have told of their rooms' sizes. A page may come before its room is joined. */
   private final Map<Integer, Integer> pagedCounts = new Latest<>(64);
@@ -97,7 +92,8 @@ public final class Pull {
     this.queries = new Queries(local);
     this.transfers = new Transfers(local, host);
     this.responder = new Responder(local, routes, new Own(), queries, transfers);
-    this.means = new Round.Means(local, host, routes, queries, transfers);
+    this.pages = new AwaitedPages(local);
+    this.means = new Round.Means(local, host, routes, queries, transfers, pages);
     this.tick = local.timers.alarm(this::tick);
     this.tidy = local.timers.alarm(this::tidy);
     this.introductions = new Introductions(means, () -> tick.within(BUSY_TICK_MILLIS));
@@ -327,7 +323,7 @@ public final class Pull {
         queries.size() > 0
             || !transfers.isIdle()
             || !responder.isIdle()
-            || !pages.isEmpty()
+            || !pages.isIdle()
             || searches.isBusy()
             || !storeSweeps.isEmpty();
     boolean isWatchful = !local.isServer && (host.isPartial() || isBehind());
@@ -358,14 +354,15 @@ public final class Pull {
       interests.forEach(Interest::doubt);
       if (hasMoved) interests.forEach(Interest::startOver);
     }
-    fetchWantedPages();
+    pages.advance(means,
+        wantedPages(), (page, count) -> pagedCounts.merge(page.room().hint(), count, Math::max));
     pagedCounts.forEach(
         (room, count) -> {
           Interest interest = topics.get(room);
           if (interest == null) return;
           interest.noteClaim(count, local.timers.now());
           // Digests would not show it, if all this node's neighbours lack the room too.
-          if (count > local.rooms.countSoFar(room)) interest.doubt();
+          if (count > local.rooms.countSoFar(room) && !interest.isRunning()) interest.doubt();
         });
     pagedCounts.keySet().removeIf(topics::containsKey);
     if (interests.stream().anyMatch(Interest::isDue)) interests.forEach(Interest::keepCompany);
@@ -401,36 +398,6 @@ public final class Pull {
   private void rouseSubscribers(int topic) {
     for (Neighbour child : routes.subscribers(topic))
       queries.askOnly(child, new Question.Surplus(topic, List.of()), answer -> {});
-  }
-
-  private void fetchWantedPages() {
-    for (PageQuery page : new ArrayList<>(pages.keySet())) {
-      Errand errand = Objects.requireNonNull(pages.get(page));
-      if (!errand.advance()) continue;
-      pages.remove(page);
-      pagedAt.put(page, local.timers.now());
-      if (!errand.hasFailed() && page instanceof PageQuery.Before)
-        pagedTimes.merge(page, 1, Integer::sum);
-      pagedCounts.merge(page.room().hint(), errand.sourceCount(), Math::max);
-      if (errand.hasFailed() || errand.fetch.gained() == 0)
-        transfers.reputation.noteUseless(errand.source);
-      pagesFailed = errand.hasFailed() ? pagesFailed + 1 : 0;
-    }
-    for (PageQuery page : wantedPages()) {
-      long rested = local.timers.since(pagedAt.getOrDefault(page, Timers.LONG_AGO));
-      int times = pagedTimes.getOrDefault(page, 0);
-      long rest = PAGE_RETRY_MILLIS << Math.min(times / 2, PAGE_DOUBLINGS_MAX);
-      if (pages.containsKey(page) || rested < rest || !local.canStore()) continue;
-      int tries = pagesFailed + times;
-      Neighbour source = routes.upstream();
-      List<Neighbour> peers = routes.peers();
-      if ((source == null || tries % 2 == 1) && !peers.isEmpty())
-        source = transfers.reputation.anyOfTheBest(peers, local.random);
-      if (source != null)
-        pages.put(
-            page,
-            new Errand(means, source, 1 + Math.min(tries, 2), new Question.PageOf(page), true));
-    }
   }
 
   private final class Own implements Responder.Keeper {

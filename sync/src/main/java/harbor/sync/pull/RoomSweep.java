@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * newest page first.
  */
 final class RoomSweep extends Sweep {
-  /** The 50 that the app shows, and some for what is said while a phone finds its way in. */
-  private static final int PAGE_MESSAGES = 60;
-
   /** No gap is opened for fewer. */
   private static final int PAGED_FROM = 70;
 
@@ -84,13 +81,11 @@ final class RoomSweep extends Sweep {
   @Override
   boolean putsOff(Stretch next, @Nullable RoomHints mine) {
     boolean isFresh = mine == null || (pressing && mine.size() < FRESH_BELOW);
-    // In a rush the source has holes of its own, so no page of its is whole.
     boolean isFarBehind = next.lead() > PAGED_FROM;
     if (room == null || paged || !(isFresh || isFarBehind))
-      return mine != null && isLeftToReconciliation();
+      return mine != null && (isLeftToReconciliation() || (paged && isFarBehind && means.pages().takePrecedence()));
     paged = true;
-    Question newest = new Question.PageOf(PageQuery.newest(room, PAGE_MESSAGES));
-    page = new Errand(means, source, reach, newest, true);
+    page = means.pages().fetch(means, PageQuery.newest(room, PageQuery.OPENING_MESSAGES), source, reach);
     return true;
   }
 
