@@ -313,8 +313,10 @@ public final class Pull {
 
   private void tick() {
     tidy.within(TIDY_MILLIS);
-    Neighbour up = queries.size() == 0 ? null : routes.upstream();
-    queries.review(up != null && !up.lane.isBroadcast());
+    Neighbour up = queries.size() == 0 && transfers.isIdle() ? null : routes.upstream();
+    boolean hasParent = up != null && !up.lane.isBroadcast();
+    queries.review(hasParent);
+    if (hasParent) transfers.giveUpPagesOn(queries::isWorseThanAParent);
     responder.review();
     transfers.review();
     advanceStoreSweeps();

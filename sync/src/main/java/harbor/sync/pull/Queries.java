@@ -147,8 +147,7 @@ final class Queries {
       boolean isOutdone =
           hasParent
               && query.query.question().topic() != Question.STORE
-              && key.lane.isBroadcast()
-              && (key.lane.isSlow() || isDeafTo(key.lane));
+              && isWorseThanAParent(key.lane);
       if (!key.lane.isOpen()
           || isOutdone
           || isFutile(key.lane, query)
@@ -169,8 +168,9 @@ final class Queries {
         && query.tries >= lane.doubt.tries(TRIES_MAX);
   }
 
-  private boolean isDeafTo(Lane lane) {
-    return !lane.isHurried() && !local.power().listens();
+  /** Broadcasts that are slow, or to which this node hardly listens. */
+  boolean isWorseThanAParent(Lane lane) {
+    return lane.isBroadcast() && (lane.isSlow() || (!lane.isHurried() && !local.power().listens()));
   }
 
   private static long patienceMillis(Key key, Open query) {

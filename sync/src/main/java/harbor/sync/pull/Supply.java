@@ -116,6 +116,12 @@ final class Supply {
     if (request.tries == 1) answeredUpTo = Math.max(answeredUpTo, request.askedAt);
   }
 
+  List<Integer> all() {
+    List<Integer> hints = new ArrayList<>(owed.keySet());
+    hints.addAll(queued);
+    return hints;
+  }
+
   boolean isEmpty() {
     return queued.isEmpty() && owed.isEmpty();
   }
@@ -163,11 +169,7 @@ final class Supply {
     // On a full channel the source may have to serve many, and talk first.
     boolean isBusy = !urgent && lane.channel.wasLatelyFull() && lane.silentMillis() < stall;
     List<Integer> hopeless = new ArrayList<>();
-    if (!lane.isOpen() || (!owed.isEmpty() && !isBusy && timers.since(progressAt) > stall)) {
-      hopeless.addAll(owed.keySet());
-      hopeless.addAll(queued);
-      return hopeless;
-    }
+    if (!lane.isOpen() || (!owed.isEmpty() && !isBusy && timers.since(progressAt) > stall)) return all();
     List<Integer> lost = new ArrayList<>();
     // What keeps the source busy may be another backlog, which no page should wait for.
     boolean mayBeComing = (isMending || source.isBacklogged()) && !(urgent && Window.isRoomy(lane));

@@ -1,5 +1,6 @@
 package harbor.sync.pull;
 
+import java.util.function.Predicate;
 import harbor.room.event.Event;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
@@ -223,6 +224,11 @@ final class Transfers {
   void cancel(int marker) {
     Order order = orders.get(marker);
     if (order != null) close(marker, order);
+  }
+
+  void giveUpPagesOn(Predicate<Lane> lanes) {
+    for (Supply supply : new ArrayList<>(supplies.values()))
+      if (supply.urgent && lanes.test(supply.source.lane)) giveUp(supply.all());
   }
 
   void review() {
