@@ -66,6 +66,9 @@ final class RetransmitBuffer {
   /** Those that go a second time unasked. */
   private final ArrayDeque<Kept> copies = new ArrayDeque<>(0);
 
+  /** Each new frame pays for half a repeat. Files would soon use up the {@link AnswerBudget}. */
+  private double repeatsEarned;
+
   private int next;
   private int keptBytes;
   private int tallies;
@@ -117,6 +120,7 @@ final class RetransmitBuffer {
     keptBytes += frame.bytes.length;
     next = Item.Mark.wrap(next + 1);
     tallies = 0;
+    repeatsEarned = Math.min(WINDOW, repeatsEarned + 0.5);
     frame.vital = vital && lane.channel.losses.isRisky(1);
     return send(frame, frame.vital);
   }
@@ -152,7 +156,13 @@ final class RetransmitBuffer {
         lane.repeatRoundTripMillis() * (frame.priority == Priority.BULK ? 6L : 3L) / 4
             << Math.min(8, Math.max(0, frame.resends - PROMPT_RESENDS));
     boolean isDue = frame.resends == 0 || timers.since(frame.sentAt) >= gap;
-    if (isDue && lane.budget.affordsEvents(1, frame.bytes.length)) lost.add(frame);
+    if (isDue && affordsRepeat(frame)) lost.add(frame);
+  }
+
+  private boolean affordsRepeat(Kept frame) {
+    if (repeatsEarned < 1) return lane.budget.affordsEvents(1, frame.bytes.length);
+    repeatsEarned--;
+    return true;
   }
 
   /** The priority of the most urgent frame that is to go again. */
