@@ -1,11 +1,11 @@
 package harbor.sync.pull;
 
-import harbor.sync.time.Timers;
-import harbor.sync.held.Local;
-import harbor.sync.time.Latest;
 import harbor.room.window.PageQuery;
 import harbor.sync.frame.Question;
+import harbor.sync.held.Local;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.time.Latest;
+import harbor.sync.time.Timers;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +60,8 @@ final class AwaitedPages {
       if (!errand.advance()) continue;
       running.remove(page);
       endedAt.put(page, local.timers.now());
-      if (!errand.hasFailed() && page instanceof PageQuery.Before) times.merge(page, 1, Integer::sum);
+      if (!errand.hasFailed() && page instanceof PageQuery.Before)
+        times.merge(page, 1, Integer::sum);
       counted.accept(page, errand.sourceCount());
       if (errand.hasFailed() || times.getOrDefault(page, 0) > 1)
         means.transfers().reputation.noteUseless(errand.source);

@@ -23,7 +23,6 @@ import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,7 +46,6 @@ public final class Pull {
   private static final long BUSY_TICK_MILLIS = 100;
   private static final long IDLE_TICK_MILLIS = 1_000;
   private static final long TIDY_MILLIS = 120_000;
-
 
   private final Local local;
   private final Host host;
@@ -356,8 +354,10 @@ public final class Pull {
       interests.forEach(Interest::doubt);
       if (hasMoved) interests.forEach(Interest::startOver);
     }
-    pages.advance(means,
-        wantedPages(), (page, count) -> pagedCounts.merge(page.room().hint(), count, Math::max));
+    pages.advance(
+        means,
+        wantedPages(),
+        (page, count) -> pagedCounts.merge(page.room().hint(), count, Math::max));
     pagedCounts.forEach(
         (room, count) -> {
           Interest interest = topics.get(room);

@@ -83,9 +83,13 @@ final class RoomSweep extends Sweep {
     boolean isFresh = mine == null || (pressing && mine.size() < FRESH_BELOW);
     boolean isFarBehind = next.lead() > PAGED_FROM;
     if (room == null || paged || !(isFresh || isFarBehind))
-      return mine != null && (isLeftToReconciliation() || (paged && isFarBehind && means.pages().takePrecedence()));
+      return mine != null
+          && (isLeftToReconciliation() || (paged && isFarBehind && means.pages().takePrecedence()));
     paged = true;
-    page = means.pages().fetch(means, PageQuery.newest(room, PageQuery.OPENING_MESSAGES), source, reach);
+    page =
+        means
+            .pages()
+            .fetch(means, PageQuery.newest(room, PageQuery.OPENING_MESSAGES), source, reach);
     return true;
   }
 

@@ -11,7 +11,13 @@ import java.util.function.Consumer;
  */
 abstract class Round {
   /** What all the rounds of one node work with. */
-  record Means(Local local, Host host, Routes routes, Queries queries, Transfers transfers, AwaitedPages pages) {}
+  record Means(
+      Local local,
+      Host host,
+      Routes routes,
+      Queries queries,
+      Transfers transfers,
+      AwaitedPages pages) {}
 
   final Local local;
   final Neighbour source;

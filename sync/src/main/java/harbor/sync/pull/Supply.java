@@ -169,7 +169,8 @@ final class Supply {
     // On a full channel the source may have to serve many, and talk first.
     boolean isBusy = !urgent && lane.channel.wasLatelyFull() && lane.silentMillis() < stall;
     List<Integer> hopeless = new ArrayList<>();
-    if (!lane.isOpen() || (!owed.isEmpty() && !isBusy && timers.since(progressAt) > stall)) return all();
+    if (!lane.isOpen() || (!owed.isEmpty() && !isBusy && timers.since(progressAt) > stall))
+      return all();
     List<Integer> lost = new ArrayList<>();
     // What keeps the source busy may be another backlog, which no page should wait for.
     boolean mayBeComing = (isMending || source.isBacklogged()) && !(urgent && Window.isRoomy(lane));

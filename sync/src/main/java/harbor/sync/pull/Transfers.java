@@ -1,6 +1,5 @@
 package harbor.sync.pull;
 
-import java.util.function.Predicate;
 import harbor.room.event.Event;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
@@ -17,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Moves the events that answers have named. Each is on order from one source at a time, however
