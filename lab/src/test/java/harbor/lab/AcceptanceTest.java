@@ -61,7 +61,8 @@ class AcceptanceTest {
           "packed",
           "hall",
           "guest-wifi",
-          "late-arrival");
+          "late-arrival",
+          "small-rooms");
 
   private static final Map<String, FutureTask<Verdict>> RUNS = new ConcurrentHashMap<>();
 

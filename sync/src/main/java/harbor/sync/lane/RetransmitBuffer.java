@@ -152,8 +152,11 @@ final class RetransmitBuffer {
   private void noteLost(@Nullable Kept frame) {
     if (frame == null || lost.contains(frame)) return;
     // A report may have crossed the last copy. And a peer that goes on reporting may be lying.
+    // Backfill fills the link's own queue, so its first repeat is late in leaving.
     long gap =
-        lane.repeatRoundTripMillis() * (frame.priority == Priority.BULK ? 6L : 3L) / 4
+        lane.repeatRoundTripMillis()
+                * (frame.priority == Priority.BULK && frame.resends == 1 ? 6L : 3L)
+                / 4
             << Math.min(8, Math.max(0, frame.resends - PROMPT_RESENDS));
     boolean isDue = frame.resends == 0 || timers.since(frame.sentAt) >= gap;
     if (isDue && affordsRepeat(frame)) lost.add(frame);
