@@ -79,7 +79,6 @@ public final class Pull {
   private List<Root> roots = List.of();
   private @Nullable Neighbour upstream;
   private boolean roomsChanged = true;
-  private int pagesFailed;
   private long lookedAt = Timers.LONG_AGO;
   private long behindAt = Timers.LONG_AGO;
 
