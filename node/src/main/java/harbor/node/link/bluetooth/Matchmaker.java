@@ -92,12 +92,12 @@ final class Matchmaker {
   /**
    * Some radios hold fewer connections than we want, and fail every further dial.
    *
-   * @param isAlone it holds none, so a run of failures is most likely bad luck
+   * @param isAlone it holds none, so a short run of failures is most likely bad luck
    */
   void dialFailed(int phone, boolean isAlone, long nowMillis) {
     shunnedUntil.put(phone, nowMillis + SHUN_MILLIS);
-    long longer = pauseMillis + pauseMillis / (isAlone ? 4 : 1);
-    pauseMillis = Math.min(PAUSE_MAX_MILLIS, Math.max(Bluetooth.TICK_MILLIS, longer));
+    pauseMillis = Math.min(PAUSE_MAX_MILLIS, Math.max(Bluetooth.TICK_MILLIS, 2 * pauseMillis));
+    if (isAlone && pauseMillis < PAUSE_MAX_MILLIS) return;
     pausedUntilMillis = nowMillis + (long) (pauseMillis * random.nextDouble());
   }
 
