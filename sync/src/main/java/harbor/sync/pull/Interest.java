@@ -329,7 +329,8 @@ final class Interest {
                 && local.startedEmpty
                 && (unvouched > 0 || rounds < ROUNDS_PER_SECOND_OPINION));
 
-    long most = local.held.size() == heldAtLastRound ? GAP_MAX_MILLIS : GAP_UNDER_TALK_MILLIS;
+    long most =
+        local.held.size() == heldAtLastRound && !hasGap() ? GAP_MAX_MILLIS : GAP_UNDER_TALK_MILLIS;
     heldAtLastRound = local.held.size();
     gapMillis = last.fetch.gained() > 0 ? GAP_MIN_MILLIS : Math.min(2 * gapMillis, most);
     Lane lane = last.source.lane;
