@@ -171,7 +171,7 @@ class ProvedWindowTest {
 
     rush.forEach(post -> give(post, phone));
     backfill().wanted().forEach(this::fetch);
-    assertThat(window()).hasSize(220);
+    assertThat(window()).hasSize(50 + 60 + rush.size());
   }
 
   /** So many people say their first words at once, and none hears another. */
