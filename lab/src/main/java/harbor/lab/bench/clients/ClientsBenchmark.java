@@ -98,7 +98,7 @@ public final class ClientsBenchmark {
     out.printf("%d clients signed in in %.1f s%n", workload.clients(), secondsSince(start));
     start = System.nanoTime();
     crowd.joinRooms();
-    out.printf("they joined two rooms each in %.1f s%n", secondsSince(start));
+    out.printf("they entered their rooms in %.1f s%n", secondsSince(start));
     crowd.signInAtSpares();
     timeFirstSyncs("first syncs", crowd, crowd::follow);
     crowd.talk(workload.rates().get(0), workload.warmUpSeconds());

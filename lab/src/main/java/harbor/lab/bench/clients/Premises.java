@@ -18,6 +18,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
+import harbor.room.event.Right;
 import harbor.room.graph.MemoryEventStore;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
@@ -37,6 +38,7 @@ final class Premises implements AutoCloseable {
   static final String STORED = "Earlier: ";
 
   private static final Duration AGE = Duration.ofDays(3);
+  private static final int ORGANISER_LEVEL = 100;
   private static final int MESSAGES_PER_PERSON = 100;
   private static final int MESSAGES_PER_COMMIT = 20_000;
 
@@ -68,15 +70,26 @@ final class Premises implements AutoCloseable {
             device.venue(), new MemoryEventStore(), Notary.PLAIN, new History.Observer() {});
     history.add(device.enrolment());
     made.add(device.enrolment());
-    Action create = new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL);
     for (int i = 0; i < rooms + 2; i++) {
+      boolean isAnnouncements = i == 0;
+      PowerLevels levels =
+          isAnnouncements
+              ? PowerLevels.USUAL.requiring(Right.POST, ORGANISER_LEVEL)
+              : PowerLevels.USUAL;
+      Action create = new Action.Create(JoinRule.PUBLIC, levels);
+
       Event creation = history.compose(device, EventId.VENUE, create, openedAt);
       history.add(creation);
       made.add(creation);
-      Action name = new Action.Configure(Body.Setting.NAME, "Room " + i);
-      Event naming = history.compose(device, creation.id(), name, openedAt);
-      history.add(naming);
-      made.add(naming);
+      List<Action> settings = new ArrayList<>();
+      settings.add(new Action.Configure(Body.Setting.NAME, "Room " + i));
+      if (isAnnouncements) settings.add(new Action.Configure(Body.Setting.ANNOUNCEMENTS, "true"));
+      for (Action setting : settings) {
+        Event event = history.compose(device, creation.id(), setting, openedAt);
+        history.add(event);
+        made.add(event);
+      }
+
       sessions.add(Ids.room(creation.id()));
     }
     announcements = sessions.remove(0);
