@@ -60,7 +60,9 @@ final class RequestQueue {
       if (waiting.contains(author)) entries.add(entry);
       else taken.add(entry.write());
     }
-    dueAt = entries.isEmpty() ? Timers.NEVER : clock.steadyMillis() + REVIEW_MILLIS;
+    // What waits for the hold is due at its very end.
+    dueAt =
+        entries.isEmpty() ? Timers.NEVER : clock.steadyMillis() + (isHolding ? 0 : REVIEW_MILLIS);
     return taken;
   }
 }
