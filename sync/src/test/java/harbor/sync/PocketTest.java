@@ -63,6 +63,26 @@ class PocketTest {
             item -> item instanceof Item.Query query && query.question().topic() == Question.STORE);
   }
 
+  @Test
+  void whatItHasAskedForInVainByBroadcastItAsksOfAPeerThatNamesIt() {
+    List<Integer> lacking = List.of(Samples.numbered(1).id().hint());
+    rig.sync.peerCame(connections, CY);
+    hear(CY, Samples.CY, listens(false));
+    rig.sync.setPower(Power.SCREEN_ON);
+    rig.pass(5_000);
+    rig.hear(air, Samples.BEN, new Item.Have(Item.Tone.LIVE, lacking));
+    rig.sync.setPower(Power.SCREEN_OFF);
+    rig.pass(45_000);
+    int asked = air.sent(Item.Want.class).size();
+    for (int i = 0; i < 200 && air.sent(Item.Want.class).size() == asked; i++) rig.pass(100);
+    assertThat(air.sent(Item.Want.class)).as("it has just asked again").hasSizeGreaterThan(asked);
+
+    hear(CY, Samples.CY, new Item.Have(Item.Tone.BULK, lacking));
+
+    assertThat(sentToCy)
+        .anyMatch(item -> item instanceof Item.Want want && want.hints().equals(lacking));
+  }
+
   /** What a peer says that hears the broadcasts itself, and so can feed others. */
   private static Item listens(boolean flooded) {
     return Stands.well(5, flooded ? AirPlan.SILENT : AirPlan.LISTENERS_FEED);
