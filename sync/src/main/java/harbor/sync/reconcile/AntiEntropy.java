@@ -275,6 +275,10 @@ public final class AntiEntropy {
         continue;
       }
       letGo(speaker, leadOf(digest));
+      // A phone that lacks much in one range may still hold what a server lacks in the other.
+      if (local.isServer)
+        for (Item.Digest other : summary.digests())
+          if (leadOf(other) > 0 && !heeded.contains(other)) heeded.add(other);
       Item.Digest newest = summary.newest();
       if (heeded.isEmpty()
           && newest != null
