@@ -47,3 +47,8 @@ Now whoever failed longest ago is next, and one who has delivered comes first. A
 It is slow. A boaster beside every node of the path costs a stall of 22 to 37 s for each combination of choices, so the room took 6 to 11 minutes. On the first version, honest nodes sent 0.1 to 1.9 times the liar's bytes in addition. The test allows 4.
 
 **Not done.** A relay still checks no signature of what it passes on. A child can claim any number of readers, and so sway which rooms a floor broadcasts. Only the `greed` attack's cost in bytes is tested.
+
+## A connection that lost events
+
+Under the liars, each long sweep through relays ended with 8 to 14 events missed, after a stall of 50 s. No liar was needed for that. A frame that was lost twice was overtaken by so many others that they overwrote its dictionary, and it could no longer be unpacked.
+A slice that would do that now goes unpacked (`OvertakenSliceTest`). The same sweep then missed none.

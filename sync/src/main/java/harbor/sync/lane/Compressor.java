@@ -24,6 +24,10 @@ final class Compressor {
 
   private final History history = new History();
   private final Map<Integer, Item.Slice> latest = new Latest<>(TAKEN_BACK_MAX);
+
+  /** By index, how many were under way when each slice was packed. */
+  private final byte[] lags = new byte[History.SLOTS];
+
   private int count;
   private int delivered;
 
@@ -43,7 +47,8 @@ final class Compressor {
    * @return null, and nothing is remembered, if they would not fit
    */
   byte @Nullable [] pack(byte[] items, int room) {
-    if (count - delivered > LAG_MAX || room < items.length * 3 / 5) return null;
+    if (count - delivered > LAG_MAX || wouldOverwriteADictionary() || room < items.length * 3 / 5)
+      return null;
     List<Item> all = Frame.decodeItems(items);
     Item.Slice slice = (Item.Slice) all.remove(all.size() - 1);
     byte[] deflated = deflate(slice);
@@ -55,9 +60,16 @@ final class Compressor {
     WireWriter out = new WireWriter();
     for (Item item : all) out.bytes(Frame.encode(item));
     if (out.size() > room) return null;
+    lags[index] = (byte) (count - delivered);
     history.put(count++, slice);
     latest.put(index, slice);
     return out.toBytes();
+  }
+
+  /** The oldest slice under way may be lost, and overtaken by all the others. */
+  private boolean wouldOverwriteADictionary() {
+    int lag = Byte.toUnsignedInt(lags[Math.floorMod(delivered, History.SLOTS)]);
+    return count - delivered + lag + History.DICTIONARY_SLICES >= History.SLOTS;
   }
 
   /** The peer could not read this one, so its history is not what was thought. */
