@@ -4,6 +4,7 @@ import harbor.room.wire.WireWriter;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
+import harbor.sync.link.Link;
 import harbor.sync.time.Timers;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +76,7 @@ final class ConnectionSender extends Sender implements SendQueue.Flow {
   @Override
   List<Item> heard(Frame frame, Neighbour from, int bytes) {
     for (Item item : frame.items()) {
-      if (item instanceof Item.Pulse pulse) channel.measured(delay, delay.read(pulse));
+      if (item instanceof Item.Pulse pulse) heard(pulse);
       else if (item instanceof Item.Ack ack) kept.heard(ack);
     }
     boolean hadGaps = received.hasGaps();
@@ -85,6 +86,14 @@ final class ConnectionSender extends Sender implements SendQueue.Flow {
     kept.notePeerLives();
     return decompressor.unpack(
         items, !hadGaps && !received.hasGaps(), lost -> lane.send(Priority.CONTROL, lost));
+  }
+
+  private void heard(Item.Pulse pulse) {
+    boolean wasExempt = delay.deniesQueue();
+    channel.measured(delay, delay.read(pulse));
+    // The pacer takes over, and its first guess for Wi-Fi may never have been tested.
+    if (!wasExempt && delay.deniesQueue() && lane.link.medium() == Link.Medium.WIFI)
+      pacer.expect(0);
   }
 
   private void sendAnew(Item.Unreadable lost) {

@@ -113,6 +113,15 @@ class ConnectionSenderTest {
     assertThat(ana.said(Item.Slice.class)).hasSizeBetween(6, 13);
   }
 
+  /** As a file is: the budget for answers grows only with the events that are held. */
+  @Test
+  void whatIsFarLargerThanTheStoreIsRepairedToItsEnd() {
+    loss = 0.1;
+    for (int i = 0; i < 20_000; i++) send(slice(i), 50);
+    bench.pass(20_000);
+    assertThat(ben.events().size()).isEqualTo(20_000);
+  }
+
   @Test
   void aPeerThatStartsAnewIsSentNothingOldAndAllThatIsNew() {
     for (int i = 0; i < 5; i++) send(slice(i), 10_000);
