@@ -1,10 +1,9 @@
 # K10. A stranger's false time stamps could slow all of a radio's connections to a crawl
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** the outside review that made the list of bugs
-- **Test:** `SharedChannelTest.twoPeersInThreeThatKeepChangingAFeignedQueueDoNotStallTheThird`, `norDoTheyIfTheyPauseEveryFewSeconds`, `onePeerInThreeThatHidesTheQueueDoesNotMakeItOverflow`, `norDoTheyIfTheyPauseForOneSecondInSix`; expected to fail: `twoPeersInThreeThatHideTheQueueDoNotMakeItOverflow`
+- **Test:** `FalseStampsTest`, and the tests with liars in `RateControllerTest`
 - **Cost:** at most one ping a second, while one peer's stamps deny a queue that the others have shown for 5 s, or keep denying shorter ones; no change of format
-- **Known issue:** A stranger who holds two of a node's connections, and feigns a queue for a few seconds at a time, can slow what the node sends on its other connections, in a model to a tenth of the channel or less. In most rhythms that ends after five minutes, and in a few only with the attack. He can also hide a true queue, so that the node overfills the channel. Nothing is lost.
 
 **How it showed.** In a model of one channel, two peers of three feigned a queue of 2 s for 25 s in every 30. While they did, the node sent at 2% of what the channel carries. A steady lie is learnt as a long path ([T1](bug-t1-longer-delay-stops-wifi.md)), but this one never was.
 
@@ -27,3 +26,5 @@ An honest peer in other air shows a node just what the honest peer beside two li
 
 In the other two runs the rate had fallen to its floor within the five minutes, and stayed there, as it did before. The model then has a sample only every 2 s, which may be the cause. Since a low rate [recovers sooner](bug-y93-summit-on-connections-ends-unfinished.md), the one of them that is a test passes.
 A feigned queue of 400 ms can also be learnt as the path. The two liars then hide the true queue, and the model's sender overran the channel in 5 runs of 28. Nothing was tried against that.
+
+**Since [one queue](one-queue.md).** The pings and records are gone. A peer that keeps denying the queue is simply exempt from the rate, which passes all these rhythms. It has still been shown only on a model of one channel.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** the outside review that made the list of bugs
-- **Test:** `UnevenLinksTest.wifiWithoutMulticastGoesOnWhenItsDelayRisesAndStays`, `SharedChannelTest.delayThatIsNoQueueHoldsTheRateDownOnlyForAWhile`
+- **Test:** `UnevenLinksTest.wifiWithoutMulticastGoesOnWhenItsDelayRisesAndStays`, `RateControllerTest.delayThatIsNoQueueHoldsTheRateDownOnlyForAWhile`
 - **Cost:** a real queue that stands for 30 to 60 s although a node holds back is taken for the path, and that node then holds back less
 
 **How it showed.** Thirty phones on Wi-Fi without multicast, whose round trip went from 20 ms to 1.2 s, or began to vary by a second. Bluetooth connections did the same.

@@ -1,10 +1,9 @@
 # Y107. On connections that lose nothing, a backlog can still outrun the rate of a congested channel
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a developer, while tracing [Y93](bug-y93-summit-on-connections-ends-unfinished.md)
-- **Test:** expected to fail: `CrowdedFeedTest.soItDoesOnConnectionsThatLoseNothing`
+- **Test:** `CrowdedFeedTest.soItDoesOnConnectionsThatLoseNothing`
 - **Cost:** none, since nothing was changed
-- **Known issue:** When a hall's Bluetooth connections are already congested, a phone that feeds others can send a busy room's backlog at the pace of its talk, and so prolong the congestion. Nothing is lost.
 
 **How it showed.** By reading, and in that test. No scenario has shown it.
 
@@ -13,3 +12,5 @@
 **Tried.** The first two fixes were also applied to those connections. The thin channel of `StrainedConnectionsTest` then caught up in 551 s on average over 64 seeds, against 550 s without them.
 Five of those seeds took over its limit of 600 s, against four. But one of the five is among the test's 16 seeds, and none of the four is. Four other forms of the fixes each missed on one of the 16 too.
 So that test passes partly by chance, and its venue must become quicker before these fixes can be extended to it.
+
+**Since [one queue](one-queue.md).** Both kinds of connection are paced by the same code, and the test passes.

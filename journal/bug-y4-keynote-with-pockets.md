@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** the outside review that made the list of bugs
-- **Test:** `SchedulerTest.talkOvertakesARushInItsOwnRoomAndBringsWhatItNeeds`, `SchedulerTest.lateRepairsOfARushKeepToTheShareAndNewTalkDoesNot`, `CrowdedConnectionTest.requestsAreRepeatedOnlyOnceTheirAnswersHaveStopped`
+- **Test:** `PeerSendQueueTest.whatARushLeavesNoRoomForIsNamedAndLaterTalkOvertakesIt`, `PeerSendQueueTest.lateRepairsOfARushAreOnlyNamedAndNewTalkIsPushed`, `CrowdedConnectionTest.requestsAreRepeatedOnlyOnceTheirAnswersHaveStopped`
 - **Cost:** after a rush in a crowd, pockets get it at a share of the air, which takes about four minutes with 190 phones
 
 **How it showed.** A minute after the rush, ordinary talk had a p90 of 57 s with 190 phones, and 551 s with 500.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a reviewer, while attacking fixes that others had written
-- **Test:** `StrainedConnectionsTest.aGatewayFeedsItsHallThoughTheDelayVariesByASecond`, `soItDoesForOtherCrowdsAndDelays`, `SharedChannelTest.soItDoesForOneWhoHasManyPeersWaiting`
+- **Test:** `StrainedConnectionsTest.aGatewayFeedsItsHallThoughTheDelayVariesByASecond`, `soItDoesForOtherCrowdsAndDelays`, `RateControllerTest.soItDoesForOneWhoHasManyPeersWaiting`
 - **Cost:** a node whose delay has stood well above its aim for 15 s holds its backlog to 1,000 bytes a second until that ends, or proves to be the path
 
 **How it showed.** `lab fuzz --endless --seeds 770014` ended with 20 views that differed, three minutes after the talk had stopped, on a channel that was mostly empty. Cut down to a gateway and ten phones, 795 of 945 messages had not reached everyone at the end.

@@ -2,9 +2,9 @@
 
 - **Status:** partly fixed
 - **Found by:** the project's own tests, run by a developer
-- **Test:** `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`; expected to fail: `BasinTest.soItDoesWhateverTheSeed`
+- **Test:** `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`, `soItDoesWhateverTheSeed`
 - **Cost:** while liars feign a queue, a node that was sending little speeds up only slowly
-- **Known issue:** After a rush that fills a hall's Bluetooth connections for a minute, the last phones catch up in 65 to 95 s as a rule, and in one run of 64 took 105 s. In about one run of twelve, a tenth of the other rooms' messages wait 10 to 15 s meanwhile. Nothing is lost.
+- **Known issue:** During a rush that fills a hall's Bluetooth connections, a tenth of the other rooms' messages wait 7 to 9 s, and in a rare run just over 10 s. Nothing is lost.
 
 **How it showed.** That test failed at 101 s after changes that had nothing to do with it. One phone, which had peers in the hall and in an empty foyer, had raised its rate sixfold while all the others were cutting theirs. The queue overflowed, and the channel was then half empty for 40 s.
 
@@ -19,3 +19,5 @@ What remains is older: a radio has one rate, set by the median of its last three
 **Since [Y93](bug-y93-summit-on-connections-ends-unfinished.md).** Rates now recover sooner after an overflow. Seeds 1 to 64 take 79 s on average, and one is over 100 s. Five others miss the test's second limit, that nine in ten of the other rooms' messages come within 10 s.
 The first of those, seed 20, missed it before too. There the phone in the foyer still sent 30,000 bytes a second into a channel of 21,000, while its median showed no queue.
 Holding the backlog for each peer whose own frames show a queue to 500 bytes a second was tried. That seed still missed, and as many of 36 seeds failed as without it, or more.
+
+**Since [one queue](one-queue.md).** A peer in free air is exempt from the rate, and no longer sets it. Catch-up takes about 30 s.

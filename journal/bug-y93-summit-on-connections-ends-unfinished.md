@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** a run of `SummitRadiosIT`
-- **Test:** `SummitRadiosIT.connectionsAloneKeepThemAndEndWithTheSameViews`, `SharedChannelTest.aQueueThatOthersKeepFillingIsNotTakenForThePath`, `onALongPathItStillYieldsHalfWithinAMinute`, `aRateThatAnOverflowHasCutSoonRecoversOnALongPath`, `CrowdedFeedTest.whatTalkNeedsKeepsToTheRateOfACongestedChannel`, `answersDoNotRushIntoAChannelThatHasJustDrained`, `endlessAnswersToOnePeerDoNotStopWhatAnotherWants`
+- **Test:** `SummitRadiosIT.connectionsAloneKeepThemAndEndWithTheSameViews`, `RateControllerTest.aQueueThatOthersKeepFillingIsNotTakenForThePath`, `onALongPathItStillYieldsHalfWithinAMinute`, `aRateThatAnOverflowHasCutSoonRecoversOnALongPath`, `CrowdedFeedTest.whatTalkNeedsKeepsToTheRateOfACongestedChannel`, `answersDoNotRushIntoAChannelThatHasJustDrained`, `endlessAnswersToOnePeerDoNotStopWhatAnotherWants`
 - **Cost:** answers to requests share the rate with what peers want, and rooms that a phone only carries get less of a full channel. Both come later. On lossy connections, answers keep to the rate for a minute after the channel was full, and a longer path is learnt later if a queue comes and goes on top of it
 - **Known issue:** In a venue of 3,000 whose phones have Bluetooth connections and no broadcasts, a phone can lack messages of its own rooms for four or five minutes after hundreds have posted at once. Jams that made it over seven minutes have been mended, but few runs confirm that. Joining the Wi-Fi avoids it.
 

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Senders that always have something to send share one first-in, first-out queue, which drops what
@@ -115,6 +116,58 @@ class RateControllerTest {
     run(180);
     run(30);
     assertThat(relay.share()).isGreaterThan(2 * behind.share());
+  }
+
+  @Test
+  @ExpectedToFail("A delay just above the aim is taken for a queue for good, and leaves it 18%")
+  void aDelayJustAboveTheAimDoesNotStarveBackfill() {
+    aLittleDelayDoesNotStarveWhatNobodyWaitsFor(150, 0);
+  }
+
+  @Test
+  @ExpectedToFail("So is such jitter")
+  void norDoesSuchJitter() {
+    aLittleDelayDoesNotStarveWhatNobodyWaitsFor(0, 350);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"80, 0", "0, 250"})
+  void aLittleDelayDoesNotStarveWhatNobodyWaitsFor(int added, int jitter) {
+    Sender sender = new Sender(Link.Medium.BLUETOOTH);
+    sender.backfills = true;
+    run(60);
+    addedMillis = added;
+    jitterMillis = jitter;
+    run(60);
+    run(300);
+    assertThat(sender.share()).isGreaterThan(0.2);
+  }
+
+  @Test
+  @ExpectedToFail("Backfill aims at the same queue as talk, so it yields no more than any sender")
+  void whatNobodyWaitsForYieldsToWhatSomebodyDoes() {
+    Sender spare = new Sender(Link.Medium.BLUETOOTH);
+    spare.backfills = true;
+    run(60);
+    run(30);
+    assertThat(spare.share()).isGreaterThan(0.7);
+
+    Sender wanted = new Sender(Link.Medium.BLUETOOTH);
+    run(60);
+    run(30);
+    assertThat(wanted.share()).isGreaterThan(0.8);
+  }
+
+  @Test
+  void onALongPathItStillYieldsHalfWithinAMinute() {
+    roundTripMillis = 2_000;
+    Sender spare = new Sender(Link.Medium.BLUETOOTH);
+    spare.backfills = true;
+    run(120);
+    Sender wanted = new Sender(Link.Medium.BLUETOOTH);
+    run(60);
+    run(30);
+    assertThat(wanted.share()).isGreaterThan(spare.share());
   }
 
   @Test

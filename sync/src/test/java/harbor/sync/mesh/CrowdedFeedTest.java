@@ -325,8 +325,10 @@ class CrowdedFeedTest {
     public void send(long peer, byte[] frame) {
       for (Item item : peers.get((int) peer - 1).itemsOf(frame)) {
         Partner partner = peer == 1 ? first : second;
-        if (item instanceof Item.Slice slice && sent.add(Event.decode(slice.bytes())))
+        if (item instanceof Item.Slice slice) {
+          sent.add(Event.decode(slice.bytes()));
           sentBytes += slice.bytes().length;
+        }
         if (item instanceof Item.Ping ping) answer(ping, partner);
         if (item instanceof Item.Serial serial) {
           Item ack = new Item.Ack(Item.Mark.wrap(serial.mark().number() + 1), List.of());

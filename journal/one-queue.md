@@ -1,0 +1,45 @@
+# One queue for each radio
+
+Connections had three ways to send a backlog, several controllers, and branches for lossy links all through `mesh/`. Now a lane makes every connection reliable, a radio has one queue, and a backlog is only named and then pulled. [The rules](../docs/connections.md) are documented apart.
+
+**The code did not shrink.** The aim was 2,500 lines less in `lane/` and `mesh/`. Nine classes went, but retransmission and compression took their place, and the two packages kept their 7,900 lines. Broadcasts and streams still have controllers of their own, and headers are no smaller.
+
+## Figures
+
+Simulated, on seed 1 unless a range is given. "After" includes the later steps by which phones get only what concerns them, and stores are compared by the pull.
+
+| Scenario | Before | After, without compression | After | Aim |
+| --- | --- | --- | --- | --- |
+| `real-phones`: catch-up; airtime; p90 | 114 s; 2.66x; 1.6 s | 150 s; 2.42x; 1.2 s | **61 s; 2.07x**; 1.1 s | 55 s; 2.0x |
+| `packed` | 126 s; 1.88x; 8.7 s | 103 s; 1.83x; 8.8 s | 73 s; 1.49x; 8.1 s | 90 s; 1.7x |
+| `changeover`: p99; airtime | 23 s; 1.66x | | **24 s; 1.37x** | 12 s; 1.3x |
+| `guest-wifi`: catch-up | 1.9 s | | 1.3 s | 2 s |
+| `BasinTest`'s rush, 35 runs after | 99 s | | 23 to 67 s | 100 s |
+
+So compression is most of the gain in catch-up, and all of it in `real-phones`. Builds on the way took between 44 and 65 s there.
+In `changeover`, the late messages were those of walkers with pocketed phones, who wait for a comparison.
+
+Twenty phones on 80 kbit/s keep half their best rate of delivery at twice the capacity (`OverloadedConnectionsTest`). At ten times all arrives and the air falls quiet, but the rate **dips below half**: a backlog comes out of order, and is shown in bursts.
+
+## What each choice gained
+
+| Choice | With | Without |
+| --- | --- | --- |
+| Backfill has a rate of its own | Other rooms' p90 in the rush: 7 to 10 s | 17 to 25 s |
+| Only a peer with little waiting skips the rate | Ten times the capacity drains in 300 s | 578 s |
+| A calm room's few late events are fetched as talk | p99 in the rush: 12 to 17 s | 15 to 23 s |
+| 32 frames of talk queue before any is named | `packed`: 80 s, 1.60x | 88 s, 1.68x |
+| Cuts that jitter caused are undone from both rates together | Catch-up under jitter: 14 s | 65 s |
+
+## Tried and dropped
+
+- Plain events in place of parcels, on a lone lossy link: 2.2 to 2.6 times the link's time.
+- No waiting for a frame to fill: Wi-Fi at 16 kbit/s collapsed.
+- A higher target delay for talk than for backfill: the rates swung, and nothing was gained. So one radio's backfill does not yield to another's paced talk, and three cases of `RateControllerTest` are expected to fail.
+
+## Found in review
+
+A second reader noted that the tests with lying peers modelled the sender. With whole lanes (`FalseStampsTest`), two bugs showed.
+
+- A Wi-Fi peer that became exempt from the radio's rate fell back on a pace that had never been tested, and overran the channel. It now starts low.
+- Repeats were paid from the budget for answers, which grows only with the events held. A few megabytes of files on a lossy connection would have used it up: 6,412 of 20,000 frames came. Each new frame now pays for half a repeat.
