@@ -26,8 +26,12 @@ final class Leftovers {
    * @param progressAt when catch-up last brought anything
    */
   void note(long spokenOfAt, long progressAt) {
-    if (hopedForAt.ceilingKey(spokenOfAt) != null) return;
-    hopedForAt.put(spokenOfAt, Math.max(spokenOfAt, progressAt));
+    long signAt = Math.max(spokenOfAt, progressAt);
+    // A gap that was spoken of later, and has closed or been forgotten, is no sign of these.
+    Map.Entry<Long, Long> noted = hopedForAt.ceilingEntry(spokenOfAt);
+    if (noted != null && noted.getValue() <= signAt) return;
+    hopedForAt.put(spokenOfAt, signAt);
+
     if (hopedForAt.size() > ENTRIES_MAX) hopedForAt.pollFirstEntry();
   }
 
