@@ -14,4 +14,6 @@ A bridge that reaches neither hub of the other group is still missed, which the 
 `ManyGatewaysTest` runs 40 at 10% loss. They are joined within 5 s of a start, stay joined when one hub dies, and are joined again within 40 s of losing both hubs, or the first 20. Most of that is the 25 s in which a silent peer is given up.
 Five real gateways do the same on a network with no IPv4. **Forty real gateways under talk were not run,** so what a hub's processor carries is not known.
 
-Lists of up to four are asked whole, as before, so no scenario's record changes.
+Lists of up to four are asked whole, as before.
+
+**A wrong guess.** The rule first applied to all configured addresses, and we thought that no scenario had more than four. Cells with `pairs` do, and there each address is a link that somebody needs: the fuzzer's seed 84 left a phone alone. Only the list of gateways, which all nodes share, may be cut short.

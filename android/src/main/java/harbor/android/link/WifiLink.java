@@ -48,7 +48,8 @@ public final class WifiLink extends ConnectivityManager.NetworkCallback implemen
    */
   public static @Nullable WifiLink join(Context context, Assembly assembly, String gateways) {
     try {
-      var settings = new LocalNetwork.Settings(NO_INTERFACE, 0, BadgeLink.gatewaysIn(gateways));
+      var settings =
+          new LocalNetwork.Settings(NO_INTERFACE, 0, List.of(), BadgeLink.gatewaysIn(gateways));
       return new WifiLink(context, assembly.joinLocalNetwork(settings));
     } catch (IOException e) {
       LOG.warn("no local network: {}", e.getMessage());

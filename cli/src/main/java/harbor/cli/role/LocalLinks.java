@@ -135,10 +135,9 @@ final class LocalLinks {
         throw new IOException("there is no network interface " + name + ", or it has no address");
       }
     }
-    List<InetSocketAddress> asked = new ArrayList<>(peers);
-    asked.addAll(gateways);
+
     LocalNetwork lan =
-        assembly.joinLocalNetwork(new LocalNetwork.Settings(interfaces, port, asked));
+        assembly.joinLocalNetwork(new LocalNetwork.Settings(interfaces, port, peers, gateways));
     lan.allow(allowed);
     mention.accept("local network on UDP port " + lan.port());
   }

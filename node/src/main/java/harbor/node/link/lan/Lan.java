@@ -89,12 +89,17 @@ public final class Lan {
     if (otherVenues.tick(now())) wire.multicast(Kind.ROLL_CALL, new byte[0]);
   }
 
-  /** Replaces the addresses to ask whether or not they are discovered, such as the gateways'. */
+  /** Replaces the addresses to ask whether or not they are discovered. */
   public void configure(Collection<InetSocketAddress> addresses) {
-    List<InetSocketAddress> ordered = new ArrayList<>(addresses);
+    configure(addresses, List.of());
+  }
+
+  /** The same, with the venue's gateways. Of many, it asks only a {@link Shortlist}. */
+  public void configure(Collection<InetSocketAddress> addresses, List<InetSocketAddress> gateways) {
+    List<InetSocketAddress> ordered = new ArrayList<>(gateways);
     // Servers meet at the first two, and phones spread over all.
     if (!isServer && ordered.size() > Shortlist.FEW) Collections.rotate(ordered, badge);
-    neighbourhood.configure(ordered, now());
+    neighbourhood.configure(addresses, ordered, now());
   }
 
   /** The device has joined a network, so there is no point in waiting out any back-off. */

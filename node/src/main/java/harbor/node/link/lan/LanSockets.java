@@ -46,11 +46,11 @@ final class LanSockets implements Datagrams {
 
   LanSockets(Network network, LocalNetwork.Settings settings) throws IOException {
     this.interfaceNames = settings.interfaces();
-    scope.configure(settings.peers());
+    scope.configure(settings.configured());
     this.network = network;
     common = openCommon(network);
     boolean needsIpv6 =
-        settings.peers().stream().anyMatch(each -> each.getAddress() instanceof Inet6Address);
+        settings.configured().stream().anyMatch(each -> each.getAddress() instanceof Inet6Address);
     InetSocketAddress bound =
         needsIpv6 ? new InetSocketAddress("::", settings.port()) : anywhere(settings.port());
     own = new UdpSocket(network, bound, false, LocalNetwork.DATAGRAM_BYTES_MAX);

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A {@link Lan} on real sockets, and on the network's thread. */
@@ -24,9 +25,24 @@ public final class LocalNetwork {
   /**
    * @param interfaces names; none stands for all that lead to a local network
    * @param port for unicast; 0 for any
-   * @param peers IPv4 addresses to ask whether or not they are discovered
+   * @param peers addresses to ask whether or not they are discovered
+   * @param gateways likewise, but of many it asks only as many as it needs
    */
-  public record Settings(List<String> interfaces, int port, List<InetSocketAddress> peers) {}
+  public record Settings(
+      List<String> interfaces,
+      int port,
+      List<InetSocketAddress> peers,
+      List<InetSocketAddress> gateways) {
+    public Settings(List<String> interfaces, int port, List<InetSocketAddress> peers) {
+      this(interfaces, port, peers, List.of());
+    }
+
+    List<InetSocketAddress> configured() {
+      List<InetSocketAddress> all = new ArrayList<>(peers);
+      all.addAll(gateways);
+      return all;
+    }
+  }
 
   private final Network network;
   private final LanSockets sockets;
@@ -45,7 +61,7 @@ public final class LocalNetwork {
             network.loop(),
             Clock.SYSTEM,
             new SecureRandom());
-    lan.configure(settings.peers());
+    lan.configure(settings.peers(), settings.gateways());
   }
 
   public List<Link> links() {
@@ -82,14 +98,14 @@ public final class LocalNetwork {
     sockets.useInterfaces(names);
   }
 
-  /** Replaces {@link Settings#peers}. Any thread may call this. */
-  public void usePeers(List<InetSocketAddress> peers) {
+  /** Replaces all configured addresses by these gateways. Any thread may call this. */
+  public void usePeers(List<InetSocketAddress> gateways) {
     network
         .loop()
         .execute(
             () -> {
-              sockets.scope.configure(peers);
-              lan.configure(peers);
+              sockets.scope.configure(gateways);
+              lan.configure(List.of(), gateways);
             });
   }
 

@@ -3,6 +3,7 @@ package harbor.node.link.lan;
 import harbor.node.link.lan.Packet.Kind;
 import harbor.sync.link.Link;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -43,6 +44,7 @@ final class Neighbourhood {
   /** The address from which a configured one answers, where that is another, and which it is. */
   private final Map<InetSocketAddress, InetSocketAddress> aliases = new HashMap<>();
 
+  private List<InetSocketAddress> alwaysAsked = List.of();
   private boolean heardMulticast;
   private boolean sentFrame;
   private boolean isConfiguredElsewhere;
@@ -69,11 +71,21 @@ final class Neighbourhood {
     seeker = new Seeker(candidates, search, peers, earshot, wire, random, nowMillis);
   }
 
-  void configure(Collection<InetSocketAddress> addresses, long nowMillis) {
+  void configure(
+      Collection<InetSocketAddress> always, List<InetSocketAddress> gateways, long nowMillis) {
+    alwaysAsked = List.copyOf(always);
+    List<InetSocketAddress> addresses = new ArrayList<>(always);
+    addresses.addAll(gateways);
     aliases.values().retainAll(addresses);
     aliases.keySet().removeAll(addresses);
-    shortlist.replace(addresses, nowMillis);
-    seeker.configure(shortlist.addresses(), nowMillis);
+    shortlist.replace(gateways, nowMillis);
+    askShortlist(nowMillis);
+  }
+
+  private void askShortlist(long nowMillis) {
+    List<InetSocketAddress> asked = new ArrayList<>(alwaysAsked);
+    asked.addAll(shortlist.addresses());
+    seeker.configure(asked, nowMillis);
   }
 
   void networkChanged(long nowMillis) {
@@ -102,8 +114,7 @@ final class Neighbourhood {
       search.miss(gone);
     }
     announcer.tick(heardMulticast, peers.size() >= Seeker.CHOSEN_MAX, nowMillis);
-    if (shortlist.review(seeker::isServedBy, nowMillis))
-      seeker.configure(shortlist.addresses(), nowMillis);
+    if (shortlist.review(seeker::isServedBy, nowMillis)) askShortlist(nowMillis);
     for (Contact contact : seeker.due(announcer.hearsOthers(nowMillis), nowMillis))
       ask(contact, nowMillis);
   }

@@ -8,9 +8,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Which of many configured addresses to ask: the start of the list, as far as the second that
- * serves. All gateways have the same list, so the first two that are up become the hubs of a double
- * star, in each part of a split. Those before them are still asked, so the parts join again.
+ * Which of many gateways to ask: the start of the list, as far as the second that serves. All
+ * gateways have the same list, so the first two that are up become the hubs of a double star, in
+ * each part of a split. Those before them are still asked, so the parts join again.
  *
  * <p>A node that finds itself in that start is a hub, and asks everyone. That costs no link where
  * all reach all, and elsewhere it finds a gateway that also reaches other hubs.

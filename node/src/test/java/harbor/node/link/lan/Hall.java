@@ -23,6 +23,7 @@ final class Hall {
   final Map<InetSocketAddress, Phone> phones = new LinkedHashMap<>();
   BiPredicate<Phone, Phone> reaches = (from, to) -> true;
   BiPredicate<Phone, Phone> multicastReaches = (from, to) -> true;
+  List<InetSocketAddress> gatewaysOnBadges = List.of();
   boolean broadcastWorks = true;
   int gateway = -1;
   int oneWayMillis;
@@ -104,7 +105,7 @@ final class Hall {
       address = address(number);
       Peers.Capacity capacity = number == gateway ? Peers.Capacity.SERVER : Peers.Capacity.PHONE;
       node = new Neighbourhood(self, capacity, this, this, random, nowMillis);
-      node.configure(configured, nowMillis);
+      node.configure(configured, gatewaysOnBadges, nowMillis);
     }
 
     @Override

@@ -3,6 +3,7 @@ package harbor.node.link.lan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -12,8 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Forty gateways that know each other's addresses, on a network that loses a tenth. */
 class ManyGatewaysTest {
   private static final int GATEWAYS = 40;
-  private static final InetSocketAddress[] ALL =
-      IntStream.rangeClosed(1, GATEWAYS).mapToObj(Hall::address).toArray(InetSocketAddress[]::new);
+  private static final List<InetSocketAddress> ALL =
+      IntStream.rangeClosed(1, GATEWAYS).mapToObj(Hall::address).toList();
 
   private final Hall hall = new Hall();
 
@@ -21,7 +22,8 @@ class ManyGatewaysTest {
   void startOnRoutedNetwork() {
     hall.multicastReaches = (from, to) -> false;
     hall.broadcastWorks = false;
-    for (hall.gateway = 1; hall.gateway <= GATEWAYS; hall.gateway++) hall.start(hall.gateway, ALL);
+    hall.gatewaysOnBadges = ALL;
+    for (hall.gateway = 1; hall.gateway <= GATEWAYS; hall.gateway++) hall.start(hall.gateway);
   }
 
   @Test
@@ -79,16 +81,24 @@ class ManyGatewaysTest {
 
   @Test
   void aPhoneKeepsTwoOfThemAndFindsTheOnlyOneThatItReaches() {
-    Hall.Phone phone = hall.start(100, ALL);
+    Hall.Phone phone = hall.start(100);
     hall.pass(20);
     assertThat(phone.peers).hasSize(2);
 
     hall.reaches =
         (from, to) ->
             Math.max(from.number, to.number) != 101 || Math.min(from.number, to.number) == 39;
-    Hall.Phone walledIn = hall.start(101, ALL);
+    Hall.Phone walledIn = hall.start(101);
     hall.pass(15);
     assertThat(walledIn.peers).hasSize(1);
+  }
+
+  @Test
+  void addressesThatAreGivenAsPeersAreAllKept() {
+    Hall.Phone bridge = hall.start(100, ALL.subList(30, 36).toArray(InetSocketAddress[]::new));
+    hall.pass(60);
+
+    assertThat(bridge.peers).hasSize(6 + 2);
   }
 
   private int links() {
