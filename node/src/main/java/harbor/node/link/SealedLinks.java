@@ -30,6 +30,11 @@ public final class SealedLinks implements Inbox {
     return link.medium() == Link.Medium.INTERNET ? link : sealed.computeIfAbsent(link, Sealed::new);
   }
 
+  /** What each frame grows by beneath this link. */
+  public static int bytesAddedBy(Link link) {
+    return link instanceof Sealed ? FrameCipher.TAG_BYTES : 0;
+  }
+
   private final class Sealed extends ForwardingLink {
     Sealed(Link link) {
       super(link);

@@ -1,6 +1,7 @@
 package harbor.node.monitor;
 
 import harbor.node.link.ForwardingLink;
+import harbor.node.link.SealedLinks;
 import harbor.sync.link.Link;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -11,13 +12,16 @@ final class MeteredLink extends ForwardingLink {
   private final AtomicLong framesOut = new AtomicLong();
   private final AtomicLong bytesOut = new AtomicLong();
 
+  private final int sealBytes;
+
   MeteredLink(Link link) {
     super(link);
+    sealBytes = SealedLinks.bytesAddedBy(link);
   }
 
   void heard(byte[] frame) {
     framesIn.incrementAndGet();
-    bytesIn.addAndGet(frame.length);
+    bytesIn.addAndGet(frame.length + sealBytes);
   }
 
   Reading.Traffic traffic(int neighbours) {
@@ -34,7 +38,7 @@ final class MeteredLink extends ForwardingLink {
   @Override
   public void send(long peer, byte[] frame) {
     framesOut.incrementAndGet();
-    bytesOut.addAndGet(frame.length);
+    bytesOut.addAndGet(frame.length + sealBytes);
     super.send(peer, frame);
   }
 }
