@@ -125,7 +125,7 @@ final class ClockInquiry implements RoomTimePoll.Source {
   /** Whether the node has lost the room's clock, and is about to be told it. */
   boolean awaitsClockOf(EventId room) {
     return (wasLostWithin(WAIT_MILLIS, room) && poll.isAsking(room))
-        || (wasLostWithin(FETCH_WAIT_MILLIS, room) && sync.isFetching());
+        || (wasLostWithin(FETCH_WAIT_MILLIS, room) && sync.progress().isFetching());
   }
 
   boolean awaitsAnyClock() {

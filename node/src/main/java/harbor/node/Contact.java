@@ -24,12 +24,13 @@ final class Contact {
   void review() {
     together.runIf(hasCompany());
     if (!hasCompany()) lose();
-    else if (sync.comparisonCount() > comparisonsBefore && !sync.isInquiring()) established = true;
+    else if (sync.progress().comparisonCount() > comparisonsBefore
+        && !sync.progress().isInquiring()) established = true;
   }
 
   void lose() {
     established = false;
-    comparisonsBefore = sync.comparisonCount();
+    comparisonsBefore = sync.progress().comparisonCount();
     togetherBeforeMillis = together.millis();
   }
 

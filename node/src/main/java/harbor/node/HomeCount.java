@@ -49,11 +49,11 @@ final class HomeCount {
     String note = store.note(NOTE);
     count = note == null ? Count.NONE : Count.parse(note);
     noted = count;
-    if (isUnmet()) sync.homeLag().resume(count.tally());
+    if (isUnmet()) sync.progress().homeLag().resume(count.tally());
   }
 
   void review(VenueClock venueClock) {
-    HomeLag lag = sync.homeLag();
+    HomeLag lag = sync.progress().homeLag();
     if (lag.isBehind()) {
       Tally tally = lag.tally().events() == 0 ? UNCOUNTED : lag.tally();
       if (!tally.equals(count.tally())) {
@@ -68,11 +68,11 @@ final class HomeCount {
   private boolean holdsAll() {
     if (triedAtHeldCount == sync.heldCount()) return false;
     triedAtHeldCount = sync.heldCount();
-    return sync.holds(count.tally(), count.atMillis());
+    return sync.progress().holds(count.tally(), count.atMillis());
   }
 
   int missingCount() {
-    return sync.missingCount(count.tally(), count.atMillis());
+    return sync.progress().missingCount(count.tally(), count.atMillis());
   }
 
   boolean isUnmet() {

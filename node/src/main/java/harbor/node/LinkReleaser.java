@@ -93,7 +93,7 @@ final class LinkReleaser implements Duty {
   }
 
   private void review(UserId author, Map<EventId, Long> own) {
-    long wait = WAIT_MILLIS + (sync.homeLag().hearsHome() ? HOME_WAIT_MILLIS : 0);
+    long wait = WAIT_MILLIS + (sync.progress().homeLag().hearsHome() ? HOME_WAIT_MILLIS : 0);
     Map<EventId, List<EventId>> byRoom = new HashMap<>();
     for (Iterator<Map.Entry<EventId, Long>> all = own.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<EventId, Long> waiter = all.next();

@@ -137,7 +137,7 @@ public final class Replica {
    * not been restored since. Whatever that run learnt of a lost disk is noted in the store.
    */
   public void takesOver() {
-    sync.holdNoSends();
+    sync.recall().waive();
   }
 
   /** Whether its store may be an old copy, for reasons that a successor would not find in it. */
@@ -152,7 +152,7 @@ public final class Replica {
 
   /** Whether it has company, and has had time to hear what it missed while it had none. */
   public boolean isInTouch() {
-    return !hasOverslept() && contact.isEstablished() && !sync.homeLag().isComparing();
+    return !hasOverslept() && contact.isEstablished() && !sync.progress().homeLag().isComparing();
   }
 
   /** When it last heard another node, by {@link Clock#steadyMillis}. */
@@ -467,7 +467,7 @@ public final class Replica {
 
   /** Whether this is a phone that lacks events of other people's rooms on purpose. */
   public boolean isPartial() {
-    return !archive.isHost && sync.isPartial();
+    return !archive.isHost && sync.progress().isPartial();
   }
 
   private void track(OwnEvent own) {
@@ -550,7 +550,7 @@ public final class Replica {
         online,
         sync.outlook().hasNeighbourOnline(),
         catchingUp,
-        catchingUp ? Math.max(sync.missingCount(), homeCount.missingCount()) : 0,
+        catchingUp ? Math.max(sync.progress().missingCount(), homeCount.missingCount()) : 0,
         !canStore(),
         sync.heldCount(),
         rulesVersion.needsUpgrade());

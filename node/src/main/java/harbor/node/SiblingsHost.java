@@ -55,7 +55,7 @@ record SiblingsHost(Archive archive, Sync sync, Readiness readiness, Consumer<Wr
 
   @Override
   public void provedWhole() {
-    sync.holdNoSends();
+    sync.recall().waive();
     readiness.provedWhole();
   }
 

@@ -217,7 +217,7 @@ final class TalkRestorer implements Duty {
 
   /** To say when an act was made takes the venue time, and its room's lead. */
   private boolean awaitsTime(WithdrawnTalk withdrawn) {
-    return (sync.homeLag().hearsHome() && !archive.venueClock.agreesWithOthers())
+    return (sync.progress().homeLag().hearsHome() && !archive.venueClock.agreesWithOthers())
         || withdrawn.isAnyAct(this::isInDoubt);
   }
 
@@ -277,7 +277,7 @@ final class TalkRestorer implements Duty {
   }
 
   private boolean isLeftToHome(List<Placed> talk) {
-    if (talk.isEmpty() || !sync.homeLag().hearsHome()) return false;
+    if (talk.isEmpty() || !sync.progress().homeLag().hearsHome()) return false;
     for (Placed each : talk) {
       ArrivalLog.Entry came = log.of(each.id());
       if (came == null || !came.fromHome()) return false;

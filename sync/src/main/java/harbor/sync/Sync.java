@@ -25,8 +25,6 @@ import harbor.sync.link.Link;
 import harbor.sync.link.Power;
 import harbor.sync.pull.Pull;
 import harbor.sync.reconcile.Appetites;
-import harbor.sync.reconcile.HomeLag;
-import harbor.sync.reconcile.Tally;
 import harbor.sync.relay.Cell;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
@@ -56,13 +54,14 @@ public final class Sync {
   private final Pull pull;
   private final Census census;
   private final Outlook outlook;
+  private final Progress progress;
   private final QueueLimit queueLimit = new QueueLimit();
   private final Exchanges exchanges;
   private final Reception reception;
 
   public Sync(Device device, Holdings holdings, Notary notary, Random random, long nowMillis) {
     local = new Local(device, holdings, new Timers(nowMillis), random);
-    ports = new Ports(this::isLevel);
+    ports = new Ports(() -> progress().isLevel());
     exchanges = new Exchanges(new SideChannel(ports, local.timers));
     SpareAir air = new SpareAir(ports);
     appetites = new Appetites(local, air);
@@ -80,12 +79,13 @@ public final class Sync {
     porter =
         new Porter(local, gatherer.fetcher, appetites, air, receipts, ports::ways, pull::isBehind);
     custodian = new Custodian(local, gatherer.fetcher, appetites, air, awaited);
-    claimant = new Claimant(local, this::custodians);
+    claimant = new Claimant(local, new CustodianChoice(local, ports)::choose);
     recall = new Recall(local, this::lanes, ports.links());
 
     gatherer.isLeftToNetwork = this::isLeftToNetwork;
     census = new Census(local.timers, this::lanes);
     outlook = new Outlook(local, this::lanes);
+    progress = new Progress(local.held, gatherer, appetites, census);
     var custody = new Reception.Custody(claimant, custodian, porter, receipts, awaited, recall);
     reception =
         new Reception(
@@ -216,7 +216,7 @@ public final class Sync {
     List<Arrival> arrivals = new ArrayList<>();
     for (Arrival each : asTheyCame) {
       local.ages.note(each.event());
-      if (each.bulk() && each.from() != null) homeLag().fedBy(each.from());
+      if (each.bulk() && each.from() != null) progress.homeLag().fedBy(each.from());
       boolean isNoNews =
           !each.bulk()
               && (each.event().isStub() || isStale(each) || local.rates.exceededBy(each.event()));
@@ -376,98 +376,6 @@ public final class Sync {
     return Math.max(recall.holdsUntil(), forTime);
   }
 
-  public void holdNoSends() {
-    recall.waive();
-  }
-
-  /**
-   * For a node that has lost its disk: keeps asking for its own events, whenever it meets anyone.
-   */
-  public void persistInRecall() {
-    recall.persist();
-  }
-
-  public void repeatRecall() {
-    recall.repeat();
-  }
-
-  /** Takes no earlier answer for the last word, and asks again. */
-  public void recallAnew() {
-    recall.renew();
-  }
-
-  /** Whether neighbours have named its latest events, and those have all come. */
-  public boolean hasRecalled() {
-    return recall.isComplete();
-  }
-
-  public boolean missesOwnEvents() {
-    return recall.missesOwnEvents();
-  }
-
-  /** Whether others are known to hold older events that this node lacks. */
-  public boolean isBehind() {
-    return gatherer.fetcher.bulkCount() > 0 || gatherer.antiEntropy.isBehind() || pull.isBehind();
-  }
-
-  /** Whether it {@link #isBehind} by something more than a count that the pull remembers. */
-  public boolean isFetching() {
-    return gatherer.fetcher.bulkCount() > 0
-        || gatherer.antiEntropy.isBehind()
-        || (pull.isBehind() && pull.hasOrders());
-  }
-
-  /** Whether others have lately spoken of events that it lacks, even if it cannot get them now. */
-  public boolean knowsOfGaps() {
-    return gatherer.antiEntropy.gapsSpokenOfAt().isPresent() || pull.isBehind();
-  }
-
-  /** When they last did, if it {@link #knowsOfGaps}. */
-  public OptionalLong gapsSpokenOfAt() {
-    return later(pull.gapsSpokenOfAt(), gatherer.antiEntropy.gapsSpokenOfAt());
-  }
-
-  private static OptionalLong later(OptionalLong one, OptionalLong other) {
-    return one.orElse(Long.MIN_VALUE) >= other.orElse(Long.MIN_VALUE) ? one : other;
-  }
-
-  /** See {@link Appetites#isPartial}. */
-  public boolean isPartial() {
-    return appetites.isPartial();
-  }
-
-  public boolean hasCompared() {
-    return comparisonCount() > 0;
-  }
-
-  /** How often it has compared a neighbour's holdings with its own, in whole or in part. */
-  public long comparisonCount() {
-    return gatherer.antiEntropy.comparisonCount();
-  }
-
-  /** Whether it has found a difference, and is still mending it. */
-  public boolean isInquiring() {
-    return gatherer.antiEntropy.isComparing();
-  }
-
-  /** Whether it has been proved, since the start, to hold all that its neighbours do. */
-  public boolean isLevel() {
-    return gatherer.antiEntropy.isLevel() && !isPullUnproved();
-  }
-
-  public HomeLag homeLag() {
-    return gatherer.antiEntropy.homeLag();
-  }
-
-  /** Whether it has met someone, and that proof is still being gathered. */
-  public boolean isTakingStock() {
-    return gatherer.antiEntropy.isTakingStock() || (isPullUnproved() && hasNeighbours());
-  }
-
-  private boolean isPullUnproved() {
-    return pull.isUnproved() && appetites.isPartial();
-  }
-
   /** When any neighbour's frame last came, on a lane that is still open. */
   public OptionalLong lastHeardAt() {
     return lanes().stream()
@@ -490,13 +398,16 @@ public final class Sync {
     return Census.countOn(port(link).stations.values());
   }
 
-  public Outlook outlook() {
-    return outlook;
+  public Progress progress() {
+    return progress;
   }
 
-  /** How many older events others are known to hold and this node lacks. There may be more. */
-  public int missingCount() {
-    return Math.max(pull.missingCount(), gatherer.antiEntropy.missingCount());
+  public Recall recall() {
+    return recall;
+  }
+
+  public Outlook outlook() {
+    return outlook;
   }
 
   /** Whether it has company, and room for what that could give it. */
@@ -510,44 +421,6 @@ public final class Sync {
 
   public int heldCount() {
     return local.held.size();
-  }
-
-  /** See {@link Tally#isHeld}. */
-  public boolean holds(Tally tally, long atMillis) {
-    return tally.isHeld(local.held, atMillis);
-  }
-
-  public int missingCount(Tally tally, long atMillis) {
-    return tally.missingCount(local.held, atMillis);
-  }
-
-  /** The hub first, since it must have the event to repair it; later anyone, as it may be lying. */
-  private List<Neighbour> custodians(int tries) {
-    List<Neighbour> chosen = new ArrayList<>();
-    for (Port port : ports.all()) {
-      List<Station> stations = new ArrayList<>(port.stations.values());
-      stations.removeIf(station -> station.isIgnored() || (tries < 2 && station.isIdle()));
-      if (stations.isEmpty()) continue;
-      Station station = stations.get(local.random.nextInt(stations.size()));
-      // Any other peer would have to fetch the event, on air that is short.
-      if (tries < 4)
-        station = stations.stream().filter(Station::isFeeder).findFirst().orElse(station);
-      Neighbour custodian = station.hub();
-      // In a quiet room a false hub is also the one heard last, so it takes a name that is real.
-      if (custodian != null && tries >= 4 && tries % 2 == 0)
-        custodian = station.lane.crowd.anyDependable(local.random);
-      else if (custodian != null && tries > 0) custodian = enrolledInPlaceOf(custodian);
-      if (custodian == null) custodian = station.lane.crowd.someone(local.random);
-      if (custodian != null) chosen.add(custodian);
-    }
-    return chosen;
-  }
-
-  /** A name that is not enrolled is made up, or else its enrolment has yet to come. */
-  private Neighbour enrolledInPlaceOf(Neighbour hub) {
-    if (!local.holdings.trustedEnrolments(hub.device).isEmpty()) return hub;
-    Neighbour other = hub.lane.crowd.anyDependable(local.random);
-    return other != null ? other : hub;
   }
 
   private List<Lane> lanes() {

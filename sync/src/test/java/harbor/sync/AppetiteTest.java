@@ -24,8 +24,8 @@ class AppetiteTest {
   void aPhoneIsNotBehindByWhatSpareAirCannotCarry() {
     for (int round = 0; round < 30; round++) hearCount(20_000, IN_A_HALL);
     assertThat(radio.storeQueries()).isEmpty();
-    assertThat(rig.sync.knowsOfGaps()).isFalse();
-    assertThat(rig.sync.missingCount()).isZero();
+    assertThat(rig.sync.progress().knowsOfGaps()).isFalse();
+    assertThat(rig.sync.progress().missingCount()).isZero();
   }
 
   @Test
@@ -33,7 +33,7 @@ class AppetiteTest {
     hearCount(1_000_000, new Item.Appetite(0, false));
     hearCount(320, IN_A_HALL);
     assertThat(radio.storeQueries()).isNotEmpty();
-    assertThat(rig.sync.missingCount()).isEqualTo(20);
+    assertThat(rig.sync.progress().missingCount()).isEqualTo(20);
   }
 
   @Test
@@ -42,7 +42,7 @@ class AppetiteTest {
     radio = attach();
     hearCount(20_000, IN_A_HALL);
     assertThat(radio.storeQueries()).isNotEmpty();
-    assertThat(rig.sync.missingCount()).isEqualTo(19_700);
+    assertThat(rig.sync.progress().missingCount()).isEqualTo(19_700);
   }
 
   @Test
@@ -66,7 +66,7 @@ class AppetiteTest {
     new Meeting(ana, ben).last(240_000, () -> false);
     assertThat(ana.count() + ben.count() - all.size())
         .isLessThanOrEqualTo(Item.Appetite.EVENTS_MAX);
-    assertThat(ana.rig.sync.missingCount()).isLessThanOrEqualTo(401);
+    assertThat(ana.rig.sync.progress().missingCount()).isLessThanOrEqualTo(401);
   }
 
   @Test

@@ -47,15 +47,15 @@ class FedPhoneTest {
       rig.hear(feeder, Samples.BEN, level, Stands.well(1, AirPlan.SILENT));
       rig.pass(1_000);
     }
-    assertThat(rig.sync.hasCompared()).isTrue();
-    assertThat(rig.sync.knowsOfGaps()).isFalse();
+    assertThat(rig.sync.progress().hasCompared()).isTrue();
+    assertThat(rig.sync.progress().knowsOfGaps()).isFalse();
 
     rig.hear(feeder, Samples.BEN, new Item.Summary(1, List.of(new Item.Digest(Range.ALL, 29, 1))));
     rig.pass(2_000);
 
     assertThat(feeder.storeQueries()).as("it is left to the rooms").isEmpty();
     assertThat(feeder.roomQueries()).isNotEmpty();
-    assertThat(rig.sync.isTakingStock()).as("it says that it is catching up").isTrue();
+    assertThat(rig.sync.progress().isTakingStock()).as("it says that it is catching up").isTrue();
   }
 
   @Test

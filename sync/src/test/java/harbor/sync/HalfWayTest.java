@@ -43,8 +43,8 @@ class HalfWayTest {
     behind.hear(tap, Samples.BEN, summary(Range.ALL, 1_000));
     behind.hear(tap, Samples.BEN, summary(new Range(Long.MAX_VALUE - 1, Long.MAX_VALUE), 0));
 
-    assertThat(behind.sync.missingCount()).isEqualTo(990);
-    assertThat(behind.sync.knowsOfGaps()).isTrue();
+    assertThat(behind.sync.progress().missingCount()).isEqualTo(990);
+    assertThat(behind.sync.progress().knowsOfGaps()).isTrue();
   }
 
   private static Item.Summary summary(Range range, int count) {

@@ -53,7 +53,7 @@ class StoreSweepTest {
             600_000,
             () -> {
               for (Meeting.Side side : List.of(one, other))
-                if (side.rig.sync.isLevel() && !side.rig.sync.knowsOfGaps())
+                if (side.rig.sync.progress().isLevel() && !side.rig.sync.progress().knowsOfGaps())
                   assertThat(side.count()).isEqualTo(union);
               return one.count() + other.count() == 2 * union;
             });

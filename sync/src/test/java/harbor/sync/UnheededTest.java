@@ -28,13 +28,13 @@ class UnheededTest {
       rig.hear(parent, Samples.BEN, EMPTY, Stands.well(1, AirPlan.LISTENERS_FEED));
       rig.pass(1_000);
     }
-    assertThat(rig.sync.knowsOfGaps()).isFalse();
+    assertThat(rig.sync.progress().knowsOfGaps()).isFalse();
 
     rig.hear(broadcasts, Samples.CY, ONE);
     rig.pass(2_000);
 
     assertThat(broadcasts.storeQueries()).isEmpty();
-    assertThat(rig.sync.knowsOfGaps()).isTrue();
+    assertThat(rig.sync.progress().knowsOfGaps()).isTrue();
   }
 
   @Test
@@ -49,15 +49,15 @@ class UnheededTest {
     rig.hear(air, Samples.BEN, EMPTY);
     rig.pass(10_000);
 
-    assertThat(rig.sync.isPartial()).isTrue();
-    assertThat(rig.sync.knowsOfGaps()).isFalse();
+    assertThat(rig.sync.progress().isPartial()).isTrue();
+    assertThat(rig.sync.progress().knowsOfGaps()).isFalse();
 
     rig.hear(air, Samples.BEN, new Item.Summary(0, List.of(match)));
-    assertThat(rig.sync.isPartial()).isFalse();
+    assertThat(rig.sync.progress().isPartial()).isFalse();
     rig.hear(air, Samples.CY, new Item.Summary(0, List.of(new Item.Digest(Range.ALL, 6_001, 7))));
-    assertThat(rig.sync.knowsOfGaps()).as("it now wants every event").isTrue();
+    assertThat(rig.sync.progress().knowsOfGaps()).as("it now wants every event").isTrue();
 
     rig.pass(121_000);
-    assertThat(rig.sync.knowsOfGaps()).as("nobody has said so again").isFalse();
+    assertThat(rig.sync.progress().knowsOfGaps()).as("nobody has said so again").isFalse();
   }
 }

@@ -28,17 +28,17 @@ class RecallTest {
   @Test
   void aWholeDiskSendsSoonAfterTheAnswer() {
     Phone ana = new Phone(ANA, ALL).hears(answerTo(question()));
-    assertThat(ana.rig.sync.missesOwnEvents()).isFalse();
+    assertThat(ana.rig.sync.recall().missesOwnEvents()).isFalse();
     assertThat(ana.rig.sync.holdsSendsUntil()).isLessThan(HOLD_MILLIS);
   }
 
   @Test
   void anOldDiskWaitsUntilItsLastEventIsBack() {
     Phone ana = new Phone(ANA, BACKUP).hears(answerTo(question()));
-    assertThat(ana.rig.sync.missesOwnEvents()).isTrue();
+    assertThat(ana.rig.sync.recall().missesOwnEvents()).isTrue();
 
     ana.hears(frame(BEN, new Item.Slice(null, LAST.bytes(), false, false, 0)));
-    assertThat(ana.rig.sync.missesOwnEvents()).isFalse();
+    assertThat(ana.rig.sync.recall().missesOwnEvents()).isFalse();
   }
 
   @Test
@@ -47,7 +47,13 @@ class RecallTest {
     assertThat(
             bitsOf(answer)
                 .filter(
-                    bit -> new Phone(ANA, ALL).hears(flip(answer, bit)).rig.sync.missesOwnEvents()))
+                    bit ->
+                        new Phone(ANA, ALL)
+                            .hears(flip(answer, bit))
+                            .rig
+                            .sync
+                            .recall()
+                            .missesOwnEvents()))
         .isEmpty();
   }
 
@@ -75,7 +81,7 @@ class RecallTest {
   @Test
   void anAnswerToAnotherDeviceIsNotTakenForOnesOwn() {
     Phone cy = new Phone(CY, BACKUP).hears(answerTo(question()));
-    assertThat(cy.rig.sync.missesOwnEvents()).isFalse();
+    assertThat(cy.rig.sync.recall().missesOwnEvents()).isFalse();
     assertThat(cy.rig.sync.holdsSendsUntil()).isEqualTo(HOLD_MILLIS);
   }
 
@@ -84,7 +90,9 @@ class RecallTest {
     Phone ana = new Phone(ANA, ALL);
     for (int second = 0; second < 45; second++) {
       ana.rig.hear(ana.link, CY, new Item.Recalled(ANA.id(), List.of(second)));
-      assertThat(ana.rig.sync.missesOwnEvents()).as("after %d s", second).isEqualTo(second < 13);
+      assertThat(ana.rig.sync.recall().missesOwnEvents())
+          .as("after %d s", second)
+          .isEqualTo(second < 13);
       ana.rig.pass(1_000);
     }
   }
@@ -136,7 +144,7 @@ class RecallTest {
     }
 
     boolean maySignEarly() {
-      return rig.sync.holdsSendsUntil() < HOLD_MILLIS && !rig.sync.missesOwnEvents();
+      return rig.sync.holdsSendsUntil() < HOLD_MILLIS && !rig.sync.recall().missesOwnEvents();
     }
   }
 }

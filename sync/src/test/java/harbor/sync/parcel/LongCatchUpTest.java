@@ -24,11 +24,11 @@ class LongCatchUpTest {
   void aCountIsRememberedWhileItsSpeakerServesAndForTwoMinutesMore() {
     catchUpInPart();
     rig.pass(100_000);
-    assertThat(rig.sync.knowsOfGaps()).isTrue();
+    assertThat(rig.sync.progress().knowsOfGaps()).isTrue();
 
     rig.pass(20_000);
 
-    assertThat(rig.sync.knowsOfGaps()).isFalse();
+    assertThat(rig.sync.progress().knowsOfGaps()).isFalse();
   }
 
   @Test
@@ -38,7 +38,7 @@ class LongCatchUpTest {
 
     count(Range.ALL, SENT, same.hash(Range.ALL, 0));
 
-    assertThat(rig.sync.knowsOfGaps()).isFalse();
+    assertThat(rig.sync.progress().knowsOfGaps()).isFalse();
   }
 
   @Test
@@ -53,7 +53,7 @@ class LongCatchUpTest {
     count(narrow, same.count(narrow) + 2, 1);
     count(wider, same.count(wider), same.hash(wider, 0));
 
-    assertThat(rig.sync.knowsOfGaps()).isTrue();
+    assertThat(rig.sync.progress().knowsOfGaps()).isTrue();
   }
 
   private void catchUpInPart() {

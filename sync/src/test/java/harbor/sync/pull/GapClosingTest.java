@@ -100,7 +100,7 @@ class GapClosingTest {
       if (query.question().topic() == ROOM.hint())
         phone.hear(tap, Samples.GATEWAY, new Item.Reply(null, query.tag(), 0, 1, count));
     phone.pass(100);
-    assertThat(phone.sync.missingCount()).isEqualTo(240);
+    assertThat(phone.sync.progress().missingCount()).isEqualTo(240);
     phone.sync.peerLeft(tap, Rig.PEER);
   }
 

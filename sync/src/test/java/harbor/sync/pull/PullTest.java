@@ -147,10 +147,10 @@ class PullTest {
     for (int step = 0; step < 100 && phone.sync.heldCount() == 1; step++) row.pass(100);
     phone.pass(100_000);
 
-    assertThat(phone.sync.missingCount())
+    assertThat(phone.sync.progress().missingCount())
         .isPositive()
         .isEqualTo(TALK.size() + 1 - phone.sync.heldCount());
-    assertThat(phone.sync.knowsOfGaps()).isTrue();
+    assertThat(phone.sync.progress().knowsOfGaps()).isTrue();
   }
 
   @Test
@@ -254,7 +254,7 @@ class PullTest {
         rig.hear(peer, Samples.BEN, new Item.Reply(null, query.tag(), 0, 1, lie.encode()));
       }
       rig.pass(1_000);
-      assertThat(rig.sync.isBehind()).isTrue();
+      assertThat(rig.sync.progress().isBehind()).isTrue();
     }
     assertThat(peer.sent(Item.Get.class)).isNotEmpty();
     assertThat(peer.storeQueries()).isNotEmpty();

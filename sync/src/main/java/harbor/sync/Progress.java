@@ -1,0 +1,106 @@
+package harbor.sync;
+
+import harbor.sync.fetch.Fetcher;
+import harbor.sync.held.HeldSet;
+import harbor.sync.pull.Pull;
+import harbor.sync.reconcile.AntiEntropy;
+import harbor.sync.reconcile.Appetites;
+import harbor.sync.reconcile.HomeLag;
+import harbor.sync.reconcile.Tally;
+import java.util.OptionalLong;
+
+/** How far a node is behind its neighbours, as far as its {@link Sync} knows. */
+public final class Progress {
+  private final HeldSet held;
+  private final Fetcher fetcher;
+  private final AntiEntropy antiEntropy;
+  private final Pull pull;
+  private final Appetites appetites;
+  private final Census census;
+
+  Progress(HeldSet held, Gatherer gatherer, Appetites appetites, Census census) {
+    this.held = held;
+    this.fetcher = gatherer.fetcher;
+    this.antiEntropy = gatherer.antiEntropy;
+    this.pull = gatherer.pull;
+    this.appetites = appetites;
+    this.census = census;
+  }
+
+  /** Whether others are known to hold older events that this node lacks. */
+  public boolean isBehind() {
+    return fetcher.bulkCount() > 0 || antiEntropy.isBehind() || pull.isBehind();
+  }
+
+  /** Whether it {@link #isBehind} by something more than a count that the pull remembers. */
+  public boolean isFetching() {
+    return fetcher.bulkCount() > 0
+        || antiEntropy.isBehind()
+        || (pull.isBehind() && pull.hasOrders());
+  }
+
+  /** Whether others have lately spoken of events that it lacks, even if it cannot get them now. */
+  public boolean knowsOfGaps() {
+    return antiEntropy.gapsSpokenOfAt().isPresent() || pull.isBehind();
+  }
+
+  /** When they last did, if it {@link #knowsOfGaps}. */
+  public OptionalLong gapsSpokenOfAt() {
+    return later(pull.gapsSpokenOfAt(), antiEntropy.gapsSpokenOfAt());
+  }
+
+  /** See {@link Appetites#isPartial}. */
+  public boolean isPartial() {
+    return appetites.isPartial();
+  }
+
+  public boolean hasCompared() {
+    return comparisonCount() > 0;
+  }
+
+  /** How often it has compared a neighbour's holdings with its own, in whole or in part. */
+  public long comparisonCount() {
+    return antiEntropy.comparisonCount();
+  }
+
+  /** Whether it has found a difference, and is still mending it. */
+  public boolean isInquiring() {
+    return antiEntropy.isComparing();
+  }
+
+  /** Whether it has been proved, since the start, to hold all that its neighbours do. */
+  public boolean isLevel() {
+    return antiEntropy.isLevel() && !isPullUnproved();
+  }
+
+  public HomeLag homeLag() {
+    return antiEntropy.homeLag();
+  }
+
+  /** Whether it has met someone, and that proof is still being gathered. */
+  public boolean isTakingStock() {
+    return antiEntropy.isTakingStock() || (isPullUnproved() && census.hasAnyone());
+  }
+
+  /** How many older events others are known to hold and this node lacks. There may be more. */
+  public int missingCount() {
+    return Math.max(pull.missingCount(), antiEntropy.missingCount());
+  }
+
+  public int missingCount(Tally tally, long atMillis) {
+    return tally.missingCount(held, atMillis);
+  }
+
+  /** See {@link Tally#isHeld}. */
+  public boolean holds(Tally tally, long atMillis) {
+    return tally.isHeld(held, atMillis);
+  }
+
+  private boolean isPullUnproved() {
+    return pull.isUnproved() && appetites.isPartial();
+  }
+
+  private static OptionalLong later(OptionalLong one, OptionalLong other) {
+    return one.orElse(Long.MIN_VALUE) >= other.orElse(Long.MIN_VALUE) ? one : other;
+  }
+}
