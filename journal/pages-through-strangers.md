@@ -52,3 +52,8 @@ It is slow. A boaster beside every node of the path costs a stall of 22 to 37 s 
 
 Under the liars, each long sweep through relays ended with 8 to 14 events missed, after a stall of 50 s. No liar was needed for that. A frame that was lost twice was overtaken by so many others that they overwrote its dictionary, and it could no longer be unpacked.
 A slice that would do that now goes unpacked (`OvertakenSliceTest`). The same sweep then missed none.
+
+## The wrong twin
+
+`late-arrival`'s last latecomer waited 110 s, against a limit of 75. Two events of its set-up share a hint by chance. The phone was given the one of another room, whose enrolment no page names, and kept it for 90 s as an orphan. All that time it counted as the page's last event.
+An order that has waited 10 s for nothing but one or two orphans now drops them, and the page is asked for again. The last latecomer then took 31 s.

@@ -66,6 +66,11 @@ final class Orphans {
     return orphan == null ? null : orphan.arrival().event();
   }
 
+  void drop(int hint) {
+    Orphan orphan = byHint.remove(hint);
+    if (orphan != null) bytes -= orphan.arrival().event().bytes().length;
+  }
+
   void endSearch(DeviceId device) {
     searches.remove(device);
   }

@@ -26,6 +26,9 @@ public final class Rig {
   /** The owner finds the signatures of these bad. */
   public final Set<Event> forged = new HashSet<>();
 
+  /** Whether it cannot even check those, since it does not know their devices. */
+  public boolean orphansTheForged;
+
   private long nowMillis;
 
   public Rig(Device device, List<Event> held) {
@@ -69,6 +72,8 @@ public final class Rig {
   /** Returns whether anything had come. */
   private boolean store() {
     List<Arrival> arrivals = sync.takeArrivals();
+    for (Arrival each : arrivals)
+      if (orphansTheForged && forged.contains(each.event())) sync.orphaned(each);
     sync.stored(
         arrivals.stream()
             .filter(each -> !rejects && !forged.contains(each.event()) && shelf.add(each.event()))

@@ -2,6 +2,7 @@ package harbor.sync.pull;
 
 import harbor.sync.held.Local;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.time.Timers;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -13,12 +14,16 @@ final class Fetch {
   /** For so long after a start, a missing event may be one that this device must not fork. */
   private static final long RECOVERY_MILLIS = 300_000;
 
+  private static final long ORPHAN_PATIENCE_MILLIS = 10_000;
+  private static final int ORPHANS_DROPPED_MAX = 2;
+
   private final Local local;
   private final Host host;
   private final Transfers transfers;
   private final Set<Integer> awaited = new LinkedHashSet<>();
   private final Set<Integer> leftToHost = new HashSet<>();
   private List<Neighbour> nearby = List.of();
+  private long stuckAt = Timers.NEVER;
   private int turn;
   private int gained;
   private int missed;
@@ -65,6 +70,7 @@ final class Fetch {
 
   /** How many have yet to be stored. */
   int review() {
+    dropOrphansIfStuck();
     for (Iterator<Integer> each = awaited.iterator(); each.hasNext(); ) {
       int hint = each.next();
       if (transfers.awaits(hint) || host.isAtHand(hint)) continue;
@@ -90,5 +96,19 @@ final class Fetch {
   /** How many did not come, or were refused. */
   int missed() {
     return missed;
+  }
+
+  /**
+   * A relay may have passed on another event with the same hint. Nobody sends that one's enrolment,
+   * and it would stand in for the right one for as long as orphans are kept.
+   */
+  private void dropOrphansIfStuck() {
+    boolean isStuck =
+        !awaited.isEmpty()
+            && awaited.size() <= ORPHANS_DROPPED_MAX
+            && awaited.stream().allMatch(host::isAtHand);
+    stuckAt = isStuck ? Math.min(stuckAt, local.timers.now()) : Timers.NEVER;
+    if (isStuck && local.timers.since(stuckAt) > ORPHAN_PATIENCE_MILLIS)
+      awaited.forEach(host::dropOrphan);
   }
 }

@@ -21,6 +21,9 @@ public interface Host {
   /** Whether the event has come, and waits to be stored. */
   boolean isAtHand(int hint);
 
+  /** Forgets the event, if it is at hand only as one whose device is unknown. */
+  void dropOrphan(int hint);
+
   /** Whether the event is being asked for outside the pull. */
   boolean isFetching(int hint);
 

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,6 +40,21 @@ class RelayCacheTest {
 
     assertThat(lies).isOne();
     assertThat(List.of(phone, gateway)).allMatch(rig -> rig.shelf.holds(REAL.id()));
+  }
+
+  @Test
+  void aTwinWhoseDeviceIsUnknownDoesNotStandInForTheMessage() {
+    Rig phone = row.add(Samples.BEN, PullTest.withRoom(List.of()), PullTest.ROOM);
+    row.add(Samples.ANA, PullTest.withRoom(List.of()));
+    row.add(Samples.GATEWAY, PullTest.withRoom(List.of(REAL)));
+    phone.forged.add(FORGED);
+    phone.orphansTheForged = true;
+    row.lie = this::forgeTheFirst;
+    row.start();
+    row.pass(60_000);
+
+    assertThat(lies).isOne();
+    assertThat(phone.shelf.holds(REAL.id())).isTrue();
   }
 
   private Item forgeTheFirst(Item item) {
