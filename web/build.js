@@ -41,7 +41,7 @@ const { outputFiles } = await build({
 const { minify } = await import("terser");
 const smallest = async ({ path, text, contents }) =>
   ["chat.js", "qr-reader.js"].includes(basename(path))
-    ? (await minify(text, { module: true })).code
+    ? (await minify(text, { module: true, ecma: 2020, compress: { passes: 3 } })).code
     : contents;
 
 const keep = (name, bytes) => fs.writeFileSync(`${SITE}/${name}.gz`, gzipSync(bytes, { level: 9 }));
