@@ -194,8 +194,9 @@ final class Reception {
   }
 
   private void answer(Item.Addressed item, Neighbour from, Station station) {
-    boolean isForServers = local.isServer && item instanceof Item.Awaited;
-    if (item.to() == null && !station.isResponsible() && !isForServers) return;
+    boolean mayKnow =
+        item instanceof Item.Awaited && (local.isServer || AwaitedReceipts.isMeeting(from.lane));
+    if (item.to() == null && !station.isResponsible() && !mayKnow) return;
     if (item instanceof Item.Want want) {
       station.answer(want, from);
     } else if (item instanceof Item.Pulling pulling) {

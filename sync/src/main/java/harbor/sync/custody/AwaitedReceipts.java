@@ -5,6 +5,7 @@ import harbor.room.graph.Placed;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.SignedIds;
 import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.time.Timers;
@@ -34,6 +35,11 @@ public final class AwaitedReceipts {
   /** Nobody is watching for a carrier's receipts, so it asks for many at once. */
   private static final long CARRIERS_PATIENCE_MILLIS = 300_000;
 
+  /** A meeting of a few may be short, and its broadcasts are lost like any others. */
+  private static final int MEETING_MAX = 3;
+
+  private static final int QUICK_TRIES = 4;
+  private static final long QUICK_GAP_MILLIS = 5_000;
   private static final long GAP_MAX_MILLIS = 300_000;
   private static final int QUESTIONS_ON_AIR_MAX = 2;
   private static final int QUESTIONS_ON_STREAMS_MAX = 100;
@@ -43,6 +49,7 @@ public final class AwaitedReceipts {
     final long since;
     boolean needsHome;
     long dueAt;
+    int quickTries = QUICK_TRIES;
     long gapMillis = PATIENCE_MILLIS / 2;
 
     Wait(int hint, long since, long dueAt) {
@@ -94,8 +101,10 @@ public final class AwaitedReceipts {
 
   /** There is someone new to ask. */
   public void restart() {
-    for (Wait wait : waits.values())
+    for (Wait wait : waits.values()) {
       wait.dueAt = Math.min(wait.dueAt, wait.since + PATIENCE_MILLIS);
+      wait.quickTries = QUICK_TRIES;
+    }
   }
 
   /** The events that have got their receipts since the last call. */
@@ -165,10 +174,13 @@ public final class AwaitedReceipts {
     due.sort(
         Comparator.<Wait>comparingLong(wait -> wait.gapMillis)
             .thenComparingLong(wait -> wait.gapMillis < GAP_MAX_MILLIS ? -wait.since : wait.dueAt));
+    boolean isMeeting = up.stream().allMatch(way -> isMeeting(way.lane()));
     for (Wait wait : due.subList(0, Math.min(due.size(), hintsMax(up)))) {
       unasked.merge(wait.hint, wait.needsHome, Boolean::logicalOr);
-      wait.dueAt = now + wait.gapMillis;
-      wait.gapMillis = Math.min(GAP_MAX_MILLIS, 2 * wait.gapMillis);
+      boolean soon = isMeeting && wait.quickTries-- > 0;
+      wait.dueAt = now + (soon ? QUICK_GAP_MILLIS : wait.gapMillis);
+      if (soon) round.within(QUICK_GAP_MILLIS);
+      else wait.gapMillis = Math.min(GAP_MAX_MILLIS, 2 * wait.gapMillis);
     }
     ask(up);
   }
@@ -217,6 +229,11 @@ public final class AwaitedReceipts {
     all.removeAll(up);
     if (!all.isEmpty()) up.add(all.get(Math.floorMod(asked, all.size())));
     return up;
+  }
+
+  /** Among so few a hub has no others to ask, and a leaf may have brought word. */
+  public static boolean isMeeting(Lane lane) {
+    return lane.isBroadcast() && lane.crowd.size() <= MEETING_MAX;
   }
 
   private static boolean endsAtServer(Porter.Way way) {
