@@ -91,6 +91,11 @@ public final class HeldAtHome implements Duty {
     return looksAhead ? oldReceipts.covers(placed) : oldReceipts.names(placed.id());
   }
 
+  /** As {@link #includes}, by what a restart would not take back. */
+  boolean includesForGood(Placed placed) {
+    return hasArrivedBy(noted, placed.event(), archive.store) || oldReceipts.covers(placed);
+  }
+
   void take(Receipted receipt) {
     if (receipt.byHome()) pending.remove(receipt.id());
   }

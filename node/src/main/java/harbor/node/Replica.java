@@ -597,6 +597,11 @@ public final class Replica {
     return isHome(device) || heldAtHome.includes(placed, looksAhead);
   }
 
+  /** As {@link #isAtHome}, for a mark, which must not go back after a restart. */
+  public boolean hasReachedHome(Placed placed) {
+    return isHome(device) || heldAtHome.includesForGood(placed);
+  }
+
   /** The time in the order for an event that this node drafts now. */
   public long orderTime(EventId room) {
     return archive.orderClock.nowMillis(room);

@@ -227,7 +227,7 @@ final class SigningApi {
     return node.ask(
         replica -> {
           Placed placed = replica.history().placed(event.id());
-          return placed != null && replica.isAtHome(placed, true)
+          return placed != null && replica.hasReachedHome(placed)
               ? new Upload.Outcome(Delivery.REACHED_HOME, outcome.verdict())
               : outcome;
         });

@@ -13,6 +13,7 @@ import harbor.room.event.Device;
 import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
 import harbor.sync.frame.Item;
 import java.util.List;
@@ -113,6 +114,23 @@ class HomeReceiptsTest {
       assertThat(all)
           .filteredOn(HeldAtHome.in(gateway.disk, gateway.replica().history()))
           .containsExactly(fromHome, fromHall);
+    }
+  }
+
+  @Test
+  void theMarkOfAnotherHostsEventDoesNotGoBackAtARestart() {
+    venue.internet.connect(ana);
+    venue.internet.connect(gateway);
+    for (int i = 0; i < 3; i++) {
+      ana.post("One that has the gateway write its note");
+      venue.pass(1_000);
+      Placed note = requireNonNull(ana.replica().history().placed(ana.post("The next").id()));
+      venue.within(120_000, () -> gateway.replica().hasReachedHome(note));
+
+      gateway.restart();
+
+      assertThat(gateway.replica().hasReachedHome(note)).isTrue();
+      venue.pass(30_000);
     }
   }
 
