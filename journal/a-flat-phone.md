@@ -76,3 +76,16 @@ The share's own list of readers is no proof, since it is outside the sealed head
 
 A hub's listeners subscribe nowhere. Learning their rooms from their queries fails for one whose store equals the hub's, since that one never asks. So a hub still takes everything until heavy talk has moved its crowd from the broadcasts to the tree.
 It then no longer sees that talk, and would move them back after a minute. The server's digests show that the talk goes on, and that holds the plan.
+
+## Memory
+
+The phone now holds 129,428 events, and peaks at 133 MiB while it takes them in, against a limit of 100. It peaks at 113 with an eighth of them, whatever is said elsewhere, so most of what is left is the JVM's.
+The live heap was 24 MB, beside 38 of shared classes, 13 of the JVM's library, 12 of compiled code and 8 from `malloc`. These were tried once each, with 3,000 people and as many events on the phone:
+
+| Options | Peak, MiB |
+| --- | --- |
+| As they are | 138 |
+| `MinHeapFreeRatio=12`, `MaxHeapFreeRatio=25` | 122 |
+| Ratios of 10 and 20, `-Xmn2m`, `C1MaxInlineSize=10` and `TrimNativeHeapInterval` | 116 |
+
+None meets the limit, and their cost in pauses was not measured, so none was taken. Without the archive of the app's classes a started phone is 10 MB smaller, but it starts more slowly.
