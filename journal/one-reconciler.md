@@ -15,15 +15,18 @@ Only the last was built. Two phones' stores need never be equal: a difference th
 
 ## The figures
 
-All are simulated. "Before" is commit `a77a46be` on seeds 1 to 4, so other changes of the same day have a part in the difference.
+All are simulated. "Before" is commit `a77a46be` as the median of seeds 1 to 4, so other changes of the same day have a part in the difference.
 
 | | Before | After | Limit |
 | --- | --- | --- | --- |
-| `rejoin` | 24 s | 13 to 19 s | 18 s |
-| `rejoin-bridge` | 65 s | 55 to 56 s | 55 s |
-| `crowd`, p99 | 4.7 s | 4.4 s | 5 s |
-| `mule` | 230 s | 230 s | |
-| `custody` | 8.7 s | 6.5 s | |
+| `rejoin`, seeds 1 to 4 | 24 s | 14, 24, 26 and 17 s | 18 s |
+| Its airtime | 3.9 | 3.8, 3.8, 4.3 and 4.6 | 4.5 |
+| `rejoin-bridge`, seeds 1 to 3 | 65 s | 58, 64 and 59 s | 55 s |
+| `crowd`'s p99, seed 1 | 4.7 s | 4.6 s | 5 s |
+| `mule`, seed 1 | 230 s | 230 s | |
+| `custody`, seed 1 | 8.7 s | 6.5 s | |
+
+Before it was merged with that day's other changes, `rejoin` took 13 to 19 s on eight seeds, and `rejoin-bridge` 55 and 56 s. Which change cost that, if any, is not known.
 
 Two instances of `Sync`, with two million events in 11,000 rooms and a round trip of 100 ms, but with no store and no signatures:
 
@@ -62,5 +65,8 @@ Finding a difference was the small part. Most of the code decides when to look, 
 | `Offers`, `Deputies`, and the backlog's half of `Fetcher` and `Server` | Hubs neither name nor volunteer a backlog, and `rejoin-bridge` is pulled |
 | `Shortfall`, `Tally`, `HomeLag` | Nothing. They remember that a node is behind once its source has gone |
 
+- `rejoin`'s 26 s on seed 3 are a race. The returning hub offered what it had brought just before it heard the other hub's question, so all of that was ordered from its one radio.
+  It could hold back a long offer for a round trip, or the sweep's helpers could take over such orders. Neither was tried.
+- In `real-phones`, a whole window of relayed requests can stall for 25 s, about ten times in a run. They may be waiting behind the relay's own backlog.
 - `rejoin-bridge` is bound by the bridge's radio, whose pace overshoots and falls back.
 - A liar that keeps naming events can keep a node's status at "catching up", though it holds everything.
