@@ -56,7 +56,7 @@ The first question about so large a store costs a second of the processor, for t
 
 ## What is left
 
-`Reconciler`, `Inquiry`, `Describer`, `Stocktakes`, `Drawers`, `Floor`, `Train`, `Credit`, `Standby` and `Unheeded` are gone, with the items `Ask`, `Listing` and `Sketch`. That is 2,400 lines, but 2,000 came in their place.
+`Reconciler`, `Inquiry`, `Describer`, `Stocktakes`, `Drawers`, `Floor`, `Train`, `Credit`, `Standby` and `Unheeded` are gone, with the items `Ask`, `Listing` and `Sketch`. About 2,700 lines went, but 2,400 came in their place.
 Finding a difference was the small part. Most of the code decides when to look, who asks on a shared channel, and what to believe, and those needs did not go away.
 
 | Still there | What would let it go |
@@ -69,4 +69,5 @@ Finding a difference was the small part. Most of the code decides when to look, 
   It could hold back a long offer for a round trip, or the sweep's helpers could take over such orders. Neither was tried.
 - In `real-phones`, a whole window of relayed requests can stall for 25 s, about ten times in a run. They may be waiting behind the relay's own backlog.
 - `rejoin-bridge` is bound by the bridge's radio, whose pace overshoots and falls back.
+- The figures for false listings and sketches in `SECURITY.md` are from the old items. `StrangerTest` holds the new ones to the same limits.
 - A liar that keeps naming events can keep a node's status at "catching up", though it holds everything.
