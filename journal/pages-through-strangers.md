@@ -57,3 +57,13 @@ A slice that would do that now goes unpacked (`OvertakenSliceTest`). The same sw
 
 `late-arrival`'s last latecomer waited 110 s, against a limit of 75. Two events of its set-up share a hint by chance. The phone was given the one of another room, whose enrolment no page names, and kept it for 90 s as an orphan. All that time it counted as the page's last event.
 An order that has waited 10 s for nothing but one or two orphans now drops them, and the page is asked for again. The last latecomer then took 31 s.
+
+## Joining in a pocket
+
+`BusyVenueTest` allows 30 s on each of 300 seeds. The median is 17 s, and about one seed in a hundred missed, each for a reason of its own.
+
+| Cause | Mend |
+| --- | --- |
+| A page was ordered on broadcasts that the phone hardly hears, and stayed there once it had a parent | The order is given up, and the parent is asked |
+| Seven dials in a row failed, and the pauses between them had grown to seconds | A phone with no neighbour makes no pause after its first ten failures |
+| The root of an island could take no parent for 10 s, and had settled the room on a stranger's word | For 40 s after a join, a phone with no parent asks its peers every 6 s |

@@ -27,6 +27,8 @@ final class Interest {
   private static final int MISSES_MAX = 4;
   private static final long PROMPTED_GAP_MILLIS = 3_000;
   private static final long LATE_SPAN_MILLIS = 5_000;
+  private static final long SOUGHT_GAP_MILLIS = 6_000;
+  private static final long SOUGHT_MILLIS = 40_000;
   private static final long CLAIM_MEMORY_MILLIS = 120_000;
 
   /** Long enough for a single lost event to be asked for where it was cited. */
@@ -48,6 +50,7 @@ final class Interest {
   private final int topic;
   private final @Nullable EventId room;
   private final Starter starter;
+  private final long wantedSince;
 
   /** While a backlog of the topic is coming in, more is most likely to follow. */
   private final Fading lateEvents;
@@ -104,6 +107,7 @@ final class Interest {
     this.topic = topic;
     this.room = room;
     this.starter = starter;
+    this.wantedSince = local.timers.now();
     this.lateEvents = new Fading(local.timers, LATE_SPAN_MILLIS);
   }
 
@@ -341,10 +345,22 @@ final class Interest {
     busyGapMillis =
         local.about(
             (double) times * (Window.isRoomy(lane) ? 2 * GAP_MIN_MILLIS : GAP_UNDER_TALK_MILLIS));
-    long gap = gapMillis * times;
+    long gap = (isStillSought() ? SOUGHT_GAP_MILLIS : gapMillis) * times;
     if (!isSettled)
       gap = Math.min(gap, RETRY_MILLIS << Math.min(misses, Math.min(MISSES_MAX + misses / 4, 12)));
     dueAt = endedAt + local.about((double) (prompted ? Math.min(gap, PROMPTED_GAP_MILLIS) : gap));
+  }
+
+  /**
+   * Whether only strangers have answered for a room that was just joined. A phone with no parent is
+   * not told when its peers find a way to a keeper, so it keeps asking them.
+   */
+  private boolean isStillSought() {
+    return room != null
+        && !wasVouchedFor
+        && wantedSince - local.startedAt > SOUGHT_MILLIS
+        && local.timers.since(wantedSince) < SOUGHT_MILLIS
+        && routes.upstream() == null;
   }
 
   /** With no keeper in reach, a stranger's word will do. */

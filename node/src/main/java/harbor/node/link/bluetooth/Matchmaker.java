@@ -36,6 +36,7 @@ final class Matchmaker {
 
   private static final long SHUN_MILLIS = 30_000;
   private static final long PAUSE_MAX_MILLIS = 16_000;
+  private static final int LONE_FAILURES_MAX = 10;
   private static final int WEAK_DBM = -88;
   private static final int LISTENERS_COMPARED = 8;
 
@@ -56,6 +57,7 @@ final class Matchmaker {
   private final Latest<Long> shunnedUntil = new Latest<>(32);
   private final Latest<Long> exposedUntil = new Latest<>(256);
   private long waryUntilMillis = Long.MIN_VALUE;
+  private int failures;
   private long pauseMillis;
   private long pausedUntilMillis = Long.MIN_VALUE;
 
@@ -87,6 +89,7 @@ final class Matchmaker {
 
   void dialSucceeded() {
     pauseMillis = 0;
+    failures = 0;
   }
 
   /**
@@ -97,7 +100,7 @@ final class Matchmaker {
   void dialFailed(int phone, boolean isAlone, long nowMillis) {
     shunnedUntil.put(phone, nowMillis + SHUN_MILLIS);
     pauseMillis = Math.min(PAUSE_MAX_MILLIS, Math.max(Bluetooth.TICK_MILLIS, 2 * pauseMillis));
-    if (isAlone && pauseMillis < PAUSE_MAX_MILLIS) return;
+    if (++failures <= LONE_FAILURES_MAX && isAlone) return;
     pausedUntilMillis = nowMillis + (long) (pauseMillis * random.nextDouble());
   }
 
