@@ -218,9 +218,10 @@ final class BadgeCheck {
     if (peer.tries++ == 0) peer.nonce = nonceFor(lane);
     peer.askedAt = local.timers.now();
     peer.mayAnswer = true;
-    // A newcomer cannot seal anything for a device that it does not know yet.
+    // A newcomer cannot seal anything for a device that it does not know yet. One that has passed
+    // before has far more likely lost a frame than its disk.
     Neighbour other = lane.crowd.lastHeard();
-    if (peer.tries > 2 && (other == null || !other.standing().hasMatched))
+    if (peer.tries > (peer.proved ? 4 : 2) && (other == null || !other.standing().hasMatched))
       lane.sendEvent(Priority.CONTROL, local.device.enrolment(), true, false, 0);
     lane.send(Priority.CONTROL, new Item.VoteQuery(null, peer.nonce));
   }
