@@ -11,4 +11,4 @@
 
 **Fix.** None was tried. The change was kept, since without it a phone of `summit-links` ends with another history than the rest, which is worse. Left to try: keep to the rate for so long only where many radios are in range.
 
-**Since [one queue](one-queue.md).** A lost frame is repeated at its own priority, and the test passes.
+**Since [one queue](one-queue.md).** A rate for backfill that had never been used began at 1,000 bytes a second after the overflow, and grew by 8% a step. It now hastens back to half of what was being sent. On eight seeds the p90 is 3.3 to 5.2 s.

@@ -29,6 +29,7 @@ Twenty phones on 80 kbit/s keep half their best rate of delivery at twice the ca
 | Only a peer with little waiting skips the rate | Ten times the capacity drains in 300 s | 578 s |
 | A calm room's few late events are fetched as talk | p99 in the rush: 12 to 17 s | 15 to 23 s |
 | 32 frames of talk queue before any is named | `packed`: 80 s, 1.60x | 88 s, 1.68x |
+| After an overflow, backfill hastens back to half of what it had sent | Talk after a burst, worst p90 of 8 seeds: 5.2 s | 23 s |
 | Cuts that jitter caused are undone from both rates together | Catch-up under jitter: 14 s | 65 s |
 
 ## Tried and dropped
@@ -36,6 +37,7 @@ Twenty phones on 80 kbit/s keep half their best rate of delivery at twice the ca
 - Plain events in place of parcels, on a lone lossy link: 2.2 to 2.6 times the link's time.
 - No waiting for a frame to fill: Wi-Fi at 16 kbit/s collapsed.
 - A higher target delay for talk than for backfill: the rates swung, and nothing was gained. So one radio's backfill does not yield to another's paced talk, and three cases of `RateControllerTest` are expected to fail.
+- Letting a rate for talk that was cut to its floor recover while others keep the channel full. In one run of `overnight`, the last phone had its pages in 63 s instead of 85. But other rooms' p90 in the rush rose on one seed from 9.7 to 10.5 s. **So a relay can still be slow for a minute.** A floor that grows with the peers waiting looked better on 15 seeds, and is left to try.
 
 ## Found in review
 

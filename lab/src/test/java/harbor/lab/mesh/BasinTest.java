@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Two halls with a Wi-Fi each, and a foyer between them. In each, 18 of 24 phones have only
@@ -60,7 +59,6 @@ class BasinTest {
   }
 
   @Test
-  @ExpectedToFail("On so narrow a channel, some rooms get a little under 90% in time")
   void nineInTenOfEveryRoomsMessagesComeInTimeWhateverTheSeed() {
     for (int each = 1; each <= 10; each++) {
       BasinTest halls = new BasinTest();

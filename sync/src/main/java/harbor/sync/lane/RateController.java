@@ -52,6 +52,10 @@ final class RateController {
   /** What was being sent before the delay rose. */
   private double provenRate;
 
+  /** Half of what was being sent when the channel last became congested, as TCP's ssthresh. */
+  private double threshold;
+
+  private boolean wasCongested;
   private boolean slowStart = true;
   private double freeAt = (double) Timers.LONG_AGO;
   private long formerQueueMillis;
@@ -103,7 +107,9 @@ final class RateController {
   /** For every sample of the queue. */
   void review() {
     if (path.isTolerable()) provenRate = sentUsually.perSecond();
-    if (channel.isCongested()) adjust();
+    if (channel.isCongested() && !wasCongested) threshold = sentLately.perSecond() / 2;
+    wasCongested = channel.isCongested();
+    if (wasCongested) adjust();
   }
 
   /** The cuts were made for a queue that was none, and on a long path steps are few. */
@@ -137,7 +143,8 @@ final class RateController {
     if (channel.isBlind()) return isLimiting() ? BLIND_FACTOR : 1;
     if (queueMillis > OVERFLOW_MILLIS) return FACTOR_MIN;
     if (queueMillis < aimMillis * EMPTY_SHARE) {
-      boolean hastens = awaited && path.millis() == 0;
+      boolean hastens =
+          (awaited || (rate < threshold && threshold > 2 * HARMLESS_RATE)) && path.millis() == 0;
       double haste =
           hastens
               ? Math.min(
@@ -145,6 +152,7 @@ final class RateController {
               : 1;
       return Math.max(haste, slowStart || isRecovering() ? SLOW_START_FACTOR : PROBE_FACTOR);
     }
+
     double pressure =
         QUEUE_GAIN * (queueMillis - aimMillis) + GROWTH_GAIN * (queueMillis - formerQueueMillis);
     return Math.max(FACTOR_MIN, 1 - pressure / stepMillis);
