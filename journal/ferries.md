@@ -1,0 +1,43 @@
+# Ferries
+
+**Built, but not merged.** It is on the branch `s3-custody`, with [bounded carrying](bounded-carrying.md). The figures are from before a last change to when a phone acts as a ferry.
+
+**The problem.** In a busy venue a stranger brought a cut-off group's talk out, but not the answers in. Nobody at the venue knew which rooms the group wanted, and spare air cannot carry them all.
+The scenario `walkers` shows it: four walkers go between a field of 300 and a venue that says ten messages a second.
+
+## The options
+
+Only the last was built.
+
+| Option | Why, or why not |
+| --- | --- |
+| Every phone of the group gets the list of rooms, as first planned | Its very first walker could then bring talk back. But when a hall's gateway returns, all 300 would fetch everyone's rooms |
+| A list of badges, spread by gossip | A third of the bytes, and it would cover invitations. It floods in the same way, and never falls silent in a venue without servers |
+| The walker subscribes to the rooms, and keeps them | It would fetch their whole past, in a round trip for each room |
+| **Only a visitor who has come from a server asks the root for the list** | Chosen. A crowd that loses its gateway has no visitors, and four places at each end bound the rest. It costs up to one more leg at first |
+
+## What failed
+
+- **Taking the last list.** Walkers meet on the road, and one then takes the other for a group. Its list of two rooms replaced that of 310. Lists are now merged.
+- **Routing an offer as any other query.** That goes up to the root, down one other branch, and ends at the first member. So it missed members in the walker's own branch, and a room's second member, for up to 14 minutes. Three passes did not help, nor did telling all members to compare. An offer now goes to every subscriber.
+- **Word of delivery made the field take itself for connected.** Every phone then offered its cargo in every round: 10 MB of offers, against 1.4 MB with no ferry. A dense crowd without a network now keeps to its ration, and offers fewer names at once. Together that leaves 4.2 MB.
+
+## Figures
+
+Simulated. The walkers need 240 to 480 s for a leg, and stay for two minutes. On seed 1 the first of them is back in the field with talk after about 1,250 s, and nothing can come in sooner.
+
+| Seed 1 | Out: median, p90 | Private talk in: median, p90, worst | The floor, kB/s |
+| --- | --- | --- | --- |
+| Without ferries | 510 s, 878 s | Nothing until the internet reaches the field | 31 |
+| With ferries | 491 s, 758 s | 664 s, 1,165 s, 1,300 s | 41 |
+
+Everyone has everything 454 s after the last word. The connections and the comparison of stores changed between these two runs, so the air is not this change's alone.
+
+**The aim was a p90 of 900 s, and inwards that is missed.** The first walk out is wasted, since the walker has no list yet. The model that reached 900 s had every phone in the field hold one.
+
+## What is left
+
+- A phone that has been restarted in the group is no ferry until it has been near a server.
+- A group with a Wi-Fi of its own takes that for a way to a server, and is not served.
+- An invitation to a room that nobody in the group has joined is not ferried.
+- The list is not signed, and four made-up names take the four places.
