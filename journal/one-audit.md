@@ -61,3 +61,4 @@ No limit, timing or rate has changed, and no fault was taken out.
 | A browser asks its host for a time after all that it has shown | The app now does (W70) | Its posts no longer test whether a host orders them by itself |
 | Badges enrol in version 3, with their labels, and a browser brings a new host both its last act and its last talk in each room | The app does | The same. Nothing more is excused |
 | "Same state" leaves out one entry: the membership that a reader who follows the announcements with no join is shown as their own. In `rough`, such a follower counts as a member. Two forgeries go with it: the same entry in another room, and for another user | That entry is no event, and so differs by reader. In seed 7301 it was the only difference, in all 17 views | The digest and every event of the state are still compared. A client's join of the announcements now signs nothing |
+| A client reads up to a phone's gap, and again whenever that changes. A restarted node is read across it. What a message needs may be absent only if it lies before the window that a phone, and no server, has declared. Two forgeries go with it | In seed 7303 four wiped phones had windows, and the model took their 503 for an empty room | The end views must still be whole. What is excused is counted |
