@@ -170,7 +170,16 @@ final class Desk {
     if (hasTwin)
       return "Another copy of this desk has issued badges, so two people could get one number."
           + remedy;
-    return badgesLeft() > 0 ? null : "This desk has issued all its badges." + remedy;
+    if (badgesLeft() <= 0) return "This desk has issued all its badges." + remedy;
+    UserId next = new UserId(nextNumber());
+    return ask(replica -> replica.history().isBadgeRevoked(next))
+        ? "This desk's badges have been revoked." + remedy
+        : null;
+  }
+
+  void requireNoObstacle() {
+    String obstacle = obstacle();
+    if (obstacle != null) throw MatrixError.forbidden(obstacle);
   }
 
   PrintedBadge admit(String name, String email) throws IOException {
@@ -190,6 +199,8 @@ final class Desk {
   PrintedBadge replace(int lost, boolean byOrganiser) throws IOException {
     Person holder = attendee(lost);
     UserId user = new UserId(lost);
+    if (ask(replica -> replica.history().erasures().isErased(user)))
+      throw MatrixError.forbidden("This person has been erased.");
     if (ledger.replacementOf(lost).isPresent())
       throw MatrixError.forbidden("That badge has been replaced already. Replace the newer one.");
     Standing standing = ask(replica -> Standing.of(user, replica.history()));
@@ -209,8 +220,7 @@ final class Desk {
   }
 
   private PrintedBadge issue(String name, String email, int replaces) throws IOException {
-    String obstacle = obstacle();
-    if (obstacle != null) throw MatrixError.forbidden(obstacle);
+    requireNoObstacle();
     Ledger.Line line =
         new Ledger.Line(nextNumber(), name, email, replaces, replaces != Ledger.NONE);
     SigningKey secret = SigningKey.generate(random);

@@ -200,6 +200,7 @@ public final class DeskApi {
     if (!body.has("reason")) return desk.replace(lost, false);
     Supervisor organiser = organiserIn(body);
     Revocation.Reason reason = reasonIn(body);
+    desk.requireNoObstacle();
     organiser.retire(lost, reason);
     PrintedBadge badge = desk.replace(lost, true);
     organiser.retire(lost, reason);

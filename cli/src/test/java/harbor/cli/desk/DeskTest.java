@@ -15,6 +15,7 @@ import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;
+import harbor.room.event.Cut;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
@@ -138,6 +139,28 @@ class DeskTest {
                 new DeskApi(file, organiser.folder(), olga.venue(), node, false)
                     .admit(other, password))
         .hasMessageContaining("HTTPS");
+  }
+
+  @Test
+  void aDeskThatIsRecalledIssuesNoDeadBadges() throws IOException {
+    SigningKey venueKey =
+        new SigningKey(Files.readAllBytes(organiser.fest().resolve("keys/organiser")));
+    hear(
+        Revocation.ofRange(
+            venueKey,
+            desk.file().certified().range(),
+            Revocation.Reason.STOLEN,
+            Cut.KEEPS_NOTHING,
+            System.currentTimeMillis()));
+
+    assertThatThrownBy(() -> desk.admit("Wanda", "")).hasMessageContaining("revoked");
+  }
+
+  @Test
+  void anErasedNameIsNotPrintedAgain() throws Exception {
+    supervisor().erase(TOM);
+
+    assertThatThrownBy(() -> desk.replace(TOM, true)).hasMessageContaining("erased");
   }
 
   private Supervisor supervisor() throws Exception {
