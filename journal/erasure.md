@@ -14,6 +14,8 @@ A redaction needs its target, so it cannot be accepted, or even placed, before t
 
 That leaves one hole: a revoked organiser can still sign orders, and relay stubs beside them. So a node asks for the text of any placed stub that is not deleted. Stubs that come before their orders wait in memory, 2,048 of them, or a catch-up in time order would fetch each twice.
 
+A leaf turns to its hub for everything, so a hub that gave only stubs held a text up although its author was in earshot: over 100 seeds for a median of 58 s, and 764 s at worst. Asking another neighbour whenever such a stub comes again made that 16 s and 63 s.
+
 Three traps were found by reading, before any test:
 
 - **A key share is a reaction.** Erasing its author would have made everyone else's messages under that epoch unreadable to a restored phone. No order covers one.

@@ -53,13 +53,14 @@ final class Archive implements History.Observer {
   private final Notary notary;
   private final Set<EventId> opened = new LinkedHashSet<>();
   private final RefusedEvents refused = new RefusedEvents();
-  private final EarlyStubs earlyStubs = new EarlyStubs();
+  private final EarlyStubs earlyStubs;
   private final WindowNotes windowNotes;
   private History history;
   private Group group = new Group();
 
   Archive(Device device, Store store, OrderMarks marks, Notary notary, Clock clock) {
     this.store = store;
+    this.earlyStubs = new EarlyStubs(clock);
     Role role = device.enrolment().badge().role();
     this.isHost = role == Role.GATEWAY || role == Role.HOME;
     this.deliveryOnceLeft = role == Role.HOME ? Delivery.REACHED_HOME : Delivery.LEFT_THIS_DEVICE;
@@ -132,8 +133,9 @@ final class Archive implements History.Observer {
         history.end() == null ? history.addUnsettled(arrival.event()) : Admission.TOO_LATE;
     if (admission == Admission.STORED) group.stored.add(arrival);
     else if (admission == Admission.UNKNOWN_DEVICE) group.orphans.add(arrival);
-    else if (admission == Admission.UNWARRANTED) earlyStubs.add(arrival);
-    else if (admission == Admission.TOO_LATE) group.refused.add(arrival.event());
+    else if (admission == Admission.UNWARRANTED) {
+      if (earlyStubs.add(arrival)) group.doubtedStubs.add(arrival);
+    } else if (admission == Admission.TOO_LATE) group.refused.add(arrival.event());
     else if (admission == Admission.OVERDRAWN) {
       group.refused.add(arrival.event());
       if (arrival.from() != null) refused.add(arrival);

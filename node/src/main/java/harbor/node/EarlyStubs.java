@@ -16,11 +16,28 @@ import java.util.Map;
  */
 final class EarlyStubs {
   private static final int COUNT_MAX = 2_048;
+  private static final long DOUBT_GAP_MILLIS = 5_000;
 
   private final Map<EventId, Arrival> byId = new Latest<>(COUNT_MAX);
 
-  void add(Arrival stub) {
-    byId.put(stub.event().id(), stub);
+  private final Map<EventId, Long> doubtedAt = new Latest<>(COUNT_MAX);
+  private final Clock clock;
+
+  EarlyStubs(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Returns whether it keeps coming with no order, so that someone else should be asked. */
+  boolean add(Arrival stub) {
+    EventId id = stub.event().id();
+    byId.put(id, stub);
+    long now = clock.steadyMillis();
+    Long last = doubtedAt.putIfAbsent(id, now);
+    if (last == null || now - last < DOUBT_GAP_MILLIS) return false;
+
+    doubtedAt.put(id, now);
+
+    return true;
   }
 
   boolean isEmpty() {

@@ -17,6 +17,10 @@ import java.util.Set;
 final class Group {
   final List<Arrival> stored = new ArrayList<>();
   final List<Arrival> orphans = new ArrayList<>();
+
+  /** Stubs that have come again, and still without their orders. */
+  final List<Arrival> doubtedStubs = new ArrayList<>();
+
   final List<Event> refused = new ArrayList<>();
   final List<Placed> placed = new ArrayList<>();
   final List<Change> changes = new ArrayList<>();

@@ -407,6 +407,7 @@ public final class Replica {
     if (!archive.isHost && archive.followers.takeChange(device.user(), group))
       sync.ownRoomsChanged();
     group.refused.forEach(sync::refused);
+    group.doubtedStubs.forEach(sync::askAnotherFor);
     if (group.overdrawn) sync.overdrawn();
     else group.retained.forEach(sync::retained);
     for (Placed placed : group.placed) sync.placed(placed);

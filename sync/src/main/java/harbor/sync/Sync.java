@@ -293,6 +293,18 @@ public final class Sync {
     local.spurned.add(event.id());
   }
 
+  /** A leaf turns to its hub for everything, and this stub's sender may be a hub that censors. */
+  public void askAnotherFor(Arrival stub) {
+    Neighbour sender = stub.from();
+    Neighbour other = sender == null ? null : sender.lane.crowd.anyoneBut(sender, local.random);
+    if (other == null) return;
+
+    List<Integer> hints = List.of(stub.event().id().hint());
+    other.lane.send(
+        Priority.RECONCILIATION,
+        new Item.Want(other.address(), hints, List.of(), true, Item.Manner.INSISTENT));
+  }
+
   /** Asks a neighbour on each link, once, for events of which only the stubs are held. */
   public void askFor(List<Integer> hints) {
     for (Lane lane : lanes()) {

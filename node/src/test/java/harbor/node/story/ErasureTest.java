@@ -15,6 +15,8 @@ import harbor.room.identity.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -145,6 +147,23 @@ class ErasureTest {
     hall.add(ana);
 
     venue.within(60_000, () -> gateway.shows(message) && has(gateway, "walrus"));
+  }
+
+  @RepeatedTest(20)
+  void aHubThatGivesOnlyStubsIsGoneAroundWhateverTheSeed(RepetitionInfo run) {
+    Conference other = new Conference(run.getCurrentRepetition());
+    Peer author = other.member("Ana");
+    Peer censor = other.member("Benedikt");
+    Peer leaf = other.gateway("gateway");
+    Event message = author.post("walrus");
+    other.meet(author, censor);
+    strip(censor, message, author.device.enrolment());
+    Set<Peer> hall = other.air.hall(censor, leaf);
+    other.pass(60_000);
+
+    hall.add(author);
+
+    other.within(60_000, () -> leaf.shows(message) && has(leaf, "walrus"));
   }
 
   @Test

@@ -102,6 +102,12 @@ public final class Crowd {
     return all.isEmpty() ? null : all.get(random.nextInt(all.size()));
   }
 
+  /** As {@link #someone}, however much more that one talks. */
+  public @Nullable Neighbour anyoneBut(Neighbour one, Random random) {
+    List<Neighbour> few = latest(4, each -> each != one);
+    return few.isEmpty() ? null : few.get(random.nextInt(few.size()));
+  }
+
   /** One of the few that were heard last, and so are most likely still there. */
   public @Nullable Neighbour someone(Random random) {
     if (last == null) return null;
