@@ -1,7 +1,7 @@
 # Bounded carrying
 
 **Built, but not merged.** It is on the branch `s3-custody`, with its part of the manual. Nobody but its author has tried to break it.
-The figures are from before its last change, by which a phone records no pledges until its first trace. Since then `anUpgradedPhoneDropsOnlyWhatAServerHasSignedFor` fails: the phone seeks receipts for more events than it should.
+Its pledges cost a commit for each receipt, so merging it will redraw the simulations.
 
 **The problem.** A phone kept every event that it had ever heard. On Wi-Fi with multicast that is the whole venue: 1 GB for 2 million events. But a receipt promises that a message survives its author, and nothing recorded which receipts a phone had given.
 So this is the one change to sync that can lose messages.
@@ -32,7 +32,7 @@ Walking the past of every claim would bound it, but lets seven bytes call for th
 
 - **SQLite gave no room back.** An evicted row was set to nulls, and the file grew by 317 bytes an event all the same, since an update never merges pages. `VACUUM` would need the whole file in memory. The row is now deleted and inserted empty, and the file grows by under 40 bytes an event.
 - **An overdraft is larger than the cache.** A phone would evict a flood as it came, never see it overdraw, and fetch another node's proof of that for ever. So the heaviest growing badge is kept whole.
-- **An old store has no pledges.** All of it may be someone's only second copy. It is pledged only at the first eviction, and only by its tips, less what the old receipt events cover. A new phone starts in the same way. Recording pledges from the first minute was built first: it costs a commit for each receipt, and so moved every simulation. The price of the change is that the first 12.5 MB stay until a server has signed for them.
+- **An old store has no pledges.** All of it may be someone's only second copy. It is pledged only at the first eviction, and only by its tips, less what the old receipt events cover. Starting every phone in that way was tried: it saves a commit for each receipt, and left the records of seven scenarios as they were. But a phone then pledges, and seeks receipts for, much that it never gave a receipt for.
 - **Word of delivery is not signed.** It may turn cargo into cache, and no more. But it also ended a pledged event's offers, so now a question for a receipt makes the nodes on its way fetch the event.
 - **Evicted events must not come back.** A horizon was built first: the clock from which whole stores are still compared. But every phone has another, so digests did not match, and one event from the future moved it there. Now a phone that has evicted has no appetite. Its store is over 5,000 events from a server's anyway.
 - **Eviction by age would have made every phone of a small venue partial** on its second day. So only partial phones do it. The others hear deletions, and erase.
