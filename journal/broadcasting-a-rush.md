@@ -67,7 +67,7 @@ The wait is bought with air, within the promised 3×. `rejoin` pays the same, fr
 
 ## Sounding
 
-A hub in a silent hall sent a dozen frames before the rush, too few to tell a link of 63% from one of 90%. Leaves kept far parents, and hubs took weak links for good ones. A new hub in a silent crowd of over 100 now sends three beacons a second for its first 30 s.
+A hub in a silent hall sent a dozen frames before the rush, too few to tell a link of 63% from one of 90%. Leaves kept far parents, and hubs took weak links for good ones. A new hub in a silent crowd of over 100 now sends three beacons a second for 30 s.
 
 | `keynote-hall`'s rush, caught up in s | 11 | 12 | 13 | 14 | 16 | 18 | 19 | 20 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -75,6 +75,13 @@ A hub in a silent hall sent a dozen frames before the rush, too few to tell a li
 | With sounding | 10 | 13 | 38 | 16 | 54 | 13 | 12 | 13 |
 
 On seed 13, three leaves moved to a hub that was elected during the rush, and asked for what had come before only when it had finished. On seed 16 a hub lost a whole parcel over a link of 75%, got it by name, and only named it to its leaves.
+
+Three faults showed later.
+
+- **Sounding while 500 phones switched on** measured the full channel and not the links. One leaf of `keynote` took office for that, and two hubs carried the rush at 3.6×. Sounding now waits until the crowd has stopped growing, and that seed takes 2.0×.
+  The first guess, that a leaf had judged by too few frames, changed nothing on that seed. The guard against it stays, since by arithmetic one leaf in a thousand would.
+- **A hub that had resigned unheard** stayed in a neighbour's table for a minute, and seemed to lead to the rest of the floor. So that neighbour stopped completing the parcels of its only true supplier, and a hall took 48 s. Only a hub that has sent repairs now counts, and that seed took 16 s.
+- **A collapse, which is not mended.** In two of about 25 runs the channel stayed full for as long as the run lasted, a minute after the rush, at 8 and 14×. In the one that was traced, the hubs found the channel congested 6 s into the rush, and 25 phones then took office.
 
 ## Not reached
 

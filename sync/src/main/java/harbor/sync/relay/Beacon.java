@@ -5,6 +5,7 @@ import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Rush;
+import harbor.sync.time.Fading;
 import harbor.sync.time.Timers;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -17,6 +18,7 @@ final class Beacon {
   private static final long BRISK_MILLIS = 2_500;
   private static final long CALM_MILLIS = 7_000;
   private static final long SOUNDING_MILLIS = 300;
+  private static final int SOUNDINGS = 100;
 
   /** People are shown who is online, and three or four lost beacons must not make that flicker. */
   private static final long ONLINE_MILLIS = 5_000;
@@ -33,6 +35,7 @@ final class Beacon {
   private final Election election;
   private final LongConsumer speak;
   private final CrowdAudit audit;
+  private final Fading newcomers;
   private final Timers.Alarm next;
   private final Timers.Alarm soon;
   private long spokeAt = Timers.LONG_AGO;
@@ -41,6 +44,8 @@ final class Beacon {
   private long calledAt = Timers.LONG_AGO;
   private long callGapMillis;
   private int copiesOwed;
+  private int soundings;
+  private int crowdSize;
   private List<Object> said = List.of();
 
   /**
@@ -52,6 +57,7 @@ final class Beacon {
     this.election = election;
     this.speak = speak;
     this.audit = new CrowdAudit(lane.crowd, local.timers);
+    this.newcomers = new Fading(local.timers, BRISK_MILLIS);
     this.next = local.timers.alarm(() -> say(lingerMillis()));
     this.soon = local.timers.alarm(() -> say(0));
     this.reviewedAt = local.timers.now();
@@ -103,6 +109,9 @@ final class Beacon {
    */
   void review(boolean isOnlyWay) {
     long millis = local.timers.since(reviewedAt);
+    newcomers.add(Math.max(0, lane.crowd.size() - crowdSize));
+    crowdSize = lane.crowd.size();
+    if (!election.isHub()) soundings = 0;
     // One who has not been listening cannot say how many beacons there were.
     if (isOnlyWay && local.power().listens() && millis <= BRISK_MILLIS)
       audit.review(millis, leafGapMillis());
@@ -140,10 +149,14 @@ final class Beacon {
 
   /**
    * In a silent crowd, a new hub's beacons are all that its links can be measured by. They must be
-   * known before a rush, since a hub that is elected in the middle of one has to begin again.
+   * known before a rush, since a hub that is elected in the middle of one has to begin again. A
+   * crowd that is still switching on fills the channel, and what that drops says nothing of the
+   * links.
    */
   private boolean isSounding() {
-    return election.office() == Item.Office.NEW_HUB
+    return election.isHub()
+        && soundings < SOUNDINGS
+        && newcomers.perSecond() < 1
         && HubTable.mayBeRushed(lane)
         && lane.traffic.count() < 1
         && !lane.isCongested();
@@ -167,7 +180,9 @@ final class Beacon {
     if (!said.equals(news())) copiesOwed = COPIES;
     said = news();
     copiesOwed--;
-    if (isSounding()) next.after(SOUNDING_MILLIS);
+    boolean sounds = isSounding();
+    if (sounds) soundings++;
+    if (sounds) next.after(SOUNDING_MILLIS);
     else if (copiesOwed > 0) next.after(lane.roundTripMillis() / 2);
     else if (lane.isSpeaker()) next.after(local.about((double) ownPaceMillis()));
     copiesOwed = Math.max(0, copiesOwed);

@@ -196,6 +196,11 @@ final class Speaker {
     }
   }
 
+  /** Sounding tests a link after every frame, and one leaf in a thousand loses its first three. */
+  boolean isWellSampled() {
+    return framesSent >= FRAMES_REMEMBERED * 2 / 3;
+  }
+
   /** Whether it is surely heard much worse than the neighbours hear their hubs. */
   boolean isWeak() {
     return weak;
