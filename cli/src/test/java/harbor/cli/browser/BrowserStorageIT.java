@@ -66,7 +66,7 @@ class BrowserStorageIT extends BrowserTest {
     Chat second = new Chat(browsers.openBeside(first.tab(), first.page().url()));
     assertThat(second.composer()).isVisible();
     Tab third = browsers.openBeside(first.tab(), linkOf(gateway, "u4"));
-    assertThat(third.page().getByText("signed in with badge u3")).isVisible();
+    assertThat(third.page().getByText("This browser is signed in with badge u3")).isVisible();
     third.photograph("replacing-a-login");
 
     first.page().evaluate("location.hash = '#/settings'");
