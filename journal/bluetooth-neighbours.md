@@ -68,3 +68,9 @@ With Names every message reached every phone in every run. Its price is a greeti
 - *A phone that is alone need not be dialled, since it dials.* But then one whose scan finds nothing never gets in. Now it counts as a mesh of one after 10 s.
   It got into a full crowd within 18 s.
 - *Turns shorten the paths that walking has stretched.* Without any, the concourse's p90 was the same (1.6 to 1.8 s). They stay only because names can be forged.
+
+## Open: a concourse can split for a moment
+
+In 2 of 20 seeds (2 and 20) the concourse's mesh falls in two, so `theMeshFollowsThoseWhoWalkAlongAConcourse` fails. The other 18 keep 96 phones or more.
+Both splits come 36 s after the walkers set off, and last 3 s. About 20 connections across one line dwindle to none in half a minute, while 56 and 141 pairs are still in range across it.
+A phone dials for its own count of neighbours, or for a mesh of another name, so nothing notices a cut that is only growing thin. That would take a new reason to dial.
