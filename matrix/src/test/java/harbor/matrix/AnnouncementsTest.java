@@ -157,6 +157,19 @@ class AnnouncementsTest {
   }
 
   @Test
+  void aBanFromTheVenueEndsItToo() {
+    announce(phone, "Welcome");
+    String since = ana.get("/sync").path("next_batch").asText();
+    var waiting = ana.begin("GET", "/sync?timeout=30000&since=" + since, "");
+
+    olga.bansFromTheVenue(phone.user());
+    olga.tells(phone);
+
+    assertThat(waiting.join().ok().at("/rooms/leave").has(room)).isTrue();
+    assertThat(isListed(ana)).isFalse();
+  }
+
+  @Test
   void nobodyFollowsAnAttendeesImitationOrARoomThatIsNoLongerTheAnnouncements() {
     Attendee eve = new Attendee(66, "Eve");
     eve.does(eve.creates(JoinRule.PUBLIC), new Action.Configure("announcements", "true"));

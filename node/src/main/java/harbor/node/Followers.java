@@ -62,6 +62,7 @@ public final class Followers {
     Membership signed = room.membership(user);
     if (signed != Membership.NONE && signed != Membership.INVITED) return false;
     if (room.joinRule() != JoinRule.PUBLIC || !followedBy(user).contains(room.id())) return false;
+    if (archive.history().isBanned(user)) return false;
     // Whoever asks for an archived room wants it at hand, and not among their conversations.
     return !"true".equals(room.setting(Body.Setting.ARCHIVED))
         || archive.history().publicRooms().isAnnouncements(room);
