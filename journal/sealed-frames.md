@@ -12,6 +12,19 @@ Anyone with a radio could read the public rooms, and forge the items that carry 
 
 Equal frames look equal. Two different frames share a key stream once in about 2^32 frames that are recorded, which shows the two to a listener, and helps no forger.
 
+## What it costs
+
+The tag is 3% of a full Bluetooth frame on the air, and 20% of one of 20 bytes. So idle air, which is mostly small frames, grows most. That was not measured.
+
+`hall` was run with each frame 8 bytes dearer (`Load.overheadOn`) and each MTU 8 bytes smaller (`OutboxLink`). Every promise held, and two seeds cannot tell the cost from the luck of the draw:
+
+| Seed | Airtime, plain | With the tag | p90 in s, plain | With the tag |
+| --- | --- | --- | --- | --- |
+| 1 | 2.28 | 2.41 | 4.14 | 4.15 |
+| 2 | 2.57 | 2.37 | 4.54 | 4.19 |
+
+No other scenario was run so. One that is near its limit may miss it when sealed.
+
 ## What remains
 
 - A recorded frame can be replayed.
