@@ -67,3 +67,10 @@ An order that has waited 10 s for nothing but one or two orphans now drops them,
 | A page was ordered on broadcasts that the phone hardly hears, and stayed there once it had a parent | The order is given up, and the parent is asked |
 | Seven dials in a row failed, and the pauses between them had grown to seconds | A phone with no neighbour makes no pause after its first ten failures |
 | The root of an island could take no parent for 10 s, and had settled the room on a stranger's word | For 40 s after a join, a phone with no parent asks its peers every 6 s |
+
+## At two million events
+
+One room took 28.7 s on connections and 30.2 s on broadcasts, for nine seeds of ten, where the limit is 12. The small benchmark shows neither of the two likely causes.
+
+- At that size the plenary is most likely [a rush](proving-a-window.md) throughout, so its window needs a keeper's word. But the neighbour doubts itself for some 20 s after meeting a phone that lacks so much. This is inferred from traces at smaller sizes.
+- A page waits until 4,096 of its room's events are counted, and rooms are read one after another. The neighbour's own sweeps had started on other rooms first. That cost 4 s in a trace at 300,000 events.
