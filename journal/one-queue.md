@@ -16,7 +16,7 @@ Simulated, on seed 1 unless a range is given. "After" includes the later steps b
 | `guest-wifi`: catch-up | 1.9 s | | 1.3 s | 2 s |
 | `BasinTest`'s rush, 35 runs after | 99 s | | 23 to 67 s | 100 s |
 
-So compression is most of the gain in catch-up, and all of it in `real-phones`. Builds on the way took between 44 and 65 s there.
+So compression is over half of the gain in catch-up, and all of it in `real-phones`. That figure is unsteady: nearby builds took between 44 and 167 s.
 In `changeover`, the late messages were those of walkers with pocketed phones, who wait for a comparison.
 
 Twenty phones on 80 kbit/s keep half their best rate of delivery at twice the capacity (`OverloadedConnectionsTest`). At ten times all arrives and the air falls quiet, but the rate **dips below half**: a backlog comes out of order, and is shown in bursts.
@@ -45,3 +45,8 @@ A second reader noted that the tests with lying peers modelled the sender. With 
 
 - A Wi-Fi peer that became exempt from the radio's rate fell back on a pace that had never been tested, and overran the channel. It now starts low.
 - Repeats were paid from the budget for answers, which grows only with the events held. A few megabytes of files on a lossy connection would have used it up: 6,412 of 20,000 frames came. Each new frame now pays for half a repeat.
+
+## Mended on the way
+
+- In a crowd that relies on its tree, a newcomer listens to broadcasts for a few seconds, and everyone dialled it as a shortcut: 670 to 736 connections in `CrowdTest`'s turnover. Radios that cannot broadcast no longer do, which gives 641 to 681. With all radios it was 565 to 620, but that changes other venues, and there was no time to measure them.
+- A peer that had already proved its badge was sent an enrolment after two lost challenges. It now takes four. One idle hall went from 996 to 854 bytes a second.

@@ -81,6 +81,8 @@ public final class Bluetooth {
     if (on == null) return;
     on.neighbourhood.setPartition(partition);
     on.neighbourhood.setDepth(depth);
+    on.neighbourhood.setReliesOnTree(
+        reliance == Link.Reliance.TREE && !depth.isPresent() && !on.broadcasts);
     boolean listens = on.broadcasts && power.listens() && reliance != Link.Reliance.TREE_ONLY;
     on.neighbourhood.tick(listens && reliance != Link.Reliance.TREE, neighboursWanted(on), now());
     radiosInRange = on.neighbourhood.sightedLately();

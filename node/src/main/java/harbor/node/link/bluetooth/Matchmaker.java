@@ -58,6 +58,7 @@ final class Matchmaker {
   private final Latest<Long> exposedUntil = new Latest<>(256);
   private long waryUntilMillis = Long.MIN_VALUE;
   private int failures;
+  private boolean reliesOnTree;
   private long pauseMillis;
   private long pausedUntilMillis = Long.MIN_VALUE;
 
@@ -85,6 +86,11 @@ final class Matchmaker {
 
   boolean isWary(long nowMillis) {
     return nowMillis < waryUntilMillis;
+  }
+
+  /** The only listeners are then newcomers about to join the tree, and all would dial them. */
+  void setReliesOnTree(boolean relies) {
+    reliesOnTree = relies;
   }
 
   void dialSucceeded() {
@@ -119,7 +125,7 @@ final class Matchmaker {
     Predicate<Sighting> welcome = each -> !isShunned(each, nowMillis);
     if (isShort || (self.hops() == Presence.FAR && happens(TURN_MEAN_MILLIS)))
       return best(those(others(neighbours), welcome), nowMillis);
-    if (self.hops() < 2 || !happens(SHORTCUT_MEAN_MILLIS)) return null;
+    if (self.hops() < 2 || !happens(SHORTCUT_MEAN_MILLIS) || reliesOnTree) return null;
     Predicate<Sighting> shortcut = each -> each.presence().isListener() && hasRoom(each);
     return best(those(others(neighbours), welcome.and(shortcut)), nowMillis);
   }

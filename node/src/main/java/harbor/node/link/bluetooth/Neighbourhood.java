@@ -123,6 +123,10 @@ final class Neighbourhood {
     if (dialling == null && channels.size() < CONNECTIONS_MAX) dial(presence, nowMillis);
   }
 
+  void setReliesOnTree(boolean relies) {
+    matchmaker.setReliesOnTree(relies);
+  }
+
   void setDepth(OptionalInt depth) {
     nearness = Presence.nearnessAt(depth);
   }
