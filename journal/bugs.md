@@ -1,6 +1,6 @@
 # The bugs
 
-Each row links to the bug's own file, which says how it showed, what caused it and what was done. [The README](../README.md#known-issues) describes those that are open. [What they cost in all](cost-of-the-fixes.md) is measured apart.
+Each row links to the bug's own file, which says how it showed, what caused it and what was done. [The README](../docs/known-issues.md) describes those that are open. [What they cost in all](cost-of-the-fixes.md) is measured apart.
 
 | Number | Bug | Status | Test | Cost of the fix |
 | --- | --- | --- | --- | --- |
