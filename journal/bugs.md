@@ -1,6 +1,6 @@
 # The bugs
 
-Each row links to the bug's own file, which says how it showed, what caused it and what was done. [The README](../docs/known-issues.md) describes those that are open. [What they cost in all](cost-of-the-fixes.md) is measured apart.
+Each row links to the bug's own file, which says how it showed, what caused it and what was done. [The known issues](../docs/known-issues.md) describe those that are open. [What they cost in all](cost-of-the-fixes.md) is measured apart.
 
 | Number | Bug | Status | Test | Cost of the fix |
 | --- | --- | --- | --- | --- |
@@ -30,7 +30,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K7 (P6)](bug-k7-p6-order-after-a-lost-disk.md) | After an old or empty disk, a node put its new messages before its earlier ones | fixed | `WrongClocksTest.aPhoneRestoredAloneFromBeforeTheRoomsClockJumpedKeepsItsOrder`, `aWipedPhoneDoesNotAddASlowClocksErrorToTheRoomsClock`, `aWholeDeviceFromABackupWaitsAMinuteForSomebodyToTellItWhatItMissed` | A new file, `keys/order`, and one more sync for a commit that signs, at most once a second for each room; a node from `harbor restore` that is alone refuses messages for a minute |
 | [K8](bug-k8-neighbours-are-forgotten.md) | Without multicast, a phone that steps out while the gateway is down never finds its neighbours again | fixed | `NeighbourhoodTest.aPhoneThatStepsOutWhileTheGatewayIsDownFindsItsNeighboursAgain` and the three after it; `FuzzTest.whatOnceFailed` (`garbage-stalls-a-refusal`) | Protocol: two new packets, `PROBE` and `HERE`; while no gateway serves and no multicast is heard, a node sends about 8 bytes a second, and slowly scans the subnet that holds its gateway's address |
 | [K9](bug-k9-fuzzer-extras.md) | The fuzzer's extras were in no test, and four known seeds failed with them | **partly fixed** | `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`, `LosslessConnectionTest`, `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`; expected to fail: `ExtrasTest.aFloorWithWalkersAndPocketsFallsQuiet`, `ExtrasTest.aCrowdOnAThinChannelGetsALargeBacklogWithinTenMinutes` | One unsynced write to `keys/order` for each commit that stores an event. An event that a busy peer had no room for is sent to it again after up to a minute, where it was 10 s |
-| [K10](bug-k10-false-time-stamps.md) | A stranger's false time stamps could slow all of a radio's connections to a crawl | **partly fixed** | `SharedChannelTest.twoPeersInThreeThatKeepChangingAFeignedQueueDoNotStallTheThird`, `norDoTheyIfTheyPauseEveryFewSeconds`, `onePeerInThreeThatHidesTheQueueDoesNotMakeItOverflow`, `norDoTheyIfTheyPauseForOneSecondInSix`; expected to fail: `twoPeersInThreeThatHideTheQueueDoNotMakeItOverflow` | At most one ping a second, while one peer's stamps deny a queue that the others have shown for 5 s, or keep denying shorter ones; no change of format |
+| [K10](bug-k10-false-time-stamps.md) | A stranger's false time stamps could slow all of a radio's connections to a crawl | fixed | `RateControllerTest` | See [one queue](one-queue.md) |
 | [K10](bug-k10-forged-beacons.md) | A stranger's trickle of forged frames could keep two groups of phones apart, or unseat a hub | fixed | `BlockadeTest`, `ForgedBeaconTest.soItDoesThoughAStrangerSaysInTheLeafsNameThatTheyAreOne`, `SpeakerTest.aForgedCountThatCreepsAheadDoesNotMakeAHubSeemBadlyHeard` | Up to five more beacons from a leaf through which old events have reached its hub, and a digest in the rare beacons of leaves that hear another hub's leaves; no change of format |
 | [K10](bug-k10-other-admitted-limits.md) | The documents admitted faults that the code did not mend | fixed | those of the entries below | See the entries below |
 | [K10](bug-k10-stolen-token-outlasts-a-logout.md) | A hosted device's stolen token outlasted a logout | fixed | `HostingTest.aLogoutEndsThePasswordThatItsTokenDrewAndTheSessionsOfThatPassword`, `HostingTest.aStockClientsTokenDrawsNoPasswordAndItsLogoutEndsNothingElse` | Signing out of an app whose key the host keeps also signs out the stock clients whose password it drew; the notes of sessions and passwords gain a field |
@@ -268,7 +268,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [X4](bug-x4-lan-confines-nothing.md) | `--lan` confines nothing, so whoever can route a packet to a node reads every room | fixed | `GatewaySocketsTest.aGatewayIsDeafToWhoeverAsksOnAnInterfaceThatItWasNotToldToUse`, `ScopeTest` | Availability: phones with public addresses on another subnet than their gateway's are refused until it is given `--lan-allow` |
 | [X5](bug-x5-false-counts-mute-guests.md) | One false count every 100 s silenced a restarted gateway's hosted guests for ten minutes | fixed | `BoundedWaitTest.norDoAStrangersFalseCounts` | None measured |
 | [X20](bug-x20-thin-wifi-collapses.md) | Thirty phones that shared 16 kbit/s of Wi-Fi without multicast filled it with upkeep, and messages never arrived | fixed | `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown`, `thoseThirtyPhonesSettleDownAfterTheirGatewayWasAway` | Where a round trip on Wi-Fi takes over 4 s, a small frame may wait for half of one, and a loss is repaired later; for ten minutes after a slow answer, a phone without a gateway keeps two peers instead of four, and finds them more slowly |
-| [X30](bug-x30-small-delay-starves-carried-rooms.md) | A little jitter, or a slightly longer path, starved the rooms that phones only carry for ten minutes or more | fixed | `SharedChannelTest.aLittleDelayDoesNotStarveWhatNobodyWaitsFor` | On a channel that others keep evenly full, such traffic tries for more once in 30 s, for a few seconds |
+| [X30](bug-x30-small-delay-starves-carried-rooms.md) | A little jitter, or a slightly longer path, starved the rooms that phones only carry for ten minutes or more | **partly open again** | expected to fail: `RateControllerTest.aDelayJustAboveTheAimDoesNotStarveBackfill` | See [one queue](one-queue.md) |
 | [X31](bug-x31-old-pushes-are-sent-again.md) | Two phones that lost sight of each other on Wi-Fi sent each other events of long ago again | fixed | `PartnerTest.aPushOfLongAgoIsNotSentAgainToAPeerThatHasForgottenItsNumber` | None measured |
 | [X32](bug-x32-slow-phones-all-become-hubs.md) | Phones that were short of processor time all became hubs, and kept each other too busy to recover | fixed | `OverrunTest`, `LinkQueueTest.itTellsOnceThatItHasDroppedFrames` | For 20 s after it has kept dropping broadcasts unread, a node takes no office, gives way to a hub of a greater name, and as a leaf may wait 20 s to send |
 | [X40](bug-x40-made-up-crowd-outlasts-its-forger.md) | A made-up crowd keeps two rooms apart for minutes after its forger has stopped | fixed | `BlockadeTest.twoRoomsThatTouchThroughSilentLeavesAgreeSoonAfterACrowdWasMadeUp`, `soTheyDoIfOnlyThoseTwoLeavesHeardItsForger` | A leaf that forgets true names by mistake sends more beacons until it has heard them again; by reckoning, forged repeats can make a crowd of 300 send three or four times its budget of beacons; no change of format |
@@ -297,7 +297,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y72](bug-y72-end-of-a-catch-up-is-late.md) | The last few events of a long catch-up came seconds late, and held up all the others | fixed | `HallsTest.aLongCatchUpIsSharedAmongTheRadiosThatHaveIt`, `soItIsOnOtherSeeds`, `CourierTest`, `LeftoverTest` | For 15 s after a parcel, a hub broadcasts three copies instead of two of a short event that it volunteers outside any parcel |
 | [Y73](bug-y73-small-crowd-misses-the-last-names.md) | In a crowd under ten, a phone that missed the end of the talk did not ask for it | fixed | `RestingStreamTest`, `HallsTest.soItIsOnOtherSeeds` | None measured |
 | [Y74](bug-y74-child-leaves-a-slow-feed.md) | A phone left its feeder in the middle of a slow backlog, and caught up a minute later | fixed | `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`, on two seeds | After a backlog, talk takes the long way round for up to 20 s more |
-| [Y75](bug-y75-free-air-of-one-peer-hides-a-queue.md) | A phone with peers in two places overran the channel in the fuller one | **partly fixed** | `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`; expected to fail: `BasinTest.soItDoesWhateverTheSeed` | While liars feign a queue, a node that was sending little speeds up only slowly |
+| [Y75](bug-y75-free-air-of-one-peer-hides-a-queue.md) | A phone with peers in two places overran the channel in the fuller one | **partly fixed** | `BasinTest` | See [one queue](one-queue.md) |
 | [Y80](bug-y80-backlog-has-no-connections.md) | A hall of listeners had no connections that led to its backlog | fixed | `CarriedRoomsTest.phonesThatListenToSlowBroadcastsFindConnectionsThatBringTheBacklog`, `CrowdedFeedTest.aListenerThatIsFarBehindItsHubLooksForMorePeersForAWhile` | While a long backlog lasts, and for a minute more, a listener and a gateway keep four connections instead of one and none |
 | [Y81](bug-y81-trickle-holds-carried-rooms.md) | A trickle of wanted catch-up halved the air of the rooms that a crowd only carries | fixed | `CrowdedFeedTest.oneWantedEventHoldsUpTheRestOnlyBriefly`, `CrowdedFeedTest.aChildGetsItsWholeShare` | Those rooms now take the whole share of the air that they were meant to have |
 | [Y82](bug-y82-delay-holds-carried-rooms.md) | In a crowd, a longer path or jitter stopped the rooms that it only carries | fixed | `CrowdedFeedTest.aSlightlyLongerPathDoesNotHoldTheBacklogForGood`, `CrowdedFeedTest.aMuchLongerPathDoesNotHoldTheBacklogForGood` | A true queue that is short, and steady for 30 s, now lets those rooms have their share on trial |
@@ -312,5 +312,5 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y100](bug-y100-full-peer-waits-for-what-it-dropped.md) | After a moment with a full disk, a phone on a Bluetooth connection showed no new talk for over a minute | fixed | `LosslessConnectionTest.butNotIfThePeerHadNoRoomForIt` | None measured |
 | [Y101](bug-y101-spare-connections-are-given-up.md) | Pocketed phones gave up connections that they could not make again | fixed | `FuzzTest.whatOnceFailed`, with `two-tables` | A connection between two pocketed phones at the very edge of their range again takes air while nobody talks (K9) |
 | [Y102](bug-y102-wide-hall-costs-air.md) | A wide hall of 100 phones sends over three times the message bytes | **partly fixed** | `FuzzTest.whatOnceFailed`, with `wide-hall-taken-for-a-row`; expected to fail: `OpenBugsTest.aWideHallSendsAtMostThreeTimesTheMessageBytes` | Talk across six to nine Bluetooth cells in a row misses its 10 s again (K21) |
-| [Y107](bug-y107-lossless-connections-overrun-the-channel.md) | On connections that lose nothing, a backlog can still outrun the rate of a congested channel | **open** | expected to fail: `CrowdedFeedTest.soItDoesOnConnectionsThatLoseNothing` | None, since nothing was changed |
-| [Y108](bug-y108-talk-is-late-after-a-burst.md) | After a burst on lossy Bluetooth connections, new talk misses its 10 s | **open** | expected to fail: `OpenBugsTest.talkIsInTimeSoonAfterABurstOnLossyConnections` | None, since nothing was changed |
+| [Y107](bug-y107-lossless-connections-overrun-the-channel.md) | On connections that lose nothing, a backlog can still outrun the rate of a congested channel | fixed | `CrowdedFeedTest.soItDoesOnConnectionsThatLoseNothing` | See [one queue](one-queue.md) |
+| [Y108](bug-y108-talk-is-late-after-a-burst.md) | After a burst on lossy Bluetooth connections, new talk misses its 10 s | fixed | `OpenBugsTest.talkIsInTimeSoonAfterABurstOnLossyConnections` | See [one queue](one-queue.md) |

@@ -98,7 +98,7 @@ final class Notifier implements Listener {
       users.addAll(body.options().mentions());
       if (message.target() != null) users.add(message.target().author());
     }
-    users.removeIf(user -> !subscriptions.has(user) || room.membership(user) != Membership.JOINED);
+    users.removeIf(user -> !subscriptions.has(user));
     return new ArrayList<>(users);
   }
 
@@ -110,7 +110,9 @@ final class Notifier implements Listener {
     inTurns(
         users,
         to -> {
-          if (!to.device().user().equals(sender) && (isUrgent || to.wants(room.id(), sender)))
+          UserId user = to.device().user();
+          boolean reads = replica.followers().membership(room, user) == Membership.JOINED;
+          if (!user.equals(sender) && (isUrgent || (reads && to.wants(room.id(), sender))))
             queue.add(to, topic, message.placed().id(), payload);
         });
   }
