@@ -4,10 +4,12 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.microsoft.playwright.CDPSession;
 import com.microsoft.playwright.options.AriaRole;
 import harbor.cli.role.SmallVenue;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -69,12 +71,13 @@ class WebPushIT extends BrowserTest {
       assertThat(service.next().path("body").asText()).isEqualTo("Lunch is served");
 
       deliver(mention, ben, home);
+      // Seldom, since Chromium may forget a notification that is listed while it is being shown.
       ben.page()
           .evaluate(
               """
               () => void setInterval(async () => {
                 window.shown = await (await navigator.serviceWorker.ready).getNotifications();
-              }, 100)
+              }, 3000)
               """);
       ben.tab().awaitTrue("window.shown?.[0]?.body === 'Look, <b>Ben</b>'");
     }
@@ -142,10 +145,20 @@ class WebPushIT extends BrowserTest {
   /** As the browser's own service would, once the browser has decrypted it. */
   private static void deliver(JsonNode push, Chat to, Host origin) throws Exception {
     CDPSession browser = to.page().context().newCDPSession(to.page());
+    List<String> registrations = new ArrayList<>();
+    browser.on(
+        "ServiceWorker.workerRegistrationUpdated",
+        event -> {
+          for (JsonElement each : event.getAsJsonArray("registrations"))
+            if (!each.getAsJsonObject().get("isDeleted").getAsBoolean())
+              registrations.add(each.getAsJsonObject().get("registrationId").getAsString());
+        });
+    to.page().evaluate("() => navigator.serviceWorker.ready.then(() => true)");
     browser.send("ServiceWorker.enable");
+    to.page().waitForCondition(() -> !registrations.isEmpty());
     JsonObject message = new JsonObject();
     message.addProperty("origin", origin.publicAddress());
-    message.addProperty("registrationId", "0");
+    message.addProperty("registrationId", registrations.get(0));
     message.addProperty("data", push.toString());
     browser.send("ServiceWorker.deliverPushMessage", message);
   }
