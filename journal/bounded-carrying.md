@@ -1,6 +1,6 @@
 # Bounded carrying
 
-**Built, but not merged.** It is on the branch `s3-custody`, with its part of the manual. Nobody but its author has tried to break it.
+**Built, but not merged.** It is on the branch `bounded-carrying`, with its part of the manual. Nobody but its author has tried to break it.
 Its pledges cost a commit for each receipt, so merging it will redraw the simulations.
 
 **The problem.** A phone kept every event that it had ever heard. On Wi-Fi with multicast that is the whole venue: 1 GB for 2 million events. But a receipt promises that a message survives its author, and nothing recorded which receipts a phone had given.

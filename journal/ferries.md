@@ -1,6 +1,6 @@
 # Ferries
 
-**Built, but not merged.** It is on the branch `s3-custody`, with [bounded carrying](bounded-carrying.md). The figures are from before a last change to when a phone acts as a ferry.
+**Built, but not merged.** It is on the branch `bounded-carrying`, with [bounded carrying](bounded-carrying.md). The figures are from before a last change to when a phone acts as a ferry.
 
 **The problem.** In a busy venue a stranger brought a cut-off group's talk out, but not the answers in. Nobody at the venue knew which rooms the group wanted, and spare air cannot carry them all.
 The scenario `walkers` shows it: four walkers go between a field of 300 and a venue that says ten messages a second.
