@@ -42,7 +42,8 @@ public final class ShippedPhone implements IntSupplier, AutoCloseable {
     OrderFile marks = new OrderFile(database.resolveSibling(database.getFileName() + ".order"));
     assembly = new Assembly(device, false, tenure, marks, Clock.SYSTEM);
     assembly.joinLocalNetwork(
-        new LocalNetwork.Settings(Collections.singletonList("lo"), lanPort, peers));
+        new LocalNetwork.Settings(
+            Collections.singletonList("lo"), lanPort, peers, Collections.emptyList()));
     if (!homes.isEmpty()) assembly.dial(homes);
     InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     port = assembly.serve(any, null, TOKEN, routes -> {}).getPort();
