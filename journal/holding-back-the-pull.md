@@ -53,3 +53,6 @@ So the later steps landed with their red tests listed and unchanged, and the cau
 - Three tests of the old rate controller miss their old limits under the new one, and are marked as expected to fail.
 - [Bounded carrying](bounded-carrying.md) was built, and waits, since it alone can lose messages and came too late for a second reader.
 - **The code did not shrink.** Two steps aimed to delete 5,500 lines between them, and deleted about 100 more than they added. What the old mechanisms had learned, which the tests hold, came back in the new ones.
+
+**Still red.** `SummitIT` passed at `7261d05f`. After the mends that followed, `summit` catches up in 80.8 and 31.2 s, against 45 and 20. Those mends were run against the smaller simulations only.
+Undoing the rule on silent hubs in small cells changes neither figure, and the other mends have not been tried. The last phones are all in `h3s5`. `LargeVenueIT` also failed once, in its part without a gateway.
