@@ -14,4 +14,4 @@ A ban withdraws whatever its author's node lacks. So a node that lost its disk m
 
 A known loss keeps the old, longer wait. Both seeds now pass, and are kept as regression scenarios. So do all of seeds 40001 to 43000, with the generator of `d48f5ae`.
 
-**Since then** a node [can tell a restart from an old copy](bug-k9-fuzzer-extras.md), and waits only after the second. On a link so bad that no earlier event comes for 14 s, a ban from an old disk still withdraws what had been seen.
+**Since then** a node [can tell a restart from an old copy](bugs/k9-fuzzer-extras.md), and waits only after the second. On a link so bad that no earlier event comes for 14 s, a ban from an old disk still withdraws what had been seen.

@@ -120,8 +120,8 @@ Both ran on the rules of `9da5bf70`, with `-Dstories.salt=2401` and more tries, 
 | `HonestHistoriesTest`: among honest users, only a cut that had not seen a message, or a grant that it rests on, withdraws it | the first 20,000 of jqwik's seed 2 | 1, a false alarm |
 
 - **8734563071162756867** stopped while the story was told. Someone with a high level was refused as `DEMOTED`, but she was no member, so the refusal was right. `HonestAuthor.hasLevelFor` now asks for a membership.
-- **-183178592968304872.** A post relied on a lowered right, which it named in `after`, and a revocation that had not seen the lowering withdrew it. That is [the case of a late event](bug-p2-kick-drops-earlier-messages.md) and what rests on it.
+- **-183178592968304872.** A post relied on a lowered right, which it named in `after`, and a revocation that had not seen the lowering withdrew it. That is [the case of a late event](bugs/p2-kick-drops-earlier-messages.md) and what rests on it.
   `Promises.isExcused` allowed for a lost `power` only, and now also for lost levels in `after`.
 
-Both seeds pass with those two changes. An earlier run with the same salt had found [R72](bug-r72-struck-raise-still-binds.md), and a story in which an overdraft released the tip of a hostile ban, which had waited for an event that can never be placed.
+Both seeds pass with those two changes. An earlier run with the same salt had found [R72](bugs/r72-struck-raise-still-binds.md), and a story in which an overdraft released the tip of a hostile ban, which had waited for an event that can never be placed.
 `LateFloodTest` checks such a story only without what waited, as it does when a waiting ban is released.

@@ -27,5 +27,5 @@ Much of the load was not events: every peer named, counted and asked for what ev
 
 ## Known weaknesses
 
-- The queue is the median of three peers' delays. A stranger with two connections is that median, until [a round trip to an honest peer](bug-k10-false-time-stamps.md) refutes it.
+- The queue is the median of three peers' delays. A stranger with two connections is that median, until [a round trip to an honest peer](bugs/k10-false-time-stamps.md) refutes it.
 - About one fuzz seed in 300 exceeds the limit on idle traffic, on lossy Wi-Fi without multicast or a gateway. No message is lost in those runs.

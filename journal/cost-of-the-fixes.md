@@ -1,6 +1,6 @@
 # What the fixes cost in all
 
-`6803a93`, from before [the fixes](bugs.md), and `168abfab` ran in turn, three times each, on a quiet machine with 32 cores. The scenarios were simulated on seed 9001, and repeat exactly.
+`6803a93`, from before [the fixes](bugs/README.md), and `168abfab` ran in turn, three times each, on a quiet machine with 32 cores. The scenarios were simulated on seed 9001, and repeat exactly.
 The clients are `harbor bench clients --cores 0-3 --seconds 30`.
 
 | | `6803a93` | `168abfab` |

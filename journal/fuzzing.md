@@ -177,8 +177,8 @@ Seeds 40001 to 50000, at `8e34c24a`, found three more. None loses anything that 
 | `b232726a` | 830001 to 830200 | none | none |
 | `b232726a` | 840001 to 840030 | every extra but `overload` | none |
 | `1b5250d3` | 850001 to 851000 | none | none |
-| `1b5250d3` | 860001 to 860300 | every extra but `overload` | 1. In 860238 [the lab could not make an attack](bug-y84-attack-too-long-to-send.md) |
-| `1b5250d3` | 870001 to 870300 | `--endless` | 3. In 870144 and 870151 ([Y80](bug-y80-backlog-has-no-connections.md)) and 870058 ([Y81](bug-y81-trickle-holds-carried-rooms.md)), phones lacked events of rooms that they had not joined |
+| `1b5250d3` | 860001 to 860300 | every extra but `overload` | 1. In 860238 [the lab could not make an attack](bugs/y84-attack-too-long-to-send.md) |
+| `1b5250d3` | 870001 to 870300 | `--endless` | 3. In 870144 and 870151 ([Y80](bugs/y80-backlog-has-no-connections.md)) and 870058 ([Y81](bugs/y81-trickle-holds-carried-rooms.md)), phones lacked events of rooms that they had not joined |
 | `93cd4a1c` | 880001 to 880200 | `--endless` | none |
 | `8dd05dd4` with Y80 to Y84 mended | 880201 to 880600 | `--endless` | none |
 | `8dd05dd4` with Y80 to Y84 mended | 890001 to 890500 | every extra but `overload` | none |
@@ -186,6 +186,6 @@ Seeds 40001 to 50000, at `8e34c24a`, found three more. None loses anything that 
 | `eec24d14` | 881701 to 882200 | `--endless` | 1. In 881738 the members caught up in 198.9 s, where 180 are allowed. Nothing was lost, and the views agree. It was not traced, and passes on `52c2f07d` |
 
 All three failures of endless talk were floors with five messages a second in other people's rooms. So the venues of that kind with nine nodes or more were picked from the seeds 871001 to 879000, about 290 in all, and checked only for equal counts of events at the end.
-Before the fixes, 4 of the first 60 failed. The later ones showed [Y82](bug-y82-delay-holds-carried-rooms.md) and [Y83](bug-y83-child-and-feeder-compare-differently.md). The 24 slowest were run again on the mended code, and two still failed. Both pass on `eec24d14`, which may be chance: see [Y85](bug-y85-jitter-is-forgotten.md).
+Before the fixes, 4 of the first 60 failed. The later ones showed [Y82](bugs/y82-delay-holds-carried-rooms.md) and [Y83](bugs/y83-child-and-feeder-compare-differently.md). The 24 slowest were run again on the mended code, and two still failed. Both pass on `eec24d14`, which may be chance: see [Y85](bugs/y85-jitter-is-forgotten.md).
 
-Seed 62 with every extra [still fails](bug-k9-fuzzer-extras.md).
+Seed 62 with every extra [still fails](bugs/k9-fuzzer-extras.md).

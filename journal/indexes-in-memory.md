@@ -1,7 +1,7 @@
 # Tables as logs, and indexes in memory
 
 **The problem.** With 30,000 people and two million events, a home server took 2,000 sends a second and 34 s to start, and on PostgreSQL it took under 1,000 sends.
-A damaged index could also hide an event from a running node ([N75](bug-n75-damaged-index-under-a-running-node.md)).
+A damaged index could also hide an event from a running node ([N75](bugs/n75-damaged-index-under-a-running-node.md)).
 All four had one cause, the fifteen SQL indexes. A key in random order costs a page for each row, each search is a round trip to PostgreSQL, and only a check of the whole file shows that an index is complete.
 
 ## The options

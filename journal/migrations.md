@@ -20,4 +20,4 @@ number keeps an older Harbor out. `OldHistoryContract` opens a history written u
 **What cannot be migrated.** Events are signed, so a store in an older event format cannot be converted. It is refused as too old, untouched, with a count of its unsent events.
 Schemas 1 and 2 hold events of version 1, so the step that added the weights went when the format changed, and their saved folders now test the refusal.
 
-A step that locks the `events` table in PostgreSQL used to block the renewal of the lease: see [N81](bug-n81-long-migration-loses-its-lease.md).
+A step that locks the `events` table in PostgreSQL used to block the renewal of the lease: see [N81](bugs/n81-long-migration-loses-its-lease.md).

@@ -36,7 +36,7 @@ It is now repeated for as long as the measured losses make that worth it, as tal
 
 ## A full channel passed for blocked multicast
 
-In the bad runs no second hub was elected, which was the first guess. The second guess was lost beacons. In truth a full queue dropped large frames and let their reports through, so a few leaves took multicast to be blocked and became unicast peers. [N15](bug-n15-large-multicast-is-lost.md) has the mending.
+In the bad runs no second hub was elected, which was the first guess. The second guess was lost beacons. In truth a full queue dropped large frames and let their reports through, so a few leaves took multicast to be blocked and became unicast peers. [N15](bugs/n15-large-multicast-is-lost.md) has the mending.
 
 ## Two faults at the end of a catch-up
 

@@ -1,6 +1,6 @@
 # An organiser's rights come from her join
 
-**The problem.** The guide promised that organisers have every right in every room. They had only what each room's levels listed. So they had none in an attendee's room, and each new organiser cost one change of levels in every room: with ten organisers and 40 rooms, the thirtieth run of `venue make` spent the founder's allowance ([N118](bug-n118-venue-make-spends-the-allowance.md)).
+**The problem.** The guide promised that organisers have every right in every room. They had only what each room's levels listed. So they had none in an attendee's room, and each new organiser cost one change of levels in every room: with ten organisers and 40 rooms, the thirtieth run of `venue make` spent the founder's allowance ([N118](bugs/n118-venue-make-spends-the-allowance.md)).
 
 | Option | Result |
 | --- | --- |

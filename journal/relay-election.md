@@ -85,4 +85,4 @@ last row of the table of options above. In `keynote` the wait across the gateway
 
 Of 3,000 fresh fuzz seeds, two thirds of them with floors, connections, walkers and pockets, 7 failed. Six exceeded the limit on idle traffic. In seed 923929 a
 moderator's act was still unanswered when her phone was destroyed 16 s later. None of these 3,000 lost a message or ended with views that differ. Seeds with other extras did:
-[pockets without connections](bug-k4-y8-pocket-without-connections.md), and [all extras at once](bug-k9-fuzzer-extras.md).
+[pockets without connections](bugs/k4-y8-pocket-without-connections.md), and [all extras at once](bugs/k9-fuzzer-extras.md).

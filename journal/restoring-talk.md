@@ -1,6 +1,6 @@
 # How a server restores talk
 
-**The problem.** A kick, a demotion or a revocation withdraws all that its author had not seen, because a late message and a backdated one are [the same bytes](bug-p2-kick-drops-earlier-messages.md). Under faults that was 18 of 18 earlier messages in one run. A server that received the message in time knows the difference, and `KEEP` lets it say so. This is how it decides.
+**The problem.** A kick, a demotion or a revocation withdraws all that its author had not seen, because a late message and a backdated one are [the same bytes](bugs/p2-kick-drops-earlier-messages.md). Under faults that was 18 of 18 earlier messages in one run. A server that received the message in time knows the difference, and `KEEP` lets it say so. This is how it decides.
 
 ## When did the server have it?
 

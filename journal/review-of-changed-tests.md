@@ -22,7 +22,7 @@ Where a test looked weaker, its strictness was put back and it was run. No audit
 | The merged audit | Each of the old program's checks has a counterpart, but [five things did not carry over](one-audit.md). Above all, a skip in a sync is now looked for at the end, and not after each reading | It needs new runs on real processes |
 | The audit's revocations and replies | A revocation that is refused eight times is forced, and that breaks no check. A reply may lack its target between two pages of a reading | Both are older than the new rules. The first is a gap: nothing asks that a revocation go through unforced |
 | `SummitIT` | Its 600 s leave out the time for which other programs kept it from a core | It is the same on a quiet machine, and the suite now gives it only six cores |
-| `RetentionTest`, memory | New talk may take 160 bytes for each retained event. Old talk is still held to 80 | A link is a second id. It doubles the bound of [R68](bug-r68-retention-can-fill-a-heap.md) |
+| `RetentionTest`, memory | New talk may take 160 bytes for each retained event. Old talk is still held to 80 | A link is a second id. It doubles the bound of [R68](bugs/r68-retention-can-fill-a-heap.md) |
 | `HeldUpTalkTest`, a ban ahead of its subject's talk | It may hide under 100 of 3,000 messages for a time, where it hid none. `BrowserKeyTest` now checks only the end | The new rules have no kept lists. `docs/guarantees.md` says so |
 | `LimitsTest`, pages among rejected events | It runs in version 2 only | Its rejected messages rest on no join, and version 3 has no such form. `FloodedRoomTest` reads past rejected new talk |
 | `ConvergenceTest` | Three pinned seeds are gone | The stories are drawn differently, so those seeds no longer tell them. Nothing directed replaces them |

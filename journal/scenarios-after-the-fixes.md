@@ -1,7 +1,7 @@
 # The scenarios after the fixes
 
 The 30 scenarios other than the Summits were simulated at `168abfab`, once on each of five new seeds, and judged by a referee that shares no code with Harbor.
-**No run lost a message, and every run ended with the same views.** Of the 150, 133 kept every promise, and 17 missed a limit on time or traffic ([K3](bug-k3-scenarios-left-out-of-ci.md)).
+**No run lost a message, and every run ended with the same views.** Of the 150, 133 kept every promise, and 17 missed a limit on time or traffic ([K3](bugs/k3-scenarios-left-out-of-ci.md)).
 
 These 21 held on all five seeds: `corridor`, `crowd`, `crowd-both`, `crowd-links`, `crowd-wifi`, `custody`, `faults`, `forty`, `gateways`, `guest-wifi`, `hostile`, `mule`, `newcomers`, `pockets`, `rejoin`, `room`, `small-frames`, `tiny`, `wifi-filtered`, `wifi-slow`, `wrong-clocks`.
 

@@ -75,18 +75,18 @@ There the old way stays, and the message is missing until the mark is off. Of th
 A join that only came back to an empty disk was taken for a new one, and got no reading at all. Now only a join that this disk signed counts as new.
 
 That design still waited for things that might never come, and lost late messages for the clients that never read again. The store now numbers its arrivals,
-and a gap is followed by all that arrived since the token: see [the bug](bug-h9-bot-misses-a-late-message.md).
+and a gap is followed by all that arrived since the token: see [the bug](bugs/h9-bot-misses-a-late-message.md).
 
 ## A reading only where the order needs one
-Two fixes had each made a new fault in matrix-js-sdk. Since [M89](bug-m89-sdk-ignores-a-second-edit.md), any deleted edit caused a reading, and a reading that
-overtook the SDK's `scrollback` left the ten newest messages off the screen for good. Since [M92](bug-m92-sdk-misses-the-state-of-a-gap.md)'s review, state was
+Two fixes had each made a new fault in matrix-js-sdk. Since [M89](bugs/m89-sdk-ignores-a-second-edit.md), any deleted edit caused a reading, and a reading that
+overtook the SDK's `scrollback` left the ten newest messages off the screen for good. Since [M92](bugs/m92-sdk-misses-the-state-of-a-gap.md)'s review, state was
 repeated only after a reading, so a client that scrolled to a late ban before its sync arrived kept the old state. We read the SDK's source this time, and did not only try shapes.
 
 **Edits.** The SDK's `Relations` keeps the first copy of a message as its target, and its event mapper applies a bundled edit to whichever copy is in a timeline now.
 
 | Option | Outcome |
 | --- | --- |
-| A reading | What was there. It loses the reader's place, and is an occasion for the race and for [M88](bug-m88-sdk-keeps-a-deleted-reaction.md) |
+| A reading | What was there. It loses the reader's place, and is an occasion for the race and for [M88](bugs/m88-sdk-keeps-a-deleted-reaction.md) |
 | A made-up edit in the timeline | On paper: plain Matrix, but after any gap it goes to the old copy, like a real one |
 | The message once more in the timeline | On paper: a bot hears it twice, and a client that lacks it puts it at the bottom |
 | The message as an ephemeral event | On paper: the mapper sees it, but `ClientEvent.Event` then gives a bot the message again |

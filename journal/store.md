@@ -70,7 +70,7 @@ write, so the proof must lie elsewhere. Now each commit carries a number, which 
 
 | Option | |
 | --- | --- |
-| A witness that is synced | Closes the gap after a power cut too, but doubles the syncs. [Built later](bug-k10-stores-and-leases.md) |
+| A witness that is synced | Closes the gap after a power cut too, but doubles the syncs. [Built later](bugs/k10-stores-and-leases.md) |
 | An empty commit after each real one | The same second sync, and it goes with a log that is cut short. Not built |
 | A witness of the log's salt and length | No extra page. But a log that another tool had properly emptied would look lost. Not built |
 | The number in a row | Only SQLite can read it, and closing the store then deletes the damaged log. Not built |

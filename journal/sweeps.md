@@ -12,7 +12,7 @@ are of the latest run; the figures here are of `ebca7d3`, early in this work, an
 - The checker times only messages that came in the end. A run that ends with some missing is plotted as "never".
 - A burst is counted in frames, not in seconds, so on a quiet channel it is long: 32 frames are five seconds at 2 messages a second.
 
-At `1b5250d3` none of the 270 runs lost a message, and none ended with views that differ, as three of the first design's had. Only [runs of losses](bug-k20-runs-of-losses-cost-air.md) and 30% loss had become clearly dearer.
+At `1b5250d3` none of the 270 runs lost a message, and none ended with views that differ, as three of the first design's had. Only [runs of losses](bugs/k20-runs-of-losses-cost-air.md) and 30% loss had become clearly dearer.
 
 ## What they showed at `ebca7d3`
 

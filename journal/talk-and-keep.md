@@ -5,7 +5,7 @@
 Two problems had one cause: a message was a link in its device's one chain, and a cut was final.
 
 - To show a room's newest 199 messages, a newcomer needed 55,008 events, since each message needed all that its author had signed before, and all that those answered.
-- A demotion, a kick from a closed room, a lost badge's revocation or an inviter's ban withdrew whatever its signer had not seen ([P2](bug-p2-kick-drops-earlier-messages.md), [K25](bug-k25-unseen-invitation-falls-with-a-venue-ban.md), N120). The proof that nothing could be done assumed that nobody signs anything more.
+- A demotion, a kick from a closed room, a lost badge's revocation or an inviter's ban withdrew whatever its signer had not seen ([P2](bugs/p2-kick-drops-earlier-messages.md), [K25](bugs/k25-unseen-invitation-falls-with-a-venue-ban.md), N120). The proof that nothing could be done assumed that nobody signs anything more.
 
 So version 3 takes talk out of the chain, and adds `KEEP`, by which a server or a moderator vouches for talk that a cut left out. [The protocol](../docs/protocol.md) has the rules.
 The design came with trials on a model. This entry has the choices that building it forced.

@@ -49,7 +49,7 @@ The linter once took 346 s, and once was stopped after 800 s with half of the mo
 `summit-links` is the critical path. From the stretches that it ran on a half-idle machine, it needs about 760 s on six threads. It now has twelve.
 
 **Two cores do not pass `SummitIT`.** Held to two, it had simulated 250 of its 420 s when its ten minutes were up. No schedule can help: the run takes 1,650 s of processor time, and took [1,400 s](parallel-simulator.md) before. The limit was not moved.
-The whole suite was not run on two cores. `ProcessesIT`'s two runs of `tiny` and two browser classes passed there, and `FailoverIT` kept its deadlines and found a race ([K13](bug-k13-tests-on-the-wall-clock.md)).
+The whole suite was not run on two cores. `ProcessesIT`'s two runs of `tiny` and two browser classes passed there, and `FailoverIT` kept its deadlines and found a race ([K13](bugs/k13-tests-on-the-wall-clock.md)).
 
 ## The same tests run
 
@@ -61,7 +61,7 @@ The other is `StockClientStoriesIT`, which had run 21 of its 24 when that trial 
 - **Failsafe 3.6 ignores `-DskipTests`.** The first "build" ran the browser tests. It needs `-DskipITs` too.
 - **A discovered plan has no methods for a `@ParameterizedClass`**, so dealing out the plan's methods would have given `StockClientStoriesIT` to no shard. A filter does see them. `SuiteTest` has such a class, and a class that runs no test fails the run.
 - **The longest job at the lowest priority.** The Summits count only virtual time, so they first ran at niceness 19. But their threads meet at a barrier many times a second, and all wait for any that has lost its core. On a full machine `summit-links` got half a core, and was not through its warm-up after 325 s. They now come next after the deadlines.
-- **Priority alone does not protect a limit on the wall clock.** With the machine's load near 90, `SummitIT` ran past its ten minutes at the highest priority in the suite. Linux weighs niceness only within a session. See [K13](bug-k13-tests-on-the-wall-clock.md).
+- **Priority alone does not protect a limit on the wall clock.** With the machine's load near 90, `SummitIT` ran past its ten minutes at the highest priority in the suite. Linux weighs niceness only within a session. See [K13](bugs/k13-tests-on-the-wall-clock.md).
 
 ## A new Debian 12 and 13
 

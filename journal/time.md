@@ -7,7 +7,7 @@ with an old disk put its next message before its own earlier one.
 **Chosen.** An event carries its sender's wall clock, which is shown, and an optional advance, which only orders. Each node keeps an order clock for each room, which jumps to any accepted
 event from the future and keeps running. The rules are in [the protocol](../docs/protocol.md#7-what-an-honest-author-does), and so are [their limits](../docs/protocol.md#93-wrong-clocks-and-forks).
 
-Since then the order clock has come to [outlive the store](bug-k7-p6-order-after-a-lost-disk.md), and to [start from a time that the nodes agree on](bug-p4-order-across-hosts.md).
+Since then the order clock has come to [outlive the store](bugs/k7-p6-order-after-a-lost-disk.md), and to [start from a time that the nodes agree on](bugs/p4-order-across-hosts.md).
 
 **Options.** Only the last was built.
 

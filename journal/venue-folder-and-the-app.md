@@ -9,11 +9,11 @@ The folder signs events on a laptop, and hears nothing. Two faults came of that,
 
 | Option | Result |
 | --- | --- |
-| Sign a setting again when it loses in a node's history, going by its time or its arrival | This was `OverruledSettings`. Both orders lie: one under a fast clock ([N116](bug-n116-named-history-with-a-fast-clock.md)), the other after an outage |
+| Sign a setting again when it loses in a node's history, going by its time or its arrival | This was `OverruledSettings`. Both orders lie: one under a fast clock ([N116](bugs/n116-named-history-with-a-fast-clock.md)), the other after an outage |
 | Keep a ledger of what was applied | It would be a second file to keep in step with the events through a crash |
 | **The folder's own events are the ledger** | A line that they already say signs nothing, whatever any node shows. 0 of 8 rooms are reverted |
 
-That needed the new rule for settings, in which the last in order wins: under the old one the folder could not win without citing the app's levels ([N92](bug-n92-venue-make-loses-to-the-app.md)). The rule by itself also stops a replaced topic from coming back when a late ban reorders two promotions (`SettingsTest`).
+That needed the new rule for settings, in which the last in order wins: under the old one the folder could not win without citing the app's levels ([N92](bugs/n92-venue-make-loses-to-the-app.md)). The rule by itself also stops a replaced topic from coming back when a late ban reorders two promotions (`SettingsTest`).
 
 With a history at hand, a changed topic takes a time beyond the one in force. With none, it loses to an earlier one from the app only while that room's order runs ahead of the laptop's clock. No later run can mend that safely. The same two events result if the app's change was really the later one, made in a hall that had not heard of the file's. So a run with `--history` says which topics stay, and the next change of the file wins.
 

@@ -46,7 +46,7 @@ final class LabFuzzCommand implements Callable<Integer> {
 
   // Finds faults that plain venues do not: with pockets, 75 of 100 seeds once failed. It is off so
   // that a seed keeps naming the same venue. Turn it on after any change to sync or the links. See
-  // journal/bug-k9-fuzzer-extras.md, and journal/bug-k4-y8-pocket-without-connections.md.
+  // journal/bugs/k9-fuzzer-extras.md, and journal/bugs/k4-y8-pocket-without-connections.md.
   @Option(
       names = "--with",
       split = ",",
@@ -57,7 +57,7 @@ final class LabFuzzCommand implements Callable<Integer> {
 
   // Finds what starves while people talk: 4 of its first 30 seeds failed before the fixes to sync
   // under load. It is off so that a seed keeps naming the same venue. Turn it on after any change
-  // to pacing or repair. See journal/bug-k9-fuzzer-extras.md.
+  // to pacing or repair. See journal/bugs/k9-fuzzer-extras.md.
   @Option(
       names = "--endless",
       description = "Draw venues whose talk never stops, and whose links change for good.")

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 final class LocalLinks {
   // Keeps the rooms from whoever is on the machine's other networks. It is off because only the
   // operator knows which interface is the venue's. Give it on a machine that also has an uplink.
-  // There is no figure for the gain. See journal/bug-x4-lan-confines-nothing.md.
+  // There is no figure for the gain. See journal/bugs/x4-lan-confines-nothing.md.
   @Option(
       names = "--lan",
       paramLabel = "INTERFACE",
@@ -31,7 +31,7 @@ final class LocalLinks {
 
   // Lets in phones that have public addresses on another subnet. It is off because anyone in that
   // subnet can then read every room. Give it only if the venue's Wi-Fi hands out such addresses.
-  // There is no figure for the gain. See journal/bug-x4-lan-confines-nothing.md.
+  // There is no figure for the gain. See journal/bugs/x4-lan-confines-nothing.md.
   @Option(
       names = "--lan-allow",
       paramLabel = "ADDRESS/BITS",
@@ -44,7 +44,7 @@ final class LocalLinks {
   // Opens no port to the local network, so nobody there can read the rooms. It is off because
   // phones find a node by that network. Turn it on for a home server in a data centre, or a node
   // that is to use one other link alone. Its gain was not measured. See
-  // journal/bug-x4-lan-confines-nothing.md, on who can read.
+  // journal/bugs/x4-lan-confines-nothing.md, on who can read.
   @Option(
       names = "--no-lan",
       description = "Stay off the local network, and off Bluetooth unless --bluetooth is given.")
@@ -60,7 +60,7 @@ final class LocalLinks {
 
   // Finds a node that multicast cannot. It is off because nodes find each other unaided, and a
   // badge can hold the gateways' addresses. Give it where multicast is blocked and the badge has
-  // none. Its gain was not measured. See journal/bug-k8-neighbours-are-forgotten.md.
+  // none. Its gain was not measured. See journal/bugs/k8-neighbours-are-forgotten.md.
   @Option(
       names = "--peer",
       paramLabel = "HOST:PORT",

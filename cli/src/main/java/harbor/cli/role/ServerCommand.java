@@ -43,7 +43,7 @@ abstract class ServerCommand extends RoleCommand {
   // Lets an open page move to another server, within 6 s of this one's death. It is off because a
   // server cannot know the others' addresses. Give it whenever the venue has two servers that
   // browsers can reach, as the start scripts of 'venue make' do. See journal/browser-devices.md and
-  // journal/bug-p20-move-takes-over-six-seconds.md.
+  // journal/bugs/p20-move-takes-over-six-seconds.md.
   @Option(
       names = "--other-hosts",
       paramLabel = "URL",

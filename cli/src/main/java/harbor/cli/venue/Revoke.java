@@ -75,14 +75,14 @@ final class Revoke extends Chore {
   // Undoes all that a thief did with the badge, and needs no running node. It is off because it
   // also withdraws the owner's honest messages, for good. Turn it on for a badge that was never
   // used, or a stolen one with no history from before the theft. There is no figure for the gain.
-  // See journal/bug-n7-revoke-trusts-a-node-that-is-behind.md, on the other way to revoke.
+  // See journal/bugs/n7-revoke-trusts-a-node-that-is-behind.md, on the other way to revoke.
   @Option(names = "--keep-nothing", description = "Withdraw all that it ever wrote instead.")
   boolean keepNothing;
 
   // Allows a revocation by a node that is stopped, alone or behind. It is off because such a node
   // once withdrew 20 of 21 honest messages for good. Turn it on if the venue has only one server,
   // or the revocation cannot wait. There is no figure for the gain. See
-  // journal/bug-n7-revoke-trusts-a-node-that-is-behind.md.
+  // journal/bugs/n7-revoke-trusts-a-node-that-is-behind.md.
   @Option(
       names = "--force",
       description = "Go by that history even if it may lack messages, which are then withdrawn.")

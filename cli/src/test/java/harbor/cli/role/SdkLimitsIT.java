@@ -51,7 +51,7 @@ class SdkLimitsIT {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-m82-sdk-keeps-old-timelines.md")
+  @ExpectedToFail("journal/bugs/m82-sdk-keeps-old-timelines.md")
   void withTimelinesALateMessageMovesToItsPlace() throws Exception {
     logIn("kept");
     aMessageComesLate();
@@ -60,7 +60,7 @@ class SdkLimitsIT {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-m88-sdk-keeps-a-deleted-reaction.md")
+  @ExpectedToFail("journal/bugs/m88-sdk-keeps-a-deleted-reaction.md")
   void aReactionCanBeDeletedAfterAReading() throws Exception {
     logIn("");
     String room = "v3/rooms/" + RunningNode.id(venue.room);

@@ -1,316 +1,0 @@
-# The bugs
-
-Each row links to the bug's own file, which says how it showed, what caused it and what was done. [The known issues](../docs/known-issues.md) describe those that are open. [What they cost in all](cost-of-the-fixes.md) is measured apart.
-
-| Number | Bug | Status | Test | Cost of the fix |
-| --- | --- | --- | --- | --- |
-| [D1](bug-d1-reply-to-an-enrolment.md) | One reply stopped the node on every Android phone in the room | fixed | `MessageNoticesTest.tellsOfAMentionThatRepliesToAnOverdrawnBadgesEnrolment`, `ReadersTest` | None measured |
-| [D2](bug-d2-phone-sleeps-before-it-notifies.md) | A pocketed phone falls asleep before it shows a notification | fixed | `PocketNoticeTest` | The processor stays awake for 2.6 s for each batch of notifications, where it was 0.6 s |
-| [D3](bug-d3-failure-in-a-pocket-lasts.md) | In a pocket, a node or a radio that fails once stays off | fixed | `PocketRestartTest`, `PocketRecoveryTest` | The processor stays awake for up to three tries after a failure, about 50 s in all |
-| [D4](bug-d4-clock-leaps-after-a-start.md) | On a real phone the node's clock leaps just after its start | fixed | `SleptBeforeStartTest` | None measured |
-| [D5](bug-d5-blocked-user-notifies.md) | A blocked user's words still pop up on the phone | fixed | `MessageNoticesTest.tellsOfNothingThatABlockedUserSays` | None measured |
-| [D6](bug-d6-remade-interface-is-never-followed.md) | After its Wi-Fi interface is made anew, a node never follows the network again | fixed | `LocalNetworkIT.aNodeListensAgainAfterItsInterfaceIsMadeAnewWhileItSleeps` | Multicast that arrives in the instant of a change of interfaces is lost, and repaired like any loss |
-| [H1](bug-h1-ban-after-a-move.md) | A ban just after a move withdrew messages that its dialog promised to keep | fixed | `MovingIT.aBanWaitsForTheMessagesThatTheModeratorHasSeen`, `BrowserKeyTest.aHostThatLacksWhatTheUserHasSeenNeitherCutsNorRefusesForGood` | The client API gains `chat.harbor.seen`; at a host that lacks those messages the moderator must wait, or choose to withdraw them |
-| [H2 (R2, N3)](bug-h2-r2-n3-levels-replace-each-other.md) | A change of levels undid the changes that its author had not seen, so `venue make` lifted bans | fixed | `ConcurrentLevelsTest`, `ModerationTest.aChangeOfLevelsThatArrivesLateIsAddedToThoseThatAClientHas`, and `Promises.isNotUndoneByOtherChanges` in `ConvergenceTest` | A change of protocol and format: a `SET_POWER` carries a second table (12 bytes, and 2 to 5 for each listed user), and after concurrent changes another event names a few more ids. Old events decode as before |
-| [H3](bug-h3-page-stays-at-a-full-gateway.md) | Readers stayed at a gateway whose disk was full | fixed | `HostApiTest`, `roaming.test.ts`: "a page that only reads leaves a gateway that is …" | The client API gains `fitness`; a hidden page probes every 30 s, and a page at an offline host asks each other host every 15 to 30 s |
-| [H4](bug-h4-page-stays-at-a-cut-off-gateway.md) | A page stayed at a gateway that was cut off, beside one that was not | fixed | `MovingIT.aPageLeavesAGatewayThatIsCutOffForOneThatIsNot`, `HostApiTest`, `roaming.test.ts`: "a page that only reads leaves a gateway that is …" | The client API gains `fitness`; a hidden page probes every 30 s, and a page at an offline host asks each other host every 15 to 30 s |
-| [H5](bug-h5-hung-gateway-holds-its-pages.md) | A gateway whose disk hung held its pages | fixed | `HostApiTest`, `roaming.test.ts`: "a page that only reads leaves a gateway that is …" | The client API gains `fitness`; a hidden page probes every 30 s, and a page at an offline host asks each other host every 15 to 30 s |
-| [H6](bug-h6-app-from-home.md) | An app that was first opened from home could not call the other gateways | fixed | `worker.test.ts`: "each start has the worker fetched anew" | The service worker is installed anew at each start, and a page under HTTPS calls each host once on reaching a gateway |
-| [H7](bug-h7-one-name-signs-stock-clients-out.md) | Under one name for the gateways, a stock client's password and token fail half the time | fixed | `StockPasswordIT.theSettingsShowAnAddressThatLeadsToOneHostOnly` | None measured |
-| [H8](bug-h8-https-handshakes.md) | A stranger's TLS handshakes on the HTTPS port froze the home server's links | fixed | `HttpsTest.aHandshakeIsNotWorkedOutOnTheThreadThatServesConnections`, `StrangersQueueTest` | HTTPS no longer allows P-521 or finite-field groups |
-| [H9](bug-h9-bot-misses-a-late-message.md) | A bot misses a late message for good across a restart | fixed | `StockGapTest.aBotHearsEveryLateMessageAfterARestartHoweverManyAndHoweverFarBack`, `StockGapTest.aBotHearsWhatReachedANewDiskBeforeItsOwnJoinDid`, and with the real clients `StockClientStoriesIT.isGivenWhatCameLateInARestartThoughItIsFarBackAndAnOwnMessageIsMarked` | A new store schema with one more column and index, so each commit writes at least one more page. A stock client that was long away is given all that it missed, not just the end, and after a lost disk whole rooms again |
-| [H10](bug-h10-bad-script-outlives-its-server.md) | A script from a stolen server stayed in the browser after the server was gone | fixed | `worker.test.ts`, `SiteTest.aServiceWorkerFromAnyAddressIsRenewedWithTheTrueOne` | Under HTTPS the app opens 2 s later when its host is silent |
-| [H11](bug-h11-wrong-clock-pins-notifications.md) | A clock that was ahead pinned the choice of notifications | fixed | `session.test.ts`: "a choice of notifications is later than the last" | None measured |
-| [K1 (R5, R6)](bug-k1-r5-r6-overdraft-erases-what-others-rely-on.md) | A badge could erase other people's messages, and undo its own bans, by overdrawing its allowance | fixed | `RetentionTest` in `room` and in `node`, `LateFloodTest`, `OverdraftTest`, `AllowanceTest.anOverdrawnBadgeLosesAllThatNobodyRetainsButAReplyStays`, `OldHistoryContract` | A hostile badge can add three allowances to a disk, not one, and a staff badge more; ten hostile badges took 103 MiB of heap, where they took 56; schema 7 adds a row for each event that cites another badge; the rules of placing change, so nodes must be upgraded together |
-| [K2 (R8)](bug-k2-r8-reply-before-its-target.md) | Any member could put a reply before the message that it answers | fixed | `AnswersTest`, and `Promises.followsWhatItAnswers` in `ConvergenceTest` | A change of protocol: such events are rejected, and a message in a thread waits for the thread's root. No event's bytes change |
-| [K3](bug-k3-scenarios-left-out-of-ci.md) | CI left out nine of the 34 scenarios | **partly fixed** | `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief`, `connectionsAloneKeepThemAndEndWithTheSameViews`; expected to fail: `AcceptanceTest.crowdedFloorsKeepTheScenariosOwnLimitsToo`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits` | `AcceptanceTest` takes about three times as long. The two Summits take 65 minutes of processor time and 16 GB, after all other tests |
-| [K4 (Y8)](bug-k4-y8-pocket-without-connections.md) | A phone in a pocket that had no connections did not catch up, and did not pass events on | fixed | `PocketsWithoutConnectionsTest`, `SleeperTest`, `ExtrasTest.venuesWithOneExtraKeepEveryPromise` | A new item on the wire (extension kind 4); what is meant for such a phone takes ten times the air, up to 80% of the sender's pace; a stranger can claim that too, until a reserve is spent |
-| [K5 (P3, R6)](bug-k5-p3-r6-venue-ban-erases-bystanders.md) | A ban from the venue erased other people's messages | fixed | `VenueBanTest.whatOthersSaidInHisRoomStays`, `VenueBanTest.theTalkOfThoseWhomHeInvitedStays`, `LateFloodTest` | A ban from the venue now has a cut, of 20 bytes for each tip, and is refused for a while after a lost disk, as other bans are; nodes must be upgraded together to agree |
-| [K6](bug-k6-refusals-without-end.md) | A node that had lost its disk could refuse all writes for as long as it was alone | fixed | `BoundedWaitTest`, above all `underRandomFaultsNoRunRefusesForLongerThanTheBoundAndNobodysOrderBreaks` | A device whose own events are not back within the bound now forks its chain, which changes no order; a wiped moderator who is alone for 15 minutes can ban, and so withdraw what she had seen |
-| [K7 (P6)](bug-k7-p6-order-after-a-lost-disk.md) | After an old or empty disk, a node put its new messages before its earlier ones | fixed | `WrongClocksTest.aPhoneRestoredAloneFromBeforeTheRoomsClockJumpedKeepsItsOrder`, `aWipedPhoneDoesNotAddASlowClocksErrorToTheRoomsClock`, `aWholeDeviceFromABackupWaitsAMinuteForSomebodyToTellItWhatItMissed` | A new file, `keys/order`, and one more sync for a commit that signs, at most once a second for each room; a node from `harbor restore` that is alone refuses messages for a minute |
-| [K8](bug-k8-neighbours-are-forgotten.md) | Without multicast, a phone that steps out while the gateway is down never finds its neighbours again | fixed | `NeighbourhoodTest.aPhoneThatStepsOutWhileTheGatewayIsDownFindsItsNeighboursAgain` and the three after it; `FuzzTest.whatOnceFailed` (`garbage-stalls-a-refusal`) | Protocol: two new packets, `PROBE` and `HERE`; while no gateway serves and no multicast is heard, a node sends about 8 bytes a second, and slowly scans the subnet that holds its gateway's address |
-| [K9](bug-k9-fuzzer-extras.md) | The fuzzer's extras were in no test, and four known seeds failed with them | **partly fixed** | `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`, `LosslessConnectionTest`, `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`; expected to fail: `ExtrasTest.aFloorWithWalkersAndPocketsFallsQuiet`, `ExtrasTest.aCrowdOnAThinChannelGetsALargeBacklogWithinTenMinutes` | One unsynced write to `keys/order` for each commit that stores an event. An event that a busy peer had no room for is sent to it again after up to a minute, where it was 10 s |
-| [K10](bug-k10-false-time-stamps.md) | A stranger's false time stamps could slow all of a radio's connections to a crawl | fixed | `RateControllerTest` | See [one queue](one-queue.md) |
-| [K10](bug-k10-forged-beacons.md) | A stranger's trickle of forged frames could keep two groups of phones apart, or unseat a hub | fixed | `BlockadeTest`, `ForgedBeaconTest.soItDoesThoughAStrangerSaysInTheLeafsNameThatTheyAreOne`, `SpeakerTest.aForgedCountThatCreepsAheadDoesNotMakeAHubSeemBadlyHeard` | Up to five more beacons from a leaf through which old events have reached its hub, and a digest in the rare beacons of leaves that hear another hub's leaves; no change of format |
-| [K10](bug-k10-other-admitted-limits.md) | The documents admitted faults that the code did not mend | fixed | those of the entries below | See the entries below |
-| [K10](bug-k10-stolen-token-outlasts-a-logout.md) | A hosted device's stolen token outlasted a logout | fixed | `HostingTest.aLogoutEndsThePasswordThatItsTokenDrewAndTheSessionsOfThatPassword`, `HostingTest.aStockClientsTokenDrawsNoPasswordAndItsLogoutEndsNothingElse` | Signing out of an app whose key the host keeps also signs out the stock clients whose password it drew; the notes of sessions and passwords gain a field |
-| [K10](bug-k10-stores-and-leases.md) | A stuck holder kept the lease, a damaged store kept its unsent messages, a room could be half made, and damage to the log's end could go unnoticed | fixed | `LeaseTest.aHolderWhoseNodeIsStuckHandsTheLeaseOn`, `SalvageTest`, `BackupIT.messagesThatNeverLeftADamagedStoreAreGotOutOfIt`, `RoomsTest.norIsOneWhoseDiskFillsUpAsItIsMade`, `WitnessTest.theWitnessOfACommitIsOnTheDiskBeforeTheCommitIsConfirmed`, `RoomsTest.norIsOneAmongWhoseEventsTheAllowanceEnds`, `BrowserKeyTest.aRoomWhoseMakingIsInterruptedIsNotLeftWithoutItsName`, `aRoomThatTheAllowanceHasNoRoomForIsNotMadeInPart`, `roaming.test.ts`: "a room whose host fails before its name is signed…" | Each commit to SQLite takes two syncs instead of one; a home server whose thread is busy with one thing for 30 s steps down |
-| [K11](bug-k11-tests-pass-by-their-seed.md) | Some simulated tests passed on their own seed and failed on others | **partly fixed** | `WalkingTest.soItDoesOnOtherSeeds`, `HallsTest.soItIsOnOtherSeeds`, `StrangerTest.theLastEventsAreSmearedWhateverTheSeed`, `SpeakerTest.aHubThatHasBeenAwayIsClearAsSoonAsItIsBack`; expected to fail: `WalkingTest.soItDoesWhereBothRoomsBeginWithOneHubInTheDoorway` | In a crowd of up to 45, a room that is served from a doorway elects a hub of its own; no change of format |
-| [K12](bug-k12-membership-promise-was-widened.md) | The model's promise that an accepted act is a member's had been widened to pass a story | fixed | `Promises.isByAMember` in `ConvergenceTest` | None measured |
-| [K12](bug-k12-tests-were-loosened.md) | Several tests had been loosened, and one of them hid that a narrow channel misses the 10 s promise | **partly fixed** | `CrowdTest`, `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`, `FuzzTest.whatOnceFailed`; expected to fail: `BasinTest.nineInTenOfEveryRoomsMessagesComeInTimeWhateverTheSeed` | None measured |
-| [K13](bug-k13-tests-on-the-wall-clock.md) | Some tests depended on the wall clock or on chance, and could fail a sound build | **partly fixed** | `OtherHubTest`, `MirrorTest`, `ProcessesIT`; none that is expected to fail, since what is left fails only now and then | None measured |
-| [K14](bug-k14-false-statements.md) | The documents made statements that were false or out of date | fixed | none; the documents were read against the code and this journal | None measured |
-| [K20](bug-k20-runs-of-losses-cost-air.md) | Where frames are lost in runs, traffic exceeds three times the message bytes | **open** | expected to fail: `HarshLinksTest.aHundredPhonesKeepWithinThreeTimesTheTalkIfFramesAreLostInRunsOfEight` | None, since nothing was changed |
-| [K21](bug-k21-long-rows-miss-ten-seconds.md) | Across six or more Bluetooth cells in a row, talk misses its 10 s | **open** | expected to fail: `HarshLinksTest.talkCrossesEightCellsInTime`, and `talkCrossesTenCellsInTime`, for which no fix exists | None, since the fix was undone |
-| [K22](bug-k22-unread-streams-fill-the-heap.md) | Streams that were not read could fill the home server's heap | fixed | `HomeListenerTest.shortFramesThatAPeerDoesNotReadTakeNoMoreMemoryThanLongOnes`, `HomeListenerTest.peersThatDoNotReadAreBoundedInSumAndOneThatReadsIsKept` | One more copy of each TLS record that is sent; while the bound is reached, an honest stream that has most unsent is closed too, and is dialled again |
-| [K23](bug-k23-marks-beyond-256-events.md) | A stock client's marks were wrong beyond its user's last 256 events | fixed | `StockGapTest.everyMarkComesOffInAGapHoweverMuchItsAuthorHasSaidSince`, `StockGapTest.aNewLoginIsGivenTheMarkOfEveryMessageThatHasNotLeft` | After a gap, a client that may hold a mark in a room where its user has over 256 events takes one more sync for each 1,000 events there, and gets a redaction for each of the user's messages |
-| [K24](bug-k24-gateway-that-passes-nothing-on.md) | Phones on guest Wi-Fi do not route around a gateway that sends frames and passes nothing on | **partly fixed** | `FailingNeighbourTest.phonesOnGuestWifiTalkPastAGatewayThatSendsFramesAndNoEvents`, `BadgeCheckTest`, `NeighbourhoodTest.aGatewayThatHasFailedAChallengeIsNotReliedOnAfterARestartUntilItPassesOne`; expected to fail: `BadgeCheckTest.aPhoneThatOnlyReadsLooksBeyondAPeerThatPassesAndBringsNothingForAnHour` | In a silent venue, a question and an answer between each phone and each of its Wi-Fi peers every three minutes; on a channel that loses six tries in a row, a true gateway is taken for false for a minute; no change of format |
-| [K25](bug-k25-unseen-invitation-falls-with-a-venue-ban.md) | A ban from the venue withdraws the talk of a guest whose invitation the organiser had not seen | fixed | `KeepTest.aGuestsTalkOutlastsTheBanOfWhoeverInvitedHer` | None |
-| [K26](bug-k26-chain-comes-back-too-late.md) | A restored host forks a guest's chain that takes over 150 s to come back | **no fix exists** | expected to fail: `HostedTest.aChainThatTakesLongerThanTheBoundToComeBackIsNotForked` | None |
-| [K27](bug-k27-new-phone-posts-late.md) | Now and then a new phone takes over 20 s to post | **partly fixed** | `NewcomerTest.ninetyNineOfAHundredHaveThreeSecondsToSpare`, `everyNewcomerHasPostedWithinTwentySeconds`; expected to fail: `everyNewcomerHasPostedInTimeThoughFramesAreLostInRunsOfEight` | For its first 20 s, a new phone that is thousands of events behind sends every frame twice, on a lossy Bluetooth link with up to four neighbours |
-| [K28](bug-k28-access-point-races-with-the-radios.md) | `GuestWifiIT` failed now and then, because its access point did not start | fixed | `GuestWifiIT`; no test forces the race | None |
-| [K29](bug-k29-closing-wake-locks-can-deadlock.md) | `TwoPhonesTest` could hang for ever as a phone stopped | fixed | `WakeLocksTest.closingKeepsNoRadioWaitingWhileItCallsTheContext` | None |
-| [K30](bug-k30-moving-test-races-two-messages.md) | `MovingIT` could fail by a race between two of its messages | fixed | `MovingIT.aBanWaitsForTheMessagesThatTheModeratorHasSeen` | None |
-| [M1](bug-m1-headers-exhaust-memory.md) | A stranger killed the home server with 42 MiB of empty headers | fixed | `HttpLimitsTest.headersAndTrailersAreBoundedInNumber`, `BoundedBodyTest` | A request may have 64 headers, and 64 of its query parameters are read; a connection is read 8 KiB at a time |
-| [M3](bug-m3-push-rules-hold-the-node.md) | One sync with lawful push rules froze a host for 85 s | fixed | `RequestCostTest.roomsThatAreCostlyToCountTakeATurnOfTheNodeEachAndAreAllCounted` | A sync that counts many rooms takes several turns of the node; with over four rooms, a filtered timeline looks less far back in one sync |
-| [M4](bug-m4-combining-marks.md) | Messages of combining marks made every search freeze the node | fixed | `FoldingTest`, `SearchTest.stepsThatEndEarlyAmongLongMessagesSkipNone` | None measured |
-| [M5](bug-m5-refused-requests-leak.md) | Refused requests filled a host's memory | fixed | `RequestCostTest.aRefusedRequestForAnUnknownRoomLeavesNothingBehind`, `RequestCostTest.creationsThatAreNeverStoredAreForgotten` | None measured |
-| [M6](bug-m6-search-answer-too-large.md) | One search's answer could be 157 MB, and killed a phone | fixed | `SearchTest.resultsAndTheirContextsShareOnePageAndNoneIsLost` | A page of long results has fewer of them |
-| [M7](bug-m7-one-address.md) | Behind one NAT the home server turned away a quarter of the venue, and one stranger could lock out all of it | fixed | `HttpLimitsTest.aWholeVenueFitsBehindOneAddressAndSilentConnectionsDoNotShutItOut`, `HostingTest.aStrangerAtTheSameAddressCannotUseUpAnyonesSignIns` | A stranger can keep one more thread busy with signature checks |
-| [M8](bug-m8-stock-client-is-not-told-to-read-again.md) | A stock client is not told to read again, so banned spam stays and late messages are lost | fixed | `StockGapTest.aVenueBanTakesSpamOutOfASmallRoomOnABusyNode`, `aJoinSignedAfterAWipeHidesNoMessage`, `aMarkFromBeforeAWipeHidesNoMessage`, `aReadingOfOneRoomHoldsBackNoNewsOfAnother`, `aBotIsToldOfAnOldMessageThatWasWithdrawnInAGap`, and with the real clients `StockClientStoriesIT.losesTheSpamAndLearnsTheNameOfABusyRoomAfterItsNodeWasAway` | One more sync when a user comes back to a room; after a gap that held a sanction, one more for each 1,000 events of the room |
-| [M9, P11](bug-m9-p11-state-and-marks-wait-for-quiet.md) | After a gap, a busy room's state and marks never reach a stock client | fixed | `StockGapTest.aBusyRoomsStateAndMarksComeInTheSyncAfterTheReading`, and with the real clients `StockClientStoriesIT.losesTheSpamAndLearnsTheNameOfABusyRoomAfterItsNodeWasAway` | None beyond that of H9 |
-| [M10](bug-m10-late-mention-is-never-unread.md) | A late mention is never unread, and reading a late message makes old ones unread | fixed | `NotificationsTest.aLateMentionIsUnreadUntilAReceiptIsMadeAfterIt` | A receipt has one more field, `chat.harbor.arrival` |
-| [M11](bug-m11-kicked-user-reads-edits.md) | Whoever was kicked from a private room still read later edits | fixed | `FormerMemberTest` | None measured |
-| [M12](bug-m12-receipts-fill-account-data.md) | Read receipts fill a user's account data, and then blocking fails | fixed | `AccountTest.readMarkersMakeRoomForOneAnotherAndTakeNoneFromSettings` | A user's account data may be 96 KiB, where it was 32 |
-| [M13](bug-m13-poll-outlives-its-session.md) | A long poll outlived a revocation or a logout | fixed | `HostingTest.aLongPollGivesNothingAfterItsSessionHasEnded` | One more hash for each sync |
-| [M14 (R10)](bug-m14-r10-venue-ban-of-an-invitee.md) | A venue ban of an invited user is in no sync | fixed | `SyncTest.aVenueBanOfSomeoneWhoIsOnlyInvitedComesInASync` | None measured |
-| [M15](bug-m15-invalid-utf8-is-altered.md) | Invalid UTF-8 is confirmed and altered | fixed | `TextEncodingTest` | A body or a path that is not UTF-8 now gets 400 |
-| [M16](bug-m16-full-state-has-no-prev-batch.md) | A sync with `full_state` has no `prev_batch` | fixed | `SyncTest.aSyncWithTheFullStateSaysWhereTheHistoryOfAQuietRoomGoesOn` | None measured |
-| [M20](bug-m20-parsed-bodies-fill-the-heap.md) | A few guests' waiting requests filled a host's heap with parsed JSON | fixed | `InFlightLimitTest` | A guest with over 1 MiB of large requests under way is told to retry, and so are all when together they pass 1/128 of the heap |
-| [M40](bug-m40-token-outgrows-a-request.md) | After a restart, a stock client in hundreds of rooms could never sync again | fixed | `StockGapTest.aClientInHundredsOfRoomsCatchesUpWithATokenThatFitsInARequest` | A client catches up in 64 rooms at a time |
-| [M41](bug-m41-lost-disk-leaves-spam-and-marks.md) | After a lost disk, a stock client kept spam or a false mark, or missed a message | fixed | `StockGapTest.aBotIsToldOfAWithdrawnMessageThatReachesANewDiskAfterItsBan`, `aMarkComesOffAMessageThatANeighbourGivesBackToANewDisk`, `aCatchUpMissesNothingOnANewDiskThatHasTheSameEventsInAnotherOrder` | A client that has followed a lost disk costs one more query for each of its rooms in a sync, until it logs in again |
-| [M42](bug-m42-old-mark-stays.md) | A delivered message stayed marked "only on this device" in a busy room | fixed | `StockGapTest.aMarkComesOffInAGapHoweverMuchOthersHaveSaidSince`, `StockFaultsTest` | None measured |
-| [M43](bug-m43-forged-signatures.md) | A stranger's forged signatures took the node's time outside their link's share | fixed | `ForgedSignaturesTest` | A link brings about 250 events for each commit at most, so a large catch-up takes more commits; its speed was not measured |
-| [M50](bug-m50-sync-grows-with-its-rooms.md) | One long message in each of many rooms made a sync of tens of megabytes | fixed | `SyncSizeTest` | Once the timelines of a sync have 2 MiB, a room whose last event is more than its share has an empty limited timeline, and a stock client catches up in more syncs |
-| [M51](bug-m51-guesses-lock-a-user-out.md) | A stranger at the same address could keep a user from signing in with a password | fixed | `HostingTest.aStrangerAtTheSameAddressCannotUseUpAnyonesSignIns` | A password can be guessed at the full rate of requests, as a token always could |
-| [M52](bug-m52-forged-token-reads-every-room.md) | A made-up number in a sync token cost a query for each room of the venue, for each room of the user | fixed | `QueryPlanTest.arrivalNumbersAreReadOnceHoweverManyAreLookedFor`, `StoreContract.arrivalNumbersComeAndGoWithTheirEventsWhileTheStoreIsOpen` | 8 to 10 bytes of memory for each event, and one pass over an index, on a node that serves a stock client |
-| [M53](bug-m53-bot-misses-a-returned-message.md) | A bot never heard a message that was rejected as it came, and accepted during a gap | fixed | `StockGapTest.aBotHearsAMessageWhoseBanLosesToADemotionInAGap`, `StockGapTest.aBotHearsAMessageThatWasRejectedAsItCameAndIsAcceptedInAGap` | After a gap with a power event, the room is resolved again for each page of the search; a stock client's token has up to four more numbers; a bot may be given a message twice after an overdraft, or after four gaps within one catch-up |
-| [M54 (K10)](bug-m54-keys-with-one-tag.md) | One badge could make each forged event cost 500 signature checks | fixed | `SharedTagTest` | A new rule, so nodes must be upgraded together: a badge with five different keys under one device tag is overdrawn |
-| [M55](bug-m55-tls-key-updates.md) | A stranger's TLS key updates filled a host's heap and held its network thread | fixed | `HttpsTest.aClientIsServedButCannotUpdateItsKeysOrShakeHandsWithoutEnd`, `HomeListenerTest.aPeerThatKeepsUpdatingItsKeysIsDropped`, `TlsRecordLimitTest` | HTTPS is TLS 1.2 only, so a new connection takes one more round trip unless it resumes a session |
-| [M56](bug-m56-handshakes-on-the-home-link.md) | A stranger's handshakes on the home server's port for nodes ran on the thread of all its links | fixed | `HomeListenerTest.aHandshakeIsNotWorkedOutOnTheThreadThatServesAllLinks`, `HomeListenerTest.aCostlyKeyExchangeIsRefused` | One more thread while handshakes go on; P-521 is refused on that port too |
-| [M57](bug-m57-orphans-are-checked-at-once.md) | Thousands of forged events could wait for one enrolment, and were then all checked in one turn | fixed | `OrphansTest` | None measured |
-| [M58](bug-m58-marks-outgrow-a-request.md) | Unsent messages in hundreds of rooms made a stock client's token too long for a request | fixed | `StockGapTest.aClientWithUnsentMessagesInHundredsOfRoomsKeepsAShortTokenAndLosesItsMarksInTheEnd`, `StockGapTest.theLongestTokenFitsInARequestBesideTheLargestFilter` | A request's line may be 12 KiB, not 8; a client that is due to read over 128 rooms again reads all of its rooms |
-| [M59](bug-m59-proof-restarts-with-each-connection.md) | Over connections that kept breaking, the proof of an overdraft could still fail for ever | fixed | `HeldUpTalkTest.soItDoesThoughNoStreamLastsLong` | None measured |
-| [M60](bug-m60-counting-without-rules.md) | A sync read all of a user's rooms in one turn, if their messages met no push rule | fixed | `RequestCostTest.soDoRoomsWhoseMessagesAreReadAndMeetNoRule` | A first sync of many busy rooms takes a few more turns of the node |
-| [M61](bug-m61-refused-group-is-never-joined.md) | A node that was once refused the multicast group never listened to it on that network | fixed | `LocalNetworkIT.aNodeListensOnceTheSystemLetsItJoinTheGroup` | None measured |
-| [M70](bug-m70-key-updates-by-redialling.md) | One badge could hold the home server's network thread by redialling with key updates | fixed | `HomeListenerTest.aBadgeThatKeepsRediallingWithRecordsThatCarryNoDataIsTurnedAway` | A badge that sends over 128 KB of such records gets no new stream until it has waited a second for each further kilobyte |
-| [M71](bug-m71-bans-tip-comes-in-a-gap.md) | A bot never heard the messages that a ban's tips brought back during a gap | fixed | `StockGapTest.aBotHearsTheMessagesThatABansTipsBringBackInAGap` | Each page of a stock client's catch-up looks up the tips of the room's bans, and of the venue's; after such a gap a bot may be given twice those of the subject's messages that the ban does not name |
-| [M72](bug-m72-key-updates-behind-finished.md) | Key updates in a handshake's last record were neither charged for nor refused | fixed | `HomeListenerTest.keyUpdatesInAHandshakesLastRecordAreNotWorkedOut` | A large frame that comes close behind a handshake is read only when that is over |
-| [M73](bug-m73-clock-set-right-in-two-steps.md) | A clock that was set right in two steps after a reboot stayed wrong for the order | fixed | `RoamingOrderTest.soItDoesIfItIsSetRightInTwoSteps` | None measured |
-| [M74](bug-m74-uplink-inside-the-halls-subnet.md) | `--lan` did not keep out an uplink whose subnet lay inside the hall's | fixed | `ScopeTest.anAddressOfTheHallsSubnetIsNotLocalIfANarrowerRouteLeadsToTheUplink` | With `--lan`, a route is looked up for addresses on the hall's own subnet too |
-| [M75](bug-m75-thiefs-script-with-the-true-tag.md) | A thief's script that bore the true ETag outlived its server | fixed | `worker.test.ts`, `SiteTest.soIsOneThatBearsTheTrueOnesTag` | Under HTTPS each opening of the app fetches it once in the background, about 85 KB; other pages and the QR reader are fetched whole each time |
-| [M76](bug-m76-thiefs-page-is-never-renewed.md) | A thief's page that the browser was told to keep is never renewed | **no fix exists** | expected to fail: `BrowserStorageIT.aPageThatAThiefToldTheBrowserToKeepGivesWayToTheTrueOne` | None |
-| [M80](bug-m80-reading-empties-threads.md) | One late message emptied every thread in matrix-js-sdk, and a restart made it throw | fixed | `StockSyncTest.aReadingsTokensCanBeConvertedForThreads` | A forward reading from a token takes one more request, for an empty last page; a backward page from an expired sync token starts at the room's end, where it was refused |
-| [M82](bug-m82-sdk-keeps-old-timelines.md) | With `timelineSupport`, matrix-js-sdk misplaces a late message, or never shows it | **partly fixed; the rest is the SDK's own fault** | `StockSyncTest.whatCameLateInAGapIsNotHiddenInTheEndOfTheRoom`; expected to fail: `SdkLimitsIT.withTimelinesALateMessageMovesToItsPlace` | After a gap that held a late message, or over 64 events of a room, any stock client shows those at the bottom for one sync, and is then told to read again |
-| [M83](bug-m83-withdrawn-state-stays.md) | A topic that a ban had withdrawn stayed in stock clients | fixed | `StockSyncTest.withdrawnStateThatNothingReplacesIsEmptied` | None measured |
-| [M84](bug-m84-gap-hides-talk-before-a-leave.md) | After a restart, a bot missed the messages of a room that its user had since left | fixed | `StockSyncTest.aGapHidesNothingThatCameBeforeTheUserLeft`, `soIsWhoeverDeclines`, `FormerMemberTest.anInvitationThatComesToNothingTakesNothingAwayAndShowsNothingNew`, `SdkGapsIT.whoeverDeclinesToComeBackIsShownWhatCameBeforeTheKick` | After a lost disk, a stock client is also given the rooms that its user has left, whole |
-| [M85](bug-m85-search-misses-other-alphabets.md) | Search missed words by their case or accents in several languages | fixed | `SearchTest.doesSoInOtherLanguages` | None measured |
-| [M86](bug-m86-sdk-ranks-edits-by-their-clocks.md) | matrix-js-sdk showed an older edit if that came from a device with a fast clock | fixed | `StockSyncTest.theLastEditHasTheLatestTimeWhateverItsClockSaid`, `inTheHistoryTheBundledEditOutranksTheOthers`, `editsThatComeTogetherRankAmongThemselves` | An edit's time can differ from its sender's clock in a stock client's sync, and in the copy that is bundled with its message; an edited message takes one more look-up |
-| [M87](bug-m87-bot-misses-messages-across-an-upgrade.md) | A bot missed late messages for good across an upgrade from schema 5 | fixed | `StockSyncTest.aTokenFromBeforeArrivalNumbersIsGivenAllThatItMayLack`, `OldHistoryContract.itsPlacedEventsGetArrivalNumbers` | The upgrade from schema 5 rewrites every event's row, and so needs free space for a copy of them; each stock client is then given its rooms whole once, so a bot hears old messages again |
-| [M88](bug-m88-sdk-keeps-a-deleted-reaction.md) | After a late message, a deleted reaction stays in matrix-js-sdk | **the SDK's own fault; edits no longer cause it** | expected to fail: `SdkLimitsIT.aReactionCanBeDeletedAfterAReading` | None, since nothing was changed |
-| [M89](bug-m89-sdk-ignores-a-second-edit.md) | After a reading, matrix-js-sdk did not show a further edit of an edited message | fixed | `StockSyncTest.aFurtherEditIsBundledOnceMoreAndNeedsNoReading`, and with the SDK `SdkGapsIT` and `SdkRacesIT` | One more sync after a further edit, or the deletion of one |
-| [M90](bug-m90-gzip-against-a-clients-wish.md) | A client that ruled gzip out was sent gzip | fixed | `HttpLimitsTest.butNotForOneThatRulesItOut` | None measured |
-| [M91](bug-m91-mark-stays-in-a-former-room.md) | A stock client kept "only on this device" on a message in a room that its user had left | fixed | `StockSyncTest.aMarkIsTakenOffInARoomThatItsAuthorHasLeft`, `StockGapTest.aMarkComesOffInAGapAfterItsAuthorHasLeftTheRoom`, `soItDoesAfterABan`, `SdkGapsIT.aMarkComesOffAfterABanAndARestart` | A sync lists such a room under `leave` once more |
-| [M92](bug-m92-sdk-misses-the-state-of-a-gap.md) | After a restart of its node, matrix-js-sdk missed the bans and topics of the gap | fixed | `StockSyncTest.stateThatAClientMayHaveJustReadIsGivenAsStateToo` | Just after a reading or a gap, a stock client is given each change of state twice in one sync, in `state` and in `timeline` |
-| [M93](bug-m93-replay-sets-the-state-back.md) | A repeated timeline set matrix-js-sdk's state back | fixed | `StockSyncTest.whoeverIsBannedIsNotGivenTheirJoinAgainAfterARestart`, `theStateIsGivenOnceMoreAfterATimelineThatMayHaveSetItBack` | After a catch-up in which one piece of state changed twice, a stock client is given the room's state, without first joins, in one more sync; the SDK can show the older state until then |
-| [M100](bug-m100-failed-request-is-closed-in-silence.md) | A request that failed could be closed with no answer and nothing in the log | fixed | `ConnectionTest`; no test forces the race | None measured |
-| [N1](bug-n1-thin-line-never-catches-up.md) | On a thin internet line, a gateway that was behind never caught up | fixed | `UnevenLinksTest.aGatewayCatchesUpOverASlowLine` | A stalled stream is given up after 4.5 s and four round trips, which is 12.5 s at a round trip of 2 s, and the former 6.5 s up to 0.5 s; after 24.5 s if no pong has come yet. Frames on streams have at most 4,000 bytes, not 16,000 |
-| [N2 (T4)](bug-n2-t4-long-round-trip-never-connects.md) | At a round trip of 2.6 s, or of 2 s with TLS 1.2, the home server was never reached | fixed | `HomeDiallerTest.aSlowAttemptSucceedsAfterTheNextHasBegunAndEndsIt`, `HomeListenerTest.aHandshakeMayTakeLongerThanTheLongestRoundTrip`, `BluetoothTest.aDialThatConnectsLateStillHasTimeForItsGreeting`, `UnevenLinksTest.aGatewayCatchesUpOverASlowLine` | Up to six attempts at once for each address, where there was one; "no answer" is logged after 30 s, not 5 s; a caller that has begun a handshake may hold it for 20 s, not 5 s, with the same bound of 500 at once |
-| [N4](bug-n4-takeover-leaves-locks.md) | A standby could take over and then never write | fixed | `LeaseTest.norIfTheLeaseRunsOutInTheMiddleOfItsClaim` | None measured |
-| [N5](bug-n5-failed-first-start.md) | One failed first start left a lone gateway catching up for ever | fixed | `DataFolderTest.aNewKeyHasNotRunUntilANodeSaysSoHoweverOftenItsFolderIsOpened`, `BoundedWaitTest.aWipedNodeThatNobodyEverJoinsBansAfterAMinute` | None measured |
-| [N6](bug-n6-restarted-gateway-mutes-guests.md) | A restarted gateway refused its hosted guests for two minutes, or for as long as the internet came and went | fixed | `BoundedWaitTest.aLineThatComesAndGoesDoesNotRenewTheWaitOfARestartedGatewaysGuests` | None measured |
-| [N7](bug-n7-revoke-trusts-a-node-that-is-behind.md) | `venue revoke --history` trusted a node that was behind, and withdrew honest messages for good | fixed | `VenueCommandTest.aRevocationGoesOnlyByANodeThatIsUpToDate`, `VenueCommandTest.norByOneThatHasAGapInWhatTheBadgeWrote`, `DiskTest.aFullNodeIsNotTakenToHoldWhatItsNeighboursDo` | A revocation by a stopped or lone server needs `--force`; a running node rewrites one byte every 10 s |
-| [N8](bug-n8-answer-from-another-address.md) | A gateway that is asked at its second address is never reached | fixed | `NeighbourhoodTest.aGatewayThatIsAskedAtItsSecondAddressAndAnswersFromItsFirstIsAPeer` | None measured |
-| [N9](bug-n9-two-people-get-one-badge.md) | `venue make` gave one person another's badge | fixed | `VenueMakeTest.whoeverLosesABadgeDoesNotGetThatOfSomeoneWhoSharedTheirEmail`, `VenueMakeTest.anotherNameUnderAnEmailKeepsTheBadgeOnlyIfItIsACorrection` | A name that is changed by more than its case, accents or punctuation gets a new badge |
-| [N10](bug-n10-home-server-leaves-its-balancer.md) | One gateway's failing line took the home server out of its balancer | fixed | `HealthTest.aHomeServerThatIsStillCatchingUpAfterAMinuteIsReadyForItsBalancer` | On the home server, an alarm for catching up must now use the status page or the metrics, and not `/health/ready` |
-| [N11](bug-n11-half-copied-events-stop-a-start.md) | A half-copied `venue.events` kept a gateway from starting again | fixed | `RolesIT.aHalfCopiedFileOfEventsDoesNotKeepANodeThatHasRoomsFromStarting` | None measured |
-| [N12](bug-n12-database-clock-set-back.md) | No home server came back if the database's clock was set back | fixed | `LeaseTest.aLeaseDoesNotOutlastTheSettingBackOfTheDatabasesClock` | Setting that clock back under a running holder may now cause one needless takeover |
-| [N13](bug-n13-export-shows-a-deleted-topic.md) | An export showed a topic that had been deleted | fixed | `ExportTest.aDeletedTopicIsLeftOut` | None measured |
-| [N14](bug-n14-backup-reports-false-damage.md) | A backup of a sound, busy node could say that its database was damaged | fixed | `SnapshotTest.aCopyThatTheWriterOvertakesIsNotTakenForDamage` | A backup reads the log, of 16 MB or so, a second time |
-| [N15](bug-n15-large-multicast-is-lost.md) | Where small multicast passes and large does not, nodes hardly catch up, although unicast works | fixed | `NeighbourhoodTest.whereOnlySmallMulticastPassesPhonesTurnToUnicast` | Protocol: a beacon may carry a size; one for each 4,000 bytes of large frames, or in 10 s if there are fewer |
-| [N20](bug-n20-corrected-clock-pushes-rooms-ahead.md) | A slow host whose clock was corrected put its rooms ahead by its whole error | fixed | `RoamingOrderTest.aSlowGatewayThatIsToldTheTimeAfterARestartDoesNotAddItToARoomsLead`, `aSlowClockThatIsSetRightWhileTheNodeIsOffPutsNoRoomAhead`, `theOldLeadDoesNotComeBackIfTheStoreMissesTheCorrection`, `aCorrectionIsNotAddedToAClockThatWasSetRightDuringAReboot` | `keys/order` is synced once a minute while a node's clock is corrected, or has a lead that nobody has confirmed |
-| [N21](bug-n21-stranger-puts-a-phones-time-back.md) | A false answer about the time could stay with a phone, and undo a gateway's correction | fixed | `RoamingOrderTest.aPhoneThatAStrangerHasPutBehindComesRightOnceOthersTalk`, `aMemberCannotMakeAGatewayForgetTheHomeServersCorrection`, `twoPhonesThatWereToldTheSameLieDoNotConfirmEachOther`, `aStrangerCannotMoveAGatewaysTimeNorPutAPhonesAhead`, `norCanHeAnswerAGatewaysPollInTheNamesOfOthers` | A node whose clock was corrected by a neighbour asks again when it hears a like clock, after 10 s at first and in the end every ten minutes |
-| [N22 (P23)](bug-n22-p23-refusal-after-a-freeze.md) | A recovering node refused someone who had already spoken again, after a freeze or a restart | fixed | `RecoveryTest.aWipedPhoneThatHasSpokenAgainIsNotRefusedAfterAFreeze`, `norAfterARestart`, `theGuestOfAWipedHostWhoHasSpokenIsNotRefusedAfterAFreeze` | One more note in the store while a node recovers |
-| [N30](bug-n30-lost-beacon-renews-a-bans-wait.md) | A lost beacon began a wiped moderator's minute of waiting anew | fixed | `RecoveryTest.aNeighbourThatSeemsGoneForAMomentDoesNotRenewTheWait`, `RecoveryTest.laterCatchUpRenewsTheWaitForAnEventOnlyIfItsHolderIsStillThere` | None measured |
-| [N50](bug-n50-old-store-bans-before-it-hears.md) | A node that knew its store to be old signed a ban before anything had come back | fixed | `RecoveryTest.evenIfTheBanIsAskedForBeforeAnyOfItHasComeBack`, `aNodeThatHasNeverMetAnyoneBansAtOnceAfterARestart` | A node that finds its store old refuses bans for its first minute alone, after each start until it has caught up |
-| [N51](bug-n51-clock-set-right-after-a-reboot.md) | A clock that a reboot had set back stayed wrong for the order after it was set right | fixed | `RoamingOrderTest.aClockThatARebootHasSetBackCountsOnceItIsSetRight` | One more record in `keys/order` after such a reboot |
-| [N52](bug-n52-slow-phone-stays-slow.md) | A phone with a slow clock stayed slow beside a gateway that knew the time | fixed | `RoamingOrderTest.aSlowPhoneBesideAGatewayFollowsWhatItsOwnerSaidElsewhere` | About 40 bytes for each user that such a phone polls; any node now answers a phone's poll |
-| [N53](bug-n53-fast-phone-stops-asking.md) | A fast phone that had signed anything did not ask other phones for the time | fixed | `RoamingOrderTest.aFastPhoneThatHasOnlyTakenANameStillAsksTheTimeOfOtherPhones`, and seed 5 of `CatchUpTest.catchUpDoesNotHoldUpLiveTalkWhicheverFramesAreLost` | A phone whose time nobody has confirmed asks three times, and then ever less, down to once in ten minutes; among four nodes or fewer on a slow radio, one more copy of an event that was lost twice |
-| [N54](bug-n54-snapshot-passes-for-a-restart.md) | A data folder that was put back without being copied passed for a plain restart | fixed | `RecoveryTest.aBanFromASnapshotThatWasRolledBackKeepsWhatSheHadSeen` | After any restart, as after a reboot, a ban, kick or demotion is refused while events from before the start keep coming, for 150 s at most |
-| [N55](bug-n55-false-listeners-keep-phones-apart.md) | Strangers who pose as listeners keep phones that depend on connections apart | **partly fixed** | `HostileNeighboursTest.norDoSix`, `norDoTwentyWhereMostPhonesOnlyRead`, `norDoThoseWhoComeBackUnderNewNamesBeforeTheyAreFoundOut`; expected to fail: `norDoSixWhoHoldBadges` | One question and answer on each connection that has long brought nothing; a phone that is cut off on a very poor channel may take true neighbours for strangers, and then dials by lot for half an hour; no change of format |
-| [N56](bug-n56-phones-never-learn-the-time.md) | A fast phone put its room ahead though it had neighbours with right clocks | fixed | `RoamingOrderTest.aFastPhoneAmongSilentPhonesThatNobodyHasToldTheTimeIsPutRight`, `aFastPhoneThatHasLongAskedInVainAsksAgainWhenItMeetsSomebodyNew`, `phonesThatMisledAnOfflineGatewayAreOverruledOnceItHasBeenOnline`, `soAreTheyAndThatGatewayByAnotherThatHasBeenOnline`, `aPhoneAsksAnOfflineGatewayOnceAMinuteAndStopsWhenItHasBeenOnline` | About 40 bytes for each user that an unconfirmed phone polls when it is asked for the time; such a phone asks three more times for each new neighbour; each phone polls one gateway after its time is confirmed, about 40 bytes, which the lab's prepared phones do not, so its figures leave that out; a node whose time is provisional repeats that poll once a minute at each gateway whose time is too; protocol: a poll's answer has a third standing, which earlier builds take for a malformed frame, so all nodes must be upgraded together |
-| [N57](bug-n57-new-phones-cost-more-air.md) | A quiet hall of phones that have just started takes more than three times the message bytes | **open** | expected to fail: `OpenBugsTest.aQuietHallOfPhonesThatHaveJustStartedSendsAtMostThreeTimesTheMessageBytes` | None, since nothing was changed |
-| [N70](bug-n70-salvage-leaves-out-intact-messages.md) | A salvage left out confirmed messages that the damage had not hit | fixed | `SalvageTest.aPageThatMisdescribesItselfLosesNoRow`, `aConfirmedCommitOutlivesTheEndOfTheLog`, `aConfirmedCommitOutlivesTheHeaderOfAnyOfItsFrames` and `aLogWithoutItsFileGivesWhatItHolds` | A salvage searches every byte of every page, and not only the rows that a page lists |
-| [N71](bug-n71-backup-of-a-damaged-store.md) | `backup` and `restore` accepted a damaged store | fixed | `BackupTest.aStoreWithADamagedRowIsNotBackedUp` | Both read every event once more. An earlier backup with such damage is now refused: unzip it, and give `restore` its `store` folder to get the events |
-| [N72](bug-n72-damaged-name-in-a-backup.md) | A backup with a damaged name in its directory was restored without that key | fixed | `BackupTest.damageToTheDirectoryOfABackupIsReportedOrHarmless` | `restore` inflates the file twice |
-| [N73](bug-n73-failed-backup-leaves-a-draft.md) | A backup that filled the disk left its draft there for good | fixed | `DataFolderTest.aWriteThatFailsLeavesNoDraftBehind` | None |
-| [N74](bug-n74-finding-damage-changed-the-files.md) | A node that found damage rewrote its database and deleted its log | fixed | `DamagedFileContract.damageThatIsFoundAfterAKillChangesNoFile`, on the desktop and on Android | After a kill, the checkpoint delays the first write and not the start |
-| [N75](bug-n75-damaged-index-under-a-running-node.md) | A flipped bit in an index silently hid messages from a running node | fixed | `DamagedIndexContract`, `DamagedIndexTest` | [The indexes are in memory](indexes-in-memory.md) |
-| [N80](bug-n80-full-postgres-claims-room.md) | A home server whose PostgreSQL disk was full said that it had room, and a revocation by it withdrew honest messages | fixed | `PostgresStoreTest.aNoteThatFitsIsNotTakenForRoomForEvents` | While its database is full, a home server tries to make and drop a small table once a second |
-| [N81](bug-n81-long-migration-loses-its-lease.md) | A large PostgreSQL store could not be upgraded from schema 5 | fixed | `SavedStoresTest.inPostgresALongMigrationKeepsItsLease` | None measured |
-| [N82](bug-n82-waiting-events-starve-claims.md) | Sixteen waiting events from one browser kept other guests' messages marked as unsent | fixed | `ReceiptsTest.laterEventsThatWaitForEverDoNotKeepAnEarlierOneFromBeingClaimed` | None measured |
-| [N83](bug-n83-export-from-a-standby-gives-no-warning.md) | An export from a standby's folder did not say that the home server was behind | fixed | `ExportTest.soDoesAStoreThatHasYetToGetItsHistoryBack` | An export from PostgreSQL always has a warning unless that folder's server is running and in charge |
-| [N90](bug-n90-large-datagrams-are-dropped.md) | On Wi-Fi that drops large packets, a long message and its sender's later ones never arrive | fixed | `NeighbourhoodTest.largeFramesReachAPeerOverAPathThatDropsLargeDatagrams`, `lossIsNotTakenForALimitAndALimitThatHasGoneIsForgotten` | Protocol: two new kinds of packet, which older nodes ignore, so both ends need the fix. 40 bytes in 10 s for each peer that is sent large frames, and one padded datagram if the largest was lost. The lab does not count these, since its MTU is known. Behind a limit, a frame is lost with any of its two or three fragments |
-| [N91](bug-n91-own-multicast-stops.md) | When one node's multicast stops being forwarded, its messages wait for minutes although unicast works | fixed | `NeighbourhoodTest.aNodeWhoseMulticastStopsBeingForwardedGetsAPeerOnceItTalks`, `whereMulticastWorksTalkersCheckItCheaplyAndMakeNoPeers` | An ask and its answer, 124 bytes, every 10 s for each gateway that keeps multicasting, and about every 5 s for all such phones together, in a venue whose gateways' addresses are configured |
-| [N92](bug-n92-venue-make-loses-to-the-app.md) | `venue make` fails to change a topic that was set in the app after a promotion | fixed | `VenueMakeTest.aTopicFromTheFileReplacesOneFromTheAppButARerunDoesNot`, `soItDoesWithNoNodeAtHand`; `SettingsTest` | None: the repeated settings are gone |
-| [N93](bug-n93-own-multicast-stops-without-addresses.md) | Where no address is configured, a node is slow to learn that its own multicast has stopped being forwarded | fixed | `NeighbourhoodTest.soItDoesWhereNobodyIsGivenAnAddress`, `BadgeCheckTest.theLinkIsToldOnlyWhileAReceiptFailsToCome` | An ask and its answer, 124 bytes, every 10 s at most, and only while a receipt is overdue |
-| [N100](bug-n100-no-receipt-for-uploads.md) | A message that reached the home server by an upload or an import was never said to be there | fixed | `CustodyTest.theHomeServerSignsForAMessageHoweverItCameThere` | The home server's receipts, which are rationed as before, also cover its imports and its own guests' events |
-| [N101](bug-n101-salvage-strands-later-messages.md) | A salvage said nothing of the intact messages behind a damaged one, and their texts were lost | fixed | `RestoreCommandTest` | None measured |
-| [N102](bug-n102-salvage-takes-a-refused-commit.md) | A salvage brought back messages that had been refused when a sync of the disk failed | fixed | `SalvageTest.theEndOfARefusedCommitStaysOut`, `noFlippedBitInAnyHeaderOfTheLogLosesAMessage`, `norDoesAHeaderThatIsOverwritten` | A salvage reads each frame once more, for its checksum |
-| [N103](bug-n103-unnamed-acts-are-overruled.md) | After more than 16 concurrent acts of moderators, a change of levels undid some that its author had seen | fixed | `SeniorityTest.aDemotionUndoesNoneOfManyConcurrentBansThatItsAuthorHadSeen`, `oneThatCannotIsRefusedUntilItCan`, `soIsADemotionOfAllTheirAuthors`, `aModeratorWhoForksHerChainStopsNoChangeAndCrowdsOutNobodysBan` | A change of levels that bears on more than 16 concurrent acts is refused, until a smaller change has been made for about every 16 too many |
-| [N104](bug-n104-misnumbered-frame-loses-a-long-message.md) | A salvage lost an intact long message if a frame of the log had a damaged page number | fixed | `SalvageTest.aLongMessageOutlivesAWrongNumberOnAnyOfItsFrames` | A salvage reads each frame once more |
-| [N113](bug-n113-desk-is-level-before-it-compares.md) | `venue revoke --history` trusted a server that had only just come back in touch | fixed | `RecoveryTest.aServerThatIsBackInTouchIsNotLevelBeforeItHasCompared` | The command refuses a server for up to a minute after it has been alone or asleep |
-| [N114](bug-n114-gateway-without-its-keys-forgets-the-count.md) | A gateway that had lost its keys with its disk said that it had caught up, and a ban there withdrew the rest | fixed | `RecoveryTest.aGatewayThatLostItsKeysTooGoesOnSayingThatItIsBehind`, `aNewGatewayIsBehindEvenIfItsCatchUpBeganBeforeAnyCount`, `aBanOnANewPhoneWaitsAQuarterOfAnHourForWhatTheHomeServerCounted` | Any new gateway whose internet fails amid its first catch-up may say that it is catching up until the internet returns; bans, kicks and demotions wait for up to 15 minutes there, and on a new phone that is cut off in the same way |
-| [N115](bug-n115-wrong-clock-ends-a-bans-wait.md) | With a wrong clock, a restored moderator's ban did not wait for her catch-up | fixed | `RecoveryTest.aBanFromAnOldStoreKeepsWhatSheHadSeenWhateverTheClocksSay` | On a new or old store, a cut waits for any catch-up, and not only for events that are dated before the start |
-| [N116](bug-n116-named-history-with-a-fast-clock.md) | `venue make --history` silently left the app's topic where a gateway's clock was ahead | fixed | `VenueMakeTest.soItDoesIfANamedNodesClockIsAhead`, `anUnchangedFileRevertsNothingAtANodeThatGotTheAppsTopicFirst` | The history must be at hand in the run that changes the topic |
-| [N117](bug-n117-gateway-name-beyond-ascii.md) | A gateway with a letter beyond ASCII in its name could not run under systemd, or without a locale | fixed | `VenueMakeTest.aServersFolderHasAnAsciiNameThatIsItsOwn`, `aServersFolderThatAnEarlierBuildNamedIsKeptUpInAnyLocale` | Such a gateway's folder has a checksum in its name |
-| [N118](bug-n118-venue-make-spends-the-allowance.md) | `venue make` spent the founder's allowance on levels, and then refused to run | fixed | `VenueMakeTest.anyNumberOfRunsCanAddAnOrganiser`; `OfficialJoinTest` | The folder stops changing levels about a tenth sooner |
-| [N119](bug-n119-half-upgraded-venue.md) | In a half-upgraded venue, a change of levels stops the talk from upgraded nodes to the others | fixed | `RulesVersionTest` | None |
-| [N120](bug-n120-desk-off-the-wifi-is-level.md) | `venue revoke --history` trusted a server for two minutes after its Wi-Fi had gone | fixed | `VenueCommandTest.norByOneThatHasHeardNobodySinceTheCommandBegan`, `aRevocationSaysWhyAndNamesTheGatewaysThatAreNotHeard`, `HeardFileTest`; `RetirementTest.aKeepRestoresOnlyWhatALossAloneWithdrew` | The command takes 30 to 95 s, and keeps what the badge writes meanwhile. It can refuse a sound server whose neighbours are silent for a minute. A running node rewrites 8 bytes every 5 s |
-| [N121](bug-n121-restore-that-waits-gives-no-warning.md) | `export` and `backup` gave no warning while a restore waited to be taken in | fixed | `ExportTest.soDoesOneThatHasYetToTakeInARestore` | None |
-| [P2](bug-p2-kick-drops-earlier-messages.md) | A kick or a demotion dropped what its target had said earlier across a split | fixed | `KeepTest.whatAGatewayHadBeforeTheActStaysAndWhatCameAfterwardsDoesNot`, and `KicksTest` | A change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user |
-| [P4](bug-p4-order-across-hosts.md) | A guest who changed hosts had two messages reversed if any clock in the first hall was fast | **no fix exists** | `RoamingOrderTest`, `VenueMakeTest.theClockOfTheMachineThatMakesARoomDoesNotOrderWhatIsSaidInIt`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead`, `aSlowGatewayKeepsItsCorrectionThroughAPowerCutThatIsLongerThanItsError` | Format and protocol: an event's advance may be negative, and sync has five new items, so all nodes must be upgraded together; about 25 bytes after each start and on each new stream, 40 for each user that a gateway polls, and 40 for each room that is ahead, between hosts, every ten minutes; a host judges a room as soon as an event in it comes from the future; after a reboot, a node that nobody tells the time holds its sends for the full 9.5 s |
-| [P5 (Y7)](bug-p5-y7-full-neighbour-is-relied-on.md) | A gateway or home server with a full disk is still relied on, so phones that could reach each other do not | fixed | `FailingNeighbourTest` | Protocol: a new item, `Storage`; one more ping on Wi-Fi when a digest is due and the peer has been silent for 30 s |
-| [P7](bug-p7-stock-client-lacks-a-message-while-marked.md) | After a restart, a stock client lacks a message for as long as one of its own is unsent | fixed | `StockGapTest.anUnsentMessageHidesNoLateOneAfterARestart`, and the real clients' test of [H9](bug-h9-bot-misses-a-late-message.md) | None beyond that of H9 |
-| [P8](bug-p8-restored-message-loses-its-mark.md) | A host said "left this device" or "reached home" of an event that no other node could show | fixed | `BackupIT.aRestoredMessageThatNeverLeftItsNodeIsStillSaidNotToHave`, `BrowserKeyTest.anEventThatCameFromAnotherNodeAndStillWaitsIsNotSaidToHaveLeft` | A restore into a running node writes a second file, `restored-unsent.events` |
-| [P9](bug-p9-wifi-mesh-chatters.md) | On Wi-Fi with no multicast and no gateway, 100 phones chatter when silent, and miss the 1 s promise | **partly fixed** | `NeighbourhoodTest.aCrowdThatIsOneGroupHardlyChangesItsPeers`; expected to fail: `HarshLinksTest.aHundredPhonesOnWifiWithoutMulticastGetLongerMessagesInTime` | Protocol: an announcement's padding now holds numbers; two groups that heard each other's announcements but could not connect may take some minutes to join |
-| [P10](bug-p10-traffic-under-light-talk.md) | At one message a second or fewer, traffic on Wi-Fi exceeds three times the message bytes | **open** | `SparseTalkTest.aHundredPhonesOnWifiKeepWithinThreeTimesTheTalkAtTwoMessagesASecond`; expected to fail: `SparseTalkTest.aHundredPhonesOnWifiKeepWithinThreeTimesTheTalkAtOneMessageInFiveSeconds` | None measured |
-| [P20](bug-p20-move-takes-over-six-seconds.md) | A page could take 6.5 s to leave a dead host, and 6 s is promised | fixed | `roaming.test.ts`: "a gateway that loses power … is left within 6 s" | A visible page probes its host every 2 s, and not every 3 s |
-| [P21](bug-p21-waiting-event-called-home.md) | The home server said "reached home" of a browser's event that it could not show | fixed | `CustodyTest.anUploadHasNotReachedHomeWhileItWaitsThereForItsNeeds` | None measured |
-| [P22](bug-p22-restored-host-forgets-its-correction.md) | A host that was restored from a backup forgot that its clock was wrong | fixed | `RoamingOrderTest.aGatewayThatIsRestoredFromABackupKeepsItsCorrection`, `RecoveryTest.aRestoredHostThatIsAloneHasANewGuestWaitAsItsOwnUserDoes` | One more note in the store; at a restored host that is alone, a new guest waits for the same minute as the others |
-| [P24](bug-p24-marks-dropped-after-a-reading.md) | After a restart, a stock client marked only the last of the unsent messages that it had read again | fixed | `StockGapTest.everyUnsentMessageThatIsReadAfterARestartIsMarked` | None measured |
-| [P25](bug-p25-ban-before-its-tip.md) | A ban that came before the last message that it kept withdrew the earlier ones until then | fixed | `PlacingTest.norDoesItMeanwhileWithdrawTheTalkThatLeadsToItsTip`, `aNodeThatIsBehindShowsAtEachStepJustWhatTheBanKeeps`, and `Promises.bansHideNothingMeanwhile` in `ConvergenceTest` | That of [R81](bug-r81-ban-is-inexact-until-its-tips-come.md) |
-| [P26](bug-p26-guests-fork-in-a-steady-catch-up.md) | A host with an old store forked its guests' chains while their events were still coming back | fixed | `HostedTest.itLastsLongerWhileWhatAnOldStoreLacksKeepsComingBack`, `butNotBeyondTheBound` | After an old store, a guest's first message in a room can be refused for 150 s instead of 60 |
-| [P30](bug-p30-restored-node-adds-a-slow-clocks-error.md) | A node that was restored from a backup added a slow sender's error to a room's clock | **no fix exists** | `LostRoomClockTest`; in `WrongClocksTest`, `norDoesAPhoneFromABackupSoTalkAcrossASplitStandsInTurn`, `itDoesNotFollowLastSpeakersWhoAreAllEquallySlow`, `norOneSlowSpeakersInARoomThatIsAhead` and those between them; expected to fail: `LostRoomClockTest.itDoesNotFollowSlowSpeakersWhomNobodyWithinReachHadOnTime` | Protocol: two new extensions, which earlier versions skip; about 80 bytes for each neighbour that is asked; after a restore, the first message in a room waits for the answer, which takes a second and a round trip, or eight round trips if none comes, within the usual bound; one more note in the store for a room with a doubtful event |
-| [P31](bug-p31-restored-alone-after-a-jump.md) | A node from a backup that stays alone can put new messages before their senders' earlier ones | **no fix exists** | `WrongClocksTest.itKeepsItsOrderThoughNobodyComesInThatMinute` (expected to fail) | None measured |
-| [P32](bug-p32-refusal-after-a-crash-at-a-confirmation.md) | A recovering node that crashed just as it confirmed a message refused its user again | fixed | `RecoveryTest.norAfterACrashJustAsItsMessageIsConfirmed` | None measured |
-| [P33](bug-p33-carried-message-is-called-unsent.md) | A message that a browser has carried to another host was called unsent there | fixed | `CustodyTest.aMessageThatABrowserHasCarriedIsNotSaidToBeOnlyOnItsNewHost` | None measured |
-| [P34](bug-p34-hall-falls-apart-behind-a-full-gateway.md) | On guest Wi-Fi, a hall whose only gateway is full can fall into islands for minutes | fixed | `FailingNeighbourTest.phonesOnGuestWifiTalkPastAGatewayThatIsWipedAndThenFull`; `HostileItemsTest.aTrueClaimStandsThoughThePeerAsksForItsOwnEvents` | None |
-| [P35](bug-p35-restore-calls-carried-messages-unsent.md) | After `harbor restore`, a message that was made on another node was called unsent | fixed | `BackupIT.aRestoredMessageThatABrowserHadCarriedToTheNodeIsNotCalledUnsent`, `norIsOneFromTheBackupOfAnotherNode` | A restore into a node's folder may write a third file, `restored-carried.events` |
-| [P36](bug-p36-salvaged-message-is-said-to-have-left.md) | After a damaged store was salvaged, a host said "left this device" of a message that no other node had held | fixed | `BackupIT.messagesThatNeverLeftADamagedStoreAreGotOutOfIt`, `SalvageTest.theRecordsOfOwnEventsAreNeverSaidToBeWholeIfOneIsLost` | If the damage has hit the records of own events, the node counts other salvaged events as on their way until it has receipts for them |
-| [P37](bug-p37-gateway-forgets-what-the-home-server-has.md) | A gateway that had lost its disk said that it had caught up, though the home server had told it of far more | fixed | `RecoveryTest.aNewPhoneDoesNotMakeAWipedGatewayForgetWhatTheHomeServerHas`, and the five that follow it | One more note in the store during a recovery; a node that is cut off in that state says that it is catching up until it can prove that it has the rest, which in a busy venue takes the internet, and after a lost disk its bans wait for 15 minutes, as they do when it is alone |
-| [P38](bug-p38-slow-talk-keeps-a-restored-node-catching-up.md) | A restored node said that it was catching up for as long as people with a slow clock talked | fixed | `LostRoomClockTest.slowClocksThatGoOnTalkingDoNotKeepItCatchingUp` | A doubt that arises over a minute after a room's clock was found to be lost no longer makes messages wait |
-| [P39](bug-p39-salvage-trusts-a-broken-log.md) | After one bad sector in the log, a salvaged message was still said to have left | fixed | `SalvageTest.norIfASectorOfTheLogIsLost` | As for [P36](bug-p36-salvaged-message-is-said-to-have-left.md), also where the log is broken |
-| [P40](bug-p40-imported-message-is-said-to-have-left.md) | A message that came back in `venue.events` was said to have left | fixed | `CustodyTest.aMessageThatCameInTheVenuesFileHasNotLeftUntilANodeSaysSo` | One note in the store for each post that is imported |
-| [P41](bug-p41-salvage-into-another-node.md) | A salvage into another node called a delivered message unsent | fixed | `BackupIT.norIsOneFromTheBackupOfAnotherNode`, `aGuestsUnsentMessageIsMarkedAgainIfTheStoreIsTheGatewaysOwn` | One small file in the store's folder |
-| [P46](bug-p46-full-node-says-only-on-this-device.md) | A full node says "only on this device" of messages that have left | fixed | `CustodyTest.aFullNodeSaysThatAMessageHasLeftOnceItHas`, and the two that follow it | One byte in `keys/order` for each event at the peak of what was unsent |
-| [R1 (M2)](bug-r1-m2-invitation-to-no-room.md) | An invitation to something that is no room stopped nodes, and broke the invitee's sync for good | fixed | `VoidRoomTest.anInvitationToWhatIsNoRoomCostsTheInviteeNothing`, `ReadersTest` | None measured |
-| [R3](bug-r3-proof-of-an-overdraft-fails.md) | The proof of an overdraft could fail for ever, so that two nodes differed for good | fixed | `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughItHoldsAnEventWithTheHintOfOneInTheProof`, `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughNobodyElseHoldsItsEventWithThatHint` | Every fourth pass over a proof sends its events, up to an allowance, where the others send only their hints |
-| [R4](bug-r4-one-badge-holds-up-talk.md) | One badge could hold up everybody's talk on Bluetooth for 20 minutes | fixed | `HeldUpTalkTest.talkIsNotHeldUpByAFloodThatEndsInTheFarFuture` and the three cases after it, `PlacingTest.aBanDoesNotWaitForWhatItsCutKeeps`, `FarTimesTest` | A change of protocol; an author who must pass a hostile far event signs one more event of about 115 bytes, and names up to 12 ids; 12 hostile badges can take a room's last time, where it took 13 and all their allowances |
-| [R7 (W5)](bug-r7-w5-forged-urgent-announcements.md) | A room's moderator, or a revoked organiser's badge, could forge urgent announcements and the address on door signs | fixed | `AnnouncementsTest.inAnOrganisersRoomOnlyAnOrganiserSpeaksForTheVenue`, `ModerationTest.aSessionsModeratorCannotTurnItIntoTheAnnouncements`, `ModerationTest.anOrganisersRoomStaysOfficialOnlyIfTheRevocationKeepsIt` | A change of protocol: in an organiser's room, an attendee can no longer give five settings or make a pin urgent, whatever their level |
-| [R9](bug-r9-seventeen-chains.md) | With 17 devices in a room, a kick or a ban withdrew all that its subject had said | fixed | `LimitsTest.aRemovalKeepsWhatTheModeratorHadSeenOfAHundredDevices`, `LimitsTest.aThousandForksCostTheModeratorLittleAndHideNeitherTheJoinNorAnotherDevice` | Banning a subject with over 125 chains takes a 32nd of what an attendee may still sign, where it took a 120th |
-| [R20](bug-r20-what-an-overdraft-still-voids.md) | An overdraft still undoes those of its own badge's deletions and bans that nobody retains | **partly fixed** | `KeepTest.aModeratorCannotUndoHerBanAndHerDeletionByOverdrawing`; with no home server, `RetentionTest.aModeratorWhomNobodyHasRemovedCannotUndoHerOwnDeletion` and `threeFloodersCannotExceedTheBudgetOfTheModeratorWhoBannedThem` (both expected to fail) | None measured |
-| [R21](bug-r21-limits-of-32.md) | Whoever was removed or demoted 33 times lost what they had said before the first | fixed | `LimitsTest.talkAndGuestsSurviveAnyNumberOfKicksThatHadSeenThem`, `LimitsTest.talkSurvivesAnyNumberOfDemotionsThatHadSeenIt` | None measured |
-| [R40](bug-r40-raised-default-is-not-granted.md) | A user whose entry was removed while the default level was raised elsewhere could not use the new default | fixed | `ConcurrentLevelsTest.whoeverLosesAnEntryWhileTheDefaultIsRaisedCanUseTheNewDefault` and the five cases after it; `HonestAuthor.hasLevelFor` in every random history | A change of protocol; such a user's events name two more ids |
-| [R60](bug-r60-two-overdrafts-void-a-kicks-cut.md) | A kicked inviter and the moderator who kicked him could erase his guest's talk by both overdrawing | fixed | `RetentionTest.aKickStillKeepsAnInvitationOnceItsAuthorAndItsSubjectHaveBothOverdrawn` | A kick or a demotion of someone who has invited, deleted or moderated has more tips, of 20 bytes each, as a ban has |
-| [R61](bug-r61-overruled-change-unmutes.md) | A change of levels that built on an overruled one could undo somebody else's demotion | fixed | `ConcurrentLevelsTest.aChangeThatBuildsOnAnOverruledOneUnmutesNobody` | None measured |
-| [R62](bug-r62-old-right-with-a-new-level.md) | A user could pair a new level with a right as it was before a raise | fixed | `ConcurrentLevelsTest.aNewModeratorCannotNameTheLevelsFromBeforeARightWasRaised` | None measured |
-| [R63](bug-r63-demotion-hidden-behind-another.md) | A demoted admin could use his old level by hiding the demotion behind one of his own | fixed | `ConcurrentLevelsTest.aDemotedAdminCannotHideHisDemotionBehindOneOfHisOwn` | None measured |
-| [R64](bug-r64-retained-events-reset-a-room.md) | Two hostile badges could make every node read a large room again, thousands of times | fixed | `RetentionTest.messagesThatAnAccompliceRetainsOneByOneDoNotEachResetTheRoom` and the two cases after it; `OverdraftTest` checks that readers hear of every verdict that changes | About 40 bytes of memory for each event that is judged without an overdrawn badge's event |
-| [R65](bug-r65-second-badge-on-one-device.md) | Two nodes could differ on a venue's setting if its device was enrolled with two badges | fixed | `AnnouncementsTest.aSettingCountsOnceItsDeviceIsAlsoEnrolledWithAnOrganisersBadge` | None measured |
-| [R66](bug-r66-restore-drops-retained-events.md) | A restore into a node dropped the events of an overdrawn badge that others rely on | fixed | `ImporterTest.aGuestsTalkIsRestoredThoughHerInvitersFloodComesBeforeHerInvitation` | An import offers each event of an overdrawn badge twice |
-| [R67](bug-r67-upgrade-restores-undone-demotions.md) | An upgrade withdrew what someone did while an older Harbor had wrongly undone their demotion | fixed | `ConcurrentLevelsTest.whatAModeratorDidWhileAnOlderHarborHadUndoneHisDemotionStays`, `itStaysWhenACreatorWhoHasSeenNothingAddsAnAdmin`, `aNewDemotionBindsHimWhateverIsSignedInTheOlderForm` | Every new change of levels holds two tables (12 bytes more, and 2 to 5 for each listed user); a demotion that an older Harbor undid stays undone, as it was shown, until someone repeats it |
-| [R68](bug-r68-retention-can-fill-a-heap.md) | What many hostile badges retained for one another could fill a phone's heap | fixed | `RetentionTest.aRetainedEventThatACutKeepsTakesUnder80BytesOfMemory`, `anIdThatIsRetainedAndNeverSentTakesNoMore` | None measured; the bounds of `CostFuzzTest` are unchanged |
-| [R70](bug-r70-overdraft-voids-a-lowered-right.md) | An admin who had lowered a right could erase other people's messages by overdrawing | fixed | `RetentionTest.anAdminWhoLoweredTheRightToPostCannotEraseWhatWasThenSaid` | 20 bytes more in a post that names levels in `after`; schema 9, which changes no table and lists the citations again |
-| [R71](bug-r71-talk-waits-for-an-overdrafts-proof.md) | Two hostile badges, of which one overdraws, can make a room's talk wait for the proof of that overdraft | **open** | `AllowanceTest.talkDoesNotWaitForAnOverdraftThatAnAccompliceHasUsedToGoFar` (expected to fail) | None measured |
-| [R72](bug-r72-struck-raise-still-binds.md) | A raised right that had been struck still had honest users refused | fixed | `ConcurrentLevelsTest.aRaiseThatIsStruckDoesNotBindWhoeverWasPromotedOnTopOfIt` | A change of protocol |
-| [R80](bug-r80-one-overdraft-holds-up-talk.md) | One badge could lead a room's time far and then overdraw, and talk waited for the proof of that | fixed | `AllowanceTest.talkDoesNotWaitForTheOverdraftOfABadgeThatHadLedItFar` | 20 bytes more in a post that names time credits; no change of the rules |
-| [R81](bug-r81-ban-is-inexact-until-its-tips-come.md) | Until a ban's tips had come, backdated talk was shown, and a busy moderator's early deletions were not | fixed | `PlacingTest.aBanStopsBackdatedTalkBeforeItsTipHasCome` and the five cases after it, and `Promises.doesNotGetRoundABan`, which has no exception again | A ban takes 20 bytes for each event of its subject, up to 2.6 kB. An attendee's allowance then holds 103 bans of users with 20 messages, or 60 of users with 300; an organiser's holds about 265 of the latter. No format changes |
-| [R82](bug-r82-level-lost-without-a-demotion.md) | A change of levels could lower a user without demoting them, so they kept powers that the levels did not list | fixed | `ConcurrentLevelsTest.aFalseBaseTakesNoLevelAwayWithoutADemotion` and the three cases after it, and `Promises.isTakenAwayOnlyByADemotion` in `ConvergenceTest` | A change of protocol: of two promotions of one user that were made at the same time, the higher holds, where the later did. Histories that `6803a93` wrote keep their verdicts |
-| [R83](bug-r83-ban-of-a-heavy-talker-hides-a-few-events.md) | A node that was far behind hid a few events of a banned heavy talker, and after a lost disk for good | **partly fixed** | `KeepTest.aCutWhoseLastTipIsLostForGoodIsMended`, `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesLittleOfThatMeanwhileAndNoneInTheEnd` | A change of protocol. The ban of someone with over 120 events waits for 10 bytes for each of them, 144 kB at most, and so does its author's later talk in that room. The times are below |
-| [R84](bug-r84-made-up-default-in-force.md) | A hostile admin could put levels in force that nobody could use | fixed | `ConcurrentLevelsTest.theOlderFormPutsNoMadeUpDefaultInForceThatNobodyCouldCite` | A change of protocol that only a modified client can meet. Histories that `6803a93` wrote keep their verdicts |
-| [R85](bug-r85-talk-goes-behind-a-backlog.md) | Talk that came just after a ban, or in a burst, waited for the whole of a backlog | fixed | `HeldUpTalkTest.aModeratorsTalkDoesNotGoBehindABacklogForTheSizeOfHerBan`, `norDoesTheLastOfADozenMessagesThatComeAtOnce` | Such talk ends its parcel early, which takes a few more spare shares |
-| [R86](bug-r86-bans-tips-crowd-out-its-needs.md) | A browser's ban could wait at its next host, since its tips had crowded out its subject's join | fixed | `BrowserKeyTest.theManyTipsOfABanDoNotCrowdOutWhatItWaitsFor` | None |
-| [R87](bug-r87-upgrade-from-a-merging-build.md) | An upgrade from a build of schema 6 to 8 can undo one of two concurrent changes of levels | **no fix exists** | `ConcurrentLevelsTest.whatALaterBuildHadMergedInTheOlderFormStaysMerged` (expected to fail) | None |
-| [R88](bug-r88-moderators-talk-waits-after-several-bans.md) | After bans of heavy talkers, the moderator's next message waited for a whole backlog | fixed | `HeldUpTalkTest.norDoesAModeratorsAfterSheHasBannedSeveralHeavyTalkers`, `norIsItLeftOutBecauseTheBacklogHasFilledTheLine`, `aBanDoesNotWaitForABacklogThatEndsInItsSubjectsJoin` | A hostile badge can send 64 kB of bans at once as talk, where it could send 16 kB. Under such a flood, 90% of other talk took 5 s at most, where it took 2 to 5 s |
-| [R89](bug-r89-revocation-waits-for-a-lost-event.md) | A revocation did nothing on a node that lacked one of the events that it keeps | fixed | `VenueCommandTest.aRevocationBringsAlongWhatOnlyThatNodeHolds`, `HostingTest.soDoesOneWhoseRevocationKeepsAnEventThatTheHostLacks` | `venue.events` also holds those events that a revocation needs and that had not reached the home server, so it can hold talk of private rooms. No rule and no format changes |
-| [R90](bug-r90-kept-lists-hold-up-talk-on-a-stream.md) | A few bans of heavy talkers held up everybody's talk on a thin uplink | fixed | `HeldUpTalkTest.theListsOfSeveralBansCrossAThinUplinkOnceAndBehindTalk`, `aNewPhoneGetsTheListsThatTalkWaitsForOnceAndAheadOfTheBacklog` | A list that its asker has dropped is sent again only after 10 s. Once the levels have changed, a new phone waits for the lists of earlier bans for as long as its line takes to carry them |
-| [R100](bug-r100-digest-misses-deletions-and-revocations.md) | Two nodes gave the same state digest for different states | fixed | `VenueTest.theDigestTellsWhetherARevocationHasArrived`, `theDigestTellsWhetherTheTopicHasBeenDeleted` | The digest of a room with a deleted setting or a revoked member differs from that of an older build |
-| [R101](bug-r101-stream-serves-a-tour-behind-the-backlog.md) | On a thin uplink, a new phone that joined a room late waited over a minute for its newest talk | fixed | `HeldUpTalkTest.aNewPhoneThatJoinsLateGetsTheNewestTalkAheadOfTheBacklog` | None measured |
-| [R102](bug-r102-second-stream-to-the-home-server.md) | A busy node could open a second stream to the home server, and keep both | fixed | `HomeDiallerTest.aCallWhileAStreamIsOpenDoesNothing` | None measured |
-| [T1](bug-t1-longer-delay-stops-wifi.md) | When the delay of connections rose and stayed, messages took up to half an hour on an empty channel | fixed | `UnevenLinksTest.wifiWithoutMulticastGoesOnWhenItsDelayRisesAndStays`, `SharedChannelTest.delayThatIsNoQueueHoldsTheRateDownOnlyForAWhile` | A real queue that stands for 30 to 60 s although a node holds back is taken for the path, and that node then holds back less |
-| [T2](bug-t2-slow-wifi-never-connects.md) | On guest Wi-Fi with a long round trip, some phones never connect to their gateway | fixed | `NeighbourhoodTest.onASlowLinkEveryPhoneFindsItsGatewayAndFindsItAgainAfterARestart`, `NeighbourhoodTest.onASlowLinkPhonesThatOnlyAnnounceThemselvesJoinUp`, `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown` | Protocol: a spare flag in an answer now says that it declines a proposal; on a slow link a dead peer is noticed up to 30 s later, and a phone without a gateway keeps two peers instead of four |
-| [T3](bug-t3-burst-cuts-off-a-side-room.md) | Twenty busy seconds cut a side room off for fifteen minutes | fixed | `BusyVenueTest.aSideRoomIsNotCutOffWhenThePhoneInItsDoorwayTurnsToItsFeeder` | More connections while broadcasts are swamped |
-| [T5](bug-t5-backlog-jams-a-slow-uplink.md) | When the internet returned at 100 kbit/s, new talk waited for minutes behind the backlog | fixed | `UnevenLinksTest.newTalkDoesNotWaitBehindTheBacklogOfAThinLine` | Catch-up on a stream starts with 8,000 bytes and doubles each round trip, where it started at 4 Mbit/s; four pings for each window |
-| [T6](bug-t6-changeover-jams-the-gateway.md) | In `changeover`, announcements took 30 to 50 s to cross the gateway | fixed | `AcceptanceTest.theChangeoverKeepsItsPromisesForTheFloorAsAWhole` | Pockets get other rooms' joins later |
-| [T7](bug-t7-long-messages-overrun-broadcasts.md) | Long messages overran Android's broadcasts while connections stayed idle | fixed | `BusyVenueTest.longMessagesInThePhonesOwnRoomTakeTheConnections` | A copy for each phone while such talk lasts |
-| [T20](bug-t20-listing-not-shown-as-a-gap.md) | Under heavy talk, a phone that had heard a listing of events that it lacked did not say that it was catching up | fixed | `FedPhoneTest.inAFloodAListingOfWhatItLacksIsStillAGap` | Such a phone may say that it is catching up for events of rooms that it has not joined |
-| [W1](bug-w1-refused-after-a-move.md) | After a move between split halls, queued messages were refused for good, and the user's rooms vanished | fixed | `MovingIT.aReplyToWhatTheNextGatewayLacksGoesAfterTheHealWithNoTap`, `BrowserKeyTest.aHostThatLacksWhatTheUserHasSeenNeitherCutsNorRefusesForGood`, `aMessageCanTakeAPlaceThatWasKeptBeforeLaterOnes`, `roaming.test.ts`: "a reply keeps its quote and its place…", "a reply whose target never comes…", `outbox.test.ts` | The browser keeps the bytes of all its events; the client API gains `chat.harbor.at`; a reply that waited for its target is inserted late, like a message from across a split, so it can appear after its writer's later ones have; a reaction whose target is missing may come after later messages |
-| [W2](bug-w2-killed-browser-loses-outbox.md) | A message that the app called stored was lost if the browser was killed within a minute | fixed | `BrowserStorageIT.aKillThatLosesLocalStorageLosesNeitherTheKeyNorAMessage`, `outbox.test.ts` | One more synchronous disk write before the composer clears, and one read before the app opens |
-| [W3 (P1)](bug-w3-p1-lost-target-strands-messages.md) | A reaction or reply to a message that was lost with its gateway stranded all that the user wrote afterwards | fixed | `MovingIT.sheBringsAlongWhatSheReactedToAndWhatSheWroteBeforeSheSignedOut`, `BrowserKeyTest.aBrowserIsGivenAllThatMayBeLostWithItsHostAndBringsItToTheNext`, `aBrowserBringsAlongALongTalkThatItsHostHadFromAnotherNode`, `whatTheHomeServerHasAcknowledgedIsCarriedOnlyIfItIsNearAndNotDeleted`, `knowingAnIdIsNotEnoughToReadAnEventAmongNeeds`, `RandomFaultsIT` | The client API gains `needs`, `more_needs` and `POST /needs`; without a home server, a browser's first reply in a room can fetch much of that room, 256 events a request; a member's browser can be given a deleted text that has not reached the home server |
-| [W4](bug-w4-full-browser-refuses-nothing.md) | A browser that was out of storage refused nothing, lost the message, and stopped receiving | fixed | `BrowserStorageIT.onAFullDiskTheTextStaysInTheComposerAndReadingGoesOn`, `roaming.test.ts` | None measured |
-| [W6](bug-w6-other-host-signs-anything.md) | Whatever answered at a listed host's address could have the browser sign anything | fixed | `MovingIT.aDraftOfSomethingElseIsNotSigned`, `whatAHostSpoiltIsSentAgainInItsPlaceAndShownOnce`, `intents.test.ts`, `roaming.test.ts`: "a message that its host spoilt…", "a message that its host called safe…", `BrowserKeyTest.aCutNamesWhatTheModeratorHasSeenThoughTheHostHoldsMore`, `DraftsIT` | The app reads the event format, so a change to that format must be made in the app too; each event in the client API gains `chat.harbor.previous`, 67 bytes; a page that moves uploads each of its events once more; a message that is sent again leaves "Message deleted" wherever the first copy shows |
-| [W7](bug-w7-silent-gap.md) | One failed request left a silent gap in the open room | fixed | `UrgentIT.aGapInTheHistoryIsToldOfAndFilledAndKeepsNoDeletedBannerUp` | None measured |
-| [W8](bug-w8-corrected-urgent-sends-old-text.md) | A corrected urgent announcement went out with its old text, and an act that had "failed" was done later | fixed | `UrgentIT.aCorrectedAnnouncementGoesOutCorrectedAndASignedActIsNotSaidToHaveFailed`, `roaming.test.ts` | None measured |
-| [W9](bug-w9-deleted-urgent-stays.md) | A deleted urgent announcement stayed on the screen | fixed | `UrgentIT.aGapInTheHistoryIsToldOfAndFilledAndKeepsNoDeletedBannerUp` | One request for each banner, pin and quote on show after a limited sync |
-| [W10](bug-w10-sign-out-leaves-other-tabs.md) | Signing out left every other tab signed in | fixed | `BrowserStorageIT.signingOutInOneTabSignsOutTheOtherAndAnotherBadgeSaysWhomItReplaces` | None measured |
-| [W11](bug-w11-sign-out-orphans-messages.md) | After signing out and in, the browser could not bring back its own messages | fixed | `MovingIT.sheBringsAlongWhatSheReactedToAndWhatSheWroteBeforeSheSignedOut` | None measured |
-| [W12](bug-w12-pushed-clock-swaps-messages.md) | Any badge could make another attendee's messages swap | fixed | `roaming.test.ts`: "a draft that would come before her last message is not signed", "messages keep their order, and show once, though no host could reach the first one's time" | A message waits while its host can reach neither her last one nor its time; under such an attack, a message may be replaced by a copy, and leave "Message deleted" behind |
-| [W13](bug-w13-backdated-edit.md) | A backdated edit was hidden from the app, but shown by the node and the export | fixed | `session.test.ts`: "an edit counts even if a false clock puts it before its message" | None measured |
-| [W14](bug-w14-blocked-storage.md) | A browser that blocks site data got a blank page | fixed | `BrowserStorageIT.aBrowserThatBlocksSiteDataWorksAndSaysThatItKeepsNothing` | None measured |
-| [W20](bug-w20-lacking-called-withdrawn.md) | After a move, a message that the new host only lacked was shown as withdrawn | fixed | `session.test.ts`: "a message that the next node only lacks is not called withdrawn" | None measured |
-| [W40](bug-w40-host-chooses-the-levels.md) | A hostile host could turn any promotion or demotion into a grant of power to anyone | fixed | `intents.test.ts`: "levels that the host made up change nobody…", `BrowserKeyTest.aDraftOfNewLevelsListsThoseThatItReplaces`, `DraftsIT` | A change of levels that a browser signs holds two tables instead of one; if another change arrives between the reading and the draft, the page leaves that host and the admin must try again |
-| [W41](bug-w41-unreadable-draft-shuts-out-honest-hosts.md) | One draft from a hostile host could keep a browser from ever joining an honest one | fixed | `roaming.test.ts`: "a signed event that honest hosts cannot read…", "a need that is too large for honest hosts…" | None measured |
-| [W42](bug-w42-unreachable-time-silences-a-browser.md) | A hostile host's time could silence a browser in a room, or cost all its later messages their order | fixed | `roaming.test.ts`: "a time beyond what an event can hold is not signed", "messages keep their order, and show once…" | None measured |
-| [W43](bug-w43-fast-clock-moves-a-new-room.md) | A room that a browser made at a host with a fast clock took its order from that clock | fixed | `roaming.test.ts`: "a room that is made at a host with a fast clock…" | None measured |
-| [W44](bug-w44-stop-trying-races-a-try.md) | A message that its writer had stopped and taken back could still be sent | fixed | `outbox.test.ts`: "an entry is not given up while a try is under way…", "…while another tab's try is under way"; `roaming.test.ts`: "what is stopped in one tab is signed in no other…" | "Stop trying" takes effect only when the tries that are under way have been refused, or a minute after the tab that made one was closed |
-| [W50](bug-w50-quote-outlives-its-message.md) | A quote went on showing a withdrawn message that the page had not loaded | fixed | `ModerationIT.aQuoteOfAMessageThatIsNotLoadedGoesWhenThatIsWithdrawn` | None measured |
-| [W51](bug-w51-small-findings.md) | A private window gave no warning, an old key file was called lost, and an adapter that was switched off and on did not scan again | fixed | `MovingIT.aReplyToWhatTheNextGatewayLacksGoesAfterTheHealWithNoTap`, `VaultTest.aKeyFileOfTheFirstEventFormatIsCalledTooOldAndNotLost`, `BluezIT.theRadioKeepsToTheVectorsAndReachesAnOldPhoneOverGatt` | The warning about private windows is shown in every window, while a message is held up |
-| [W60](bug-w60-reply-placed-before-its-target.md) | A reply that was begun in one hall and sent in the next lost its quote, though the halls met again | fixed | `MovingIT.aReplyThatIsBegunInOneHallAndSentInTheNextKeepsItsQuote` | None measured |
-| [W61](bug-w61-join-lacks-a-deleted-need.md) | A browser's join was not given a deleted text that it needed, and stranded all that the user wrote afterwards | fixed | `BrowserKeyTest.aJoinBringsAlongADeletedTextThatItNeeds` | Anyone who may join a public room can be given a deleted text of it that has not reached the home server, as a member already could |
-| [W62](bug-w62-sent-again-after-a-sign-out.md) | A message that was sent again after a sign-out was shown twice | fixed | `MovingIT.whatIsSentAgainAfterASignOutIsShownOnce` | None measured |
-| [W63](bug-w63-two-tabs-swap-a-reply.md) | With two tabs, a reply could come after a message that was typed later | fixed | `roaming.test.ts`: "a reply that one tab puts aside keeps its place…" | Each reply makes one more write to the browser's storage |
-| [W64](bug-w64-probe-waits-for-other-hosts.md) | With the internet down, a page could still take over 6 s to leave a dead host | fixed | `roaming.test.ts`: "so is one that loses power while the page asks a silent one how fit it is" | None measured |
-| [W65](bug-w65-rejected-copy-deletes-the-original.md) | A hostile host at which the user chose "Send again" could have a message deleted and its copy rejected | fixed | `roaming.test.ts`: "a host that is asked for a copy cannot draft it before the time of the first" | None measured |
-| [W70](bug-w70-answer-ordered-before-what-was-seen.md) | After a change of hosts, the app's answer was ordered before the question that it had shown | fixed | "what she writes in … follows what she has seen, though its host lacks that", in `roaming.test.ts` | One number for each room in the browser's storage; a room that a fast clock has put ahead on one side of a split is put ahead on the other by a page that moves there and writes |
-| [W71](bug-w71-second-browser-keeps-a-stale-mark.md) | A second browser went on saying "Only on this gateway" of a message that had reached home | fixed | "a message is not said to be only on one node once another has shown it", in `session.test.ts` | None |
-| [W72](bug-w72-large-sync-never-ends-on-a-thin-line.md) | On a thin line, an open page stopped receiving once a large backlog had come | fixed | "a sync that takes 100 s on a thin line is read to its end", in `roaming.test.ts`; `HttpLimitsTest.aClientThatKeepsReadingIsNot`, `aLargeAnswerIsCompressedForAClientThatTakesThat` | A node compresses answers of 128 KiB or more; a slow reader can hold its response for longer, within the same bound on all of them together |
-| [W80](bug-w80-trickling-host-holds-a-page.md) | A host that trickled its answers kept a page from every other host | fixed | in `roaming.test.ts`, "a host that trickles its answer to a sign-in keeps the page from no other", "a host that trickles its fitness does not keep the page at an unfit one" and "a gateway that loses power 4 s into a large answer is left within 6 s" | While probes wait behind a large answer, a page sends one every 3 s, where it sent one every 5 s |
-| [W81](bug-w81-kill-brings-back-a-refusal.md) | A killed browser called a message "Not sent" that had been sent at a second try | fixed | "a kill does not bring back the refusal of what was sent at a second try", in `outbox.test.ts` | A message that was refused and then sent leaves its id in IndexedDB |
-| [W82](bug-w82-search-does-not-mark-what-it-found.md) | The app did not mark some words that a search had found | fixed | `search.test.ts` | None measured |
-| [W86](bug-w86-late-edit-misses-a-quote.md) | A pin or a quote kept the old text of a message that was edited or deleted across a split | fixed | `ModerationIT.andItChangesWhenAnEditComesLate` | None measured |
-| [W87](bug-w87-killed-browser-forgets-a-withdrawn-message.md) | After a killed browser, its user's withdrawn message vanished without a word | fixed | `roaming.test.ts`: "a browser that has lost its shelf still asks why a safe message is gone" | One request for each of the last 200 own messages that the loaded history lacks |
-| [W88](bug-w88-reload-forgets-what-a-ban-must-keep.md) | After a reload, a browser's ban withdrew messages that its moderator had seen | fixed | `MovingIT.itWaitsForThemAfterAReloadToo`, `intents.test.ts`: "what one page has shown is kept by a cut on the next…" | Up to 25 kB of the browser's storage for each room, and a few more tips in a cut |
-| [W89](bug-w89-signed-message-is-called-unsent.md) | A message that the app called "Not sent" could be discarded, and be published all the same | fixed | `MovingIT.aSignedMessageThatIsRejectedIsNotCalledUnsent` | Such a message has no *Edit* |
-| [X1](bug-x1-jitter-stalls-a-hall.md) | After some jitter or one early pong, or in a row of slow radios, a Bluetooth hall showed no new message for as long as the talk went on | fixed | `UnevenLinksTest.aRowOfSlowRadiosKeepsUpWithLongMessages`, `EarlyPongTest`, `PacerTest.jitterIsNotTakenForAQueue`, `SlowLaneTest.catchUpHasAShareHoweverMuchTalkWaits` | On a lane that is full, talk gives up to one frame in five to catch-up and one in eight to comparisons |
-| [X2](bug-x2-costly-frames.md) | A third of a second of multicast from a stranger froze every node for many minutes | fixed | `FrameCostTest`, `LinkQueueTest` | None measured; a datagram is dropped once its link has spent 3 s on other frames |
-| [X3](bug-x3-orders-outlive-their-peer.md) | A stranger killed a gateway or a phone by asking for events and leaving | fixed | `QueueLimitTest` | When the queues of all peers together pass a quarter of the heap, those with most waiting must ask again for some of it |
-| [X4](bug-x4-lan-confines-nothing.md) | `--lan` confines nothing, so whoever can route a packet to a node reads every room | fixed | `GatewaySocketsTest.aGatewayIsDeafToWhoeverAsksOnAnInterfaceThatItWasNotToldToUse`, `ScopeTest` | Availability: phones with public addresses on another subnet than their gateway's are refused until it is given `--lan-allow` |
-| [X5](bug-x5-false-counts-mute-guests.md) | One false count every 100 s silenced a restarted gateway's hosted guests for ten minutes | fixed | `BoundedWaitTest.norDoAStrangersFalseCounts` | None measured |
-| [X20](bug-x20-thin-wifi-collapses.md) | Thirty phones that shared 16 kbit/s of Wi-Fi without multicast filled it with upkeep, and messages never arrived | fixed | `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown`, `thoseThirtyPhonesSettleDownAfterTheirGatewayWasAway` | Where a round trip on Wi-Fi takes over 4 s, a small frame may wait for half of one, and a loss is repaired later; for ten minutes after a slow answer, a phone without a gateway keeps two peers instead of four, and finds them more slowly |
-| [X30](bug-x30-small-delay-starves-carried-rooms.md) | A little jitter, or a slightly longer path, starved the rooms that phones only carry for ten minutes or more | **partly open again** | expected to fail: `RateControllerTest.aDelayJustAboveTheAimDoesNotStarveBackfill` | See [one queue](one-queue.md) |
-| [X31](bug-x31-old-pushes-are-sent-again.md) | Two phones that lost sight of each other on Wi-Fi sent each other events of long ago again | fixed | `PartnerTest.aPushOfLongAgoIsNotSentAgainToAPeerThatHasForgottenItsNumber` | None measured |
-| [X32](bug-x32-slow-phones-all-become-hubs.md) | Phones that were short of processor time all became hubs, and kept each other too busy to recover | fixed | `OverrunTest`, `LinkQueueTest.itTellsOnceThatItHasDroppedFrames` | For 20 s after it has kept dropping broadcasts unread, a node takes no office, gives way to a hub of a greater name, and as a leaf may wait 20 s to send |
-| [X40](bug-x40-made-up-crowd-outlasts-its-forger.md) | A made-up crowd keeps two rooms apart for minutes after its forger has stopped | fixed | `BlockadeTest.twoRoomsThatTouchThroughSilentLeavesAgreeSoonAfterACrowdWasMadeUp`, `soTheyDoIfOnlyThoseTwoLeavesHeardItsForger` | A leaf that forgets true names by mistake sends more beacons until it has heard them again; by reckoning, forged repeats can make a crowd of 300 send three or four times its budget of beacons; no change of format |
-| [X41](bug-x41-two-venues-keep-each-other-catching-up.md) | Two venues on one Wi-Fi whose keys begin alike kept each other catching up | fixed | `OtherVenuesTest` | A new kind of packet on the local network, which older builds ignore. Only beside such a venue: a roll call every few seconds, and a beacon from each talking node every 5 s at most. A forger of addresses can cost a node its multicast to another for about two minutes at a time |
-| [Y1](bug-y1-busy-venue-never-repairs.md) | While the venue was busy, a missed message was never repaired | fixed | `BusyVenueTest.whatEachSideMissedComesWhileTheTalkGoesOn` | Three new wire items, which earlier versions skip; about 15 bytes a second for each phone under heavy talk; 4 bytes of memory for each event of a compared room |
-| [Y2](bug-y2-backlog-jams-the-floor.md) | When the talk eased, the withheld backlog jammed the floor | fixed | `BusyVenueTest.theBacklogOfOtherRoomsTakesOnlySpareAirAndComesInTheEnd` | In a crowd, rooms that a phone has not joined come at as little as 6,000 bytes a second for all radios in range, and the home server's receipts at 10,000, so both can lag by minutes or more |
-| [Y3](bug-y3-request-storm-on-guest-wifi.md) | On guest Wi-Fi the internet's return started a storm of requests | fixed | `FedPhoneTest.anEventThatIsLateDoesNotStartAComparisonOfEverything` | None measured |
-| [Y4](bug-y4-keynote-with-pockets.md) | The keynote collapsed on Android's radio with half the phones in pockets | fixed | `SchedulerTest.talkOvertakesARushInItsOwnRoomAndBringsWhatItNeeds`, `SchedulerTest.lateRepairsOfARushKeepToTheShareAndNewTalkDoesNot`, `CrowdedConnectionTest.requestsAreRepeatedOnlyOnceTheirAnswersHaveStopped` | After a rush in a crowd, pockets get it at a share of the air, which takes about four minutes with 190 phones |
-| [Y5](bug-y5-doorway-unnoticed.md) | Two rooms that touch through two silent people stay apart for ten minutes | fixed | `SparseTalkTest.twoRoomsThatTouchThroughTwoSilentPhonesJoinUp` | Format: two spare bits of the Bluetooth presence, whose version is now 3; a few more beacons where partitions touch |
-| [Y6](bug-y6-second-gateway-doubles-airtime.md) | A second gateway in a hall doubled the Bluetooth traffic | fixed | `BusyVenueTest.aSecondGatewayInAHallDoesNotDoubleItsBroadcasts` | None measured |
-| [Y20](bug-y20-row-of-phones-lags.md) | At the end of a row of Android phones, messages were minutes late under heavy talk | fixed | `ExtrasTest.messagesAreShownWhileTheTalkGoesOn` | None measured |
-| [Y21](bug-y21-carried-messages-are-late.md) | Under heavy talk, what a phone had carried for others was slow to leave it | fixed | `BusyVenueTest.aPhoneThatIsNoMemberHandsOverWhatItHasCarried`, `FedPhoneTest.whatAFormerChildSaidIsNamedToTheNextFeeder` | Four bytes for each event of a child's room, when a phone enters another basin |
-| [Y40](bug-y40-jitter-stalls-a-gateways-connections.md) | A second of jitter on Bluetooth connections made a gateway starve its hall | fixed | `StrainedConnectionsTest.aGatewayFeedsItsHallThoughTheDelayVariesByASecond`, `soItDoesForOtherCrowdsAndDelays`, `SharedChannelTest.soItDoesForOneWhoHasManyPeersWaiting` | A node whose delay has stood well above its aim for 15 s holds its backlog to 1,000 bytes a second until that ends, or proves to be the path |
-| [Y41](bug-y41-venue-events-compared-with-feeder-only.md) | Under heavy talk, revocations, new rooms and overdrafts were not compared with every neighbour | fixed | `RoomRoundsTest.aPeerThatIsNoChildIsGivenTheRevocationsAndNewRoomsThatItLacks`, `RoomRoundsTest.aPeerThatHasMissedAnOverdraftIsToldOfItsProof` | A node of an earlier version leaves the markers out of its sketch, and is told of them again in each round |
-| [Y42](bug-y42-forged-report-of-large-frames.md) | Six forged beacons turned a hall from multicast to unicast for five minutes | fixed | `NeighbourhoodTest.forgedReportsOfLargeFramesAreForgottenWithinTwoMinutes` | A network that really drops large multicast is tried again every minute, not every five; large frames are then lost, and repaired later, until one more report has come, which takes 10 s at most |
-| [Y43](bug-y43-forged-storage-claim-lasts.md) | One forged claim that a peer cannot store was believed for good | fixed | `HostileItemsTest.aForgedClaimThatAPeerCannotStoreLapses` | A peer that truly cannot store is relied on again, until its next repeat, if four or five repeats in a row are lost |
-| [Y50](bug-y50-small-crowd-falls-behind.md) | A small crowd fell ever further behind in the rooms that it only carried, on an idle channel | fixed | `BusyVenueTest.aSmallCrowdKeepsUpWithRoomsThatItOnlyCarries` | Below 96 radios, those rooms take up to a quarter of the channel, where they took a twentieth |
-| [Y51](bug-y51-old-events-spread-as-talk.md) | When forty phones walked back into a crowded hall, the talk stalled for minutes | fixed | `CrowdedConnectionTest` | In a dense crowd, a message that is already 15 s late travels on as catch-up. In `real-phones`, the p90 before the return rose from between 1.2 and 1.5 s to between 2.1 and 2.6 s. In the calm parts of `changeover` the p99 rose from 7 to 13 s |
-| [Y52](bug-y52-detours-outlast-heavy-talk.md) | Twenty busy seconds sent talk the long way round for 15 minutes | fixed | `BusyVenueTest.talkTakesTheShortWayRoundARingAgainSoonAfterABusySpell` | None measured |
-| [Y53](bug-y53-floor-jams-after-the-talk.md) | In `summit-floor` the air filled again 40 s after the talk ended, and a few phones were still cut off at the end | fixed | `BusyVenueTest.theAirDoesNotFillAgainWhenTheTalkEndsAndTheCrowdIsFarBehind`, `BusyVenueTest.aCrowdThatIsFarBehindReturnsToTheBroadcastsForATalkInWhichAllTakePart`, `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief` | After heavy talk a crowd keeps to its connections for as long as it is far behind, which in a large hall can be hours. Rooms that a phone has not joined come only at their share of the air: with 90 phones, about half as fast as in the jam. When 280 phones in one room then all talk at 3 messages a second, the p90 is 4.3 s, where it was 2.0 s |
-| [Y60](bug-y60-hall-airtime-is-marginal.md) | The scenario `hall` exceeded its airtime on a third of seeds, so a change to sync could turn its gate red by chance | **partly fixed** | `AcceptanceTest` (`hall`), `HubTableTest.aHubIsLeftBehindOnlyIfItFallsSilentInOfficeWhileAnotherIsHeard`; expected to fail: `HarshLinksTest.aPhoneThatLeavesItsHubAsTheTalkEndsSoonGetsTheLastMessage` | In a crowd of over 45, a node that has left hubs behind waits up to 1.5 round trips longer to take office, and hubs that hear each other send half as many mixes unasked; no change of format |
-| [Y61](bug-y61-probes-hide-a-node.md) | A stranger who probed a node once a second hid it from every search | fixed | `NeighbourhoodTest.aStrangerWhoProbesEverySecondDoesNotHidePhonesFromEachOther` | None measured |
-| [Y62](bug-y62-requests-go-to-those-who-have-left.md) | A phone went on asking a neighbour that was out of range for a message that its own hub held | fixed | `LostSourceTest` | While those who named an event are silent, every second request goes to a node that may not hold it |
-| [Y70](bug-y70-slow-clocks-talk-taken-for-catch-up.md) | In a dense crowd, all that a phone with a slow clock said travelled as catch-up | fixed | `CrowdedConnectionTest.talkIsNotOldBecauseItsAuthorsWallClockIsSlow`, `CrowdedConnectionTest.norIsItInARoomWhoseOrderClockIsAhead` | None measured |
-| [Y71](bug-y71-second-gateway-repeats-the-hub.md) | A hall's second gateway broadcast what the first was broadcasting anyway | fixed | `BusyVenueTest.aSecondGatewayInAHallDoesNotDoubleItsBroadcasts`, on four seeds | None measured |
-| [Y72](bug-y72-end-of-a-catch-up-is-late.md) | The last few events of a long catch-up came seconds late, and held up all the others | fixed | `HallsTest.aLongCatchUpIsSharedAmongTheRadiosThatHaveIt`, `soItIsOnOtherSeeds`, `CourierTest`, `LeftoverTest` | For 15 s after a parcel, a hub broadcasts three copies instead of two of a short event that it volunteers outside any parcel |
-| [Y73](bug-y73-small-crowd-misses-the-last-names.md) | In a crowd under ten, a phone that missed the end of the talk did not ask for it | fixed | `RestingStreamTest`, `HallsTest.soItIsOnOtherSeeds` | None measured |
-| [Y74](bug-y74-child-leaves-a-slow-feed.md) | A phone left its feeder in the middle of a slow backlog, and caught up a minute later | fixed | `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`, on two seeds | After a backlog, talk takes the long way round for up to 20 s more |
-| [Y75](bug-y75-free-air-of-one-peer-hides-a-queue.md) | A phone with peers in two places overran the channel in the fuller one | **partly fixed** | `BasinTest` | See [one queue](one-queue.md) |
-| [Y80](bug-y80-backlog-has-no-connections.md) | A hall of listeners had no connections that led to its backlog | fixed | `CarriedRoomsTest.phonesThatListenToSlowBroadcastsFindConnectionsThatBringTheBacklog`, `CrowdedFeedTest.aListenerThatIsFarBehindItsHubLooksForMorePeersForAWhile` | While a long backlog lasts, and for a minute more, a listener and a gateway keep four connections instead of one and none |
-| [Y81](bug-y81-trickle-holds-carried-rooms.md) | A trickle of wanted catch-up halved the air of the rooms that a crowd only carries | fixed | `CrowdedFeedTest.oneWantedEventHoldsUpTheRestOnlyBriefly`, `CrowdedFeedTest.aChildGetsItsWholeShare` | Those rooms now take the whole share of the air that they were meant to have |
-| [Y82](bug-y82-delay-holds-carried-rooms.md) | In a crowd, a longer path or jitter stopped the rooms that it only carries | fixed | `CrowdedFeedTest.aSlightlyLongerPathDoesNotHoldTheBacklogForGood`, `CrowdedFeedTest.aMuchLongerPathDoesNotHoldTheBacklogForGood` | A true queue that is short, and steady for 30 s, now lets those rooms have their share on trial |
-| [Y83](bug-y83-child-and-feeder-compare-differently.md) | A pocketed phone sent digests to a feeder that compared only by room | fixed | `CrowdedFeedTest.aPocketedPhoneThatSightsFewOfTheCrowdComparesByRoomWhenItsFeederDoes` | A false feeder can make its child compare by room outside a crowd too, as it could with a false stand. That ends when it has brought nothing for a minute and the child has another peer |
-| [Y84](bug-y84-attack-too-long-to-send.md) | The lab's attacker could not send a frame as long as an honest one | fixed | `TransmitterTest` | None |
-| [Y85](bug-y85-jitter-is-forgotten.md) | Under heavy jitter, a crowd gets the rooms that it only carries in fits and starts | **open** | expected to fail: `CrowdedFeedTest.jitterDoesNotHoldTheBacklogAgainAndAgain` | None |
-| [Y90](bug-y90-carried-room-waits-for-its-turn.md) | Under heavy talk, one missed event of a room that a phone only carries can stay missing for minutes | **partly fixed** | `BusyVenueTest.soItDoesWhateverTheSeed`; expected to fail: `soDoesACrowdOfTwentySix` | In a crowd of 16 to 24 under heavy talk, a phone sends its feeder four sketches of carried rooms in a round, instead of one |
-| [Y91](bug-y91-overrun-relays-take-no-office.md) | Phones that drop a frame now and then take no office, even where nobody else can relay | **partly fixed** | `OverrunRowTest.soItDoesThoughEachDropsAFrameNowAndThen`, `soItDoesThoughEachDropsAFrameEverySecond`; expected to fail: `soItDoesThoughEachAlsoHearsFourWhoCannotRelay` | A node that is short of processor time notices that 2 s later; four or five very slow phones in one cell take up to 30% longer to catch up |
-| [Y92](bug-y92-crowd-without-gateway-keeps-to-connections.md) | After heavy talk, a crowd that has lost its gateway sends its own talk over connections, and fills the channel | fixed | `BusyVenueTest.soDoesOneThatHasLostItsGateway` | Such a crowd returns to the broadcasts for lighter talk, and its hubs may then broadcast some of the backlog |
-| [Y93](bug-y93-summit-on-connections-ends-unfinished.md) | In `summit-links` one phone is still catching up on the announcements when the scenario ends | **partly fixed** | `SummitRadiosIT.connectionsAloneKeepThemAndEndWithTheSameViews`, `SharedChannelTest.aQueueThatOthersKeepFillingIsNotTakenForThePath`, `onALongPathItStillYieldsHalfWithinAMinute`, `aRateThatAnOverflowHasCutSoonRecoversOnALongPath`, `CrowdedFeedTest.whatTalkNeedsKeepsToTheRateOfACongestedChannel`, `answersDoNotRushIntoAChannelThatHasJustDrained`, `endlessAnswersToOnePeerDoNotStopWhatAnotherWants` | Answers to requests share the rate with what peers want, and rooms that a phone only carries get less of a full channel. Both come later. On lossy connections, answers keep to the rate for a minute after the channel was full, and a longer path is learnt later if a queue comes and goes on top of it |
-| [Y99](bug-y99-lone-phone-waits-out-a-hung-dial.md) | A phone with no neighbour waited ten seconds for a dial that had hung | fixed | `BluetoothTest.aPhoneWithNoNeighbourGivesUpSoonerButOnlyOnce`, `CrowdTest.aCrowdStaysOneMeshWhilePhonesArriveAndLeave` | On a radio whose dials take over 7 s, a lone phone's first dial is wasted |
-| [Y100](bug-y100-full-peer-waits-for-what-it-dropped.md) | After a moment with a full disk, a phone on a Bluetooth connection showed no new talk for over a minute | fixed | `LosslessConnectionTest.butNotIfThePeerHadNoRoomForIt` | None measured |
-| [Y101](bug-y101-spare-connections-are-given-up.md) | Pocketed phones gave up connections that they could not make again | fixed | `FuzzTest.whatOnceFailed`, with `two-tables` | A connection between two pocketed phones at the very edge of their range again takes air while nobody talks (K9) |
-| [Y102](bug-y102-wide-hall-costs-air.md) | A wide hall of 100 phones sends over three times the message bytes | **partly fixed** | `FuzzTest.whatOnceFailed`, with `wide-hall-taken-for-a-row`; expected to fail: `OpenBugsTest.aWideHallSendsAtMostThreeTimesTheMessageBytes` | Talk across six to nine Bluetooth cells in a row misses its 10 s again (K21) |
-| [Y107](bug-y107-lossless-connections-overrun-the-channel.md) | On connections that lose nothing, a backlog can still outrun the rate of a congested channel | fixed | `CrowdedFeedTest.soItDoesOnConnectionsThatLoseNothing` | See [one queue](one-queue.md) |
-| [Y108](bug-y108-talk-is-late-after-a-burst.md) | After a burst on lossy Bluetooth connections, new talk misses its 10 s | fixed | `OpenBugsTest.talkIsInTimeSoonAfterABurstOnLossyConnections` | See [one queue](one-queue.md) |
