@@ -33,7 +33,7 @@ class LargeVenueIT extends CrowdTest {
 
     Host ana = startKnowingNothing(SmallVenue.ANA);
     Tab tab = signIn(ana);
-    tab.find(LINK, "Announcements").click();
+    tab.find(LINK, "^Announcements").click();
     assertThat(message(tab, "Doors open at nine")).isVisible();
     olga.say(announcements, "Lunch is ready");
     assertThat(message(tab, "Lunch is ready")).isVisible();
@@ -61,7 +61,7 @@ class LargeVenueIT extends CrowdTest {
     gateway.leaveHall();
     olga.leaveHall();
     Tab bens = signIn(startKnowingNothing(SmallVenue.BEN));
-    assertThat(bens.find(LINK, "Announcements")).isVisible();
+    assertThat(bens.find(LINK, "^Announcements")).isVisible();
     goTo(bens, "browse");
     bens.find(SEARCHBOX, "Find a room").fill("cafe");
     assertThat(bens.button("Join Café Société")).isVisible();
