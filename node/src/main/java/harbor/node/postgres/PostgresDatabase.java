@@ -153,15 +153,23 @@ ALTER TABLE notes ALTER value SET STATISTICS 0
    */
   @Override
   public final void purge(List<String> tables, boolean eventsHaveMoved) {
+    update("SET lock_timeout = '1s'");
+    try {
+      withoutTimeout(() -> update("VACUUM FULL " + String.join(", ", tables)));
+    } finally {
+      update("RESET lock_timeout");
+    }
+  }
+
+  /** For statements that take longer as the history grows. Only {@link #abort} ends the wait. */
+  final void withoutTimeout(Runnable work) {
     try {
       int patience = connection.getNetworkTimeout();
-      update("SET lock_timeout = '1s'");
       connection.setNetworkTimeout(Runnable::run, 0);
       try {
-        update("VACUUM FULL " + String.join(", ", tables));
+        work.run();
       } finally {
-        connection.setNetworkTimeout(Runnable::run, patience);
-        update("RESET lock_timeout");
+        if (!connection.isClosed()) connection.setNetworkTimeout(Runnable::run, patience);
       }
     } catch (SQLException e) {
       throw translate(e);

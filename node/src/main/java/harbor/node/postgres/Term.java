@@ -59,8 +59,11 @@ final class Term implements Tenure {
     keeper.start();
     try {
       // Only under the lease: a standby must not change the tables beneath an older writer.
-      SqlStore.migrate(writer);
-      writer.keepTextsOutOfStatistics();
+      writer.withoutTimeout(
+          () -> {
+            SqlStore.migrate(writer);
+            writer.keepTextsOutOfStatistics();
+          });
       migrated = true;
       news.release();
       this.store = new SqlStore(writer);
