@@ -22,6 +22,7 @@
     <module>node</module>
     <module>matrix</module>
     <module>web</module>
+    <module>assembly</module>
     <module>lab</module>
     <module>cli</module>
     <module>android</module>
@@ -58,6 +59,11 @@
       <dependency>
         <groupId>chat.harbor</groupId>
         <artifactId>harbor-web</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>chat.harbor</groupId>
+        <artifactId>harbor-assembly</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

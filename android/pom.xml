@@ -39,7 +39,7 @@
   <dependencies>
     <dependency>
       <groupId>chat.harbor</groupId>
-      <artifactId>harbor-web</artifactId>
+      <artifactId>harbor-assembly</artifactId>
       <exclusions>
         <exclusion>
           <groupId>org.xerial</groupId>

@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>chat.harbor</groupId>
-      <artifactId>harbor-web</artifactId>
+      <artifactId>harbor-assembly</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

@@ -1,15 +1,15 @@
 package harbor.android;
 
-import harbor.node.Clock;
+import harbor.assembly.Assembly;
 import harbor.node.link.internet.HomeListener;
 import harbor.node.store.MemoryStore;
 import harbor.node.store.Space;
 import harbor.node.store.Store;
 import harbor.node.store.Tenure;
+import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.SigningKey;
-import harbor.web.assembly.Assembly;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;

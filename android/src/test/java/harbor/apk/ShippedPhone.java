@@ -1,14 +1,14 @@
 package harbor.apk;
 
-import harbor.node.Clock;
+import harbor.assembly.Assembly;
 import harbor.node.folder.OrderFile;
 import harbor.node.link.lan.LocalNetwork;
 import harbor.node.store.OnJdbc;
 import harbor.node.store.Tenure;
+import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.SigningKey;
-import harbor.web.assembly.Assembly;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

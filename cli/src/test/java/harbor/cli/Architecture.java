@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 final class Architecture {
   /** Each depends only on those before it. */
   private static final List<String> MODULES =
-      List.of("room", "sync", "node", "matrix", "web", "lab", "cli");
+      List.of("room", "sync", "node", "matrix", "web", "assembly", "lab", "cli");
 
   /** All that pure code may know of. So files, sockets, executors, clocks and logs are out. */
   private static final Pattern PURE_CLASSES =

@@ -1,6 +1,6 @@
 package harbor.matrix;
 
-import harbor.node.Clock;
+import harbor.node.time.Clock;
 import java.util.function.LongSupplier;
 
 public final class Clocks {

@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.matrix.view.Ids;
-import harbor.node.Clock;
 import harbor.node.Listener;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.store.Delivery;
 import harbor.node.store.MemoryStore;
 import harbor.node.store.OwnEvent;
+import harbor.node.time.Clock;
 import harbor.room.Entry;
 import harbor.room.Refused;
 import harbor.room.Room;

@@ -3,6 +3,9 @@ package harbor.node;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.node.store.Store;
+import harbor.node.time.Clock;
+import harbor.node.time.OrderMarks;
+import harbor.node.time.Timekeeper;
 import harbor.room.Admission;
 import harbor.room.Change;
 import harbor.room.History;
@@ -32,8 +35,7 @@ final class Archive implements History.Observer {
   private static final long NEAR_MILLIS = 86_400_000;
 
   final Store store;
-  final VenueClock venueClock;
-  final OrderClock orderClock;
+  final Timekeeper time;
   final TimeCreditor timeCreditor;
   final LinkGaps linkGaps;
   final Backfill backfill;
@@ -66,9 +68,7 @@ final class Archive implements History.Observer {
     this.deliveryOnceLeft = role == Role.HOME ? Delivery.REACHED_HOME : Delivery.LEFT_THIS_DEVICE;
     this.isHome = role == Role.HOME;
     this.linkGaps = new LinkGaps(clock);
-    TimeNote timeNote = new TimeNote(store, marks);
-    this.venueClock = new VenueClock(role, marks, timeNote.restore(), clock);
-    this.orderClock = new OrderClock(role, store, marks, timeNote, venueClock, clock);
+    this.time = new Timekeeper(role, store, marks, clock);
     this.timeCreditor = new TimeCreditor(this, device, clock);
     this.venue = device.venue();
     this.self = device.id();
@@ -166,9 +166,8 @@ final class Archive implements History.Observer {
     group.backlog = history.hasBacklog();
     if (!group.retained.isEmpty())
       for (Arrival each : group.stored) group.retained.remove(each.event().id());
-    group.stored.forEach(venueClock::note);
     group.placed.forEach(this::moveOrderClock);
-    orderClock.save(group);
+    time.save(group.stored, group.answers::add);
     store.commit();
     Group committed = group;
     group = new Group();
@@ -177,15 +176,15 @@ final class Archive implements History.Observer {
 
   private void moveOrderClock(Placed placed) {
     EventId room = placed.room();
-    if (orderClock.isPutInDoubtBy(placed)) group.doubtful.add(placed);
-    if (placed.time() <= orderClock.nowMillis(room)) return;
-    if (!keepsClockOf(room)) orderClock.followLater(placed);
-    else if (history.verdict(placed).isAccepted()) orderClock.follow(placed);
+    if (time.isPutInDoubtBy(placed)) group.doubtful.add(placed);
+    if (placed.time() <= time.roomMillis(room)) return;
+    if (!keepsClockOf(room)) time.followLater(placed);
+    else if (history.verdict(placed).isAccepted()) time.follow(placed);
   }
 
   /** A {@code KEEP} follows what it lists, and must not take its room's order far ahead. */
-  boolean isNearItsRoomsTime(EventId room, long time) {
-    return time - orderClock.nowMillis(room) < NEAR_MILLIS;
+  boolean isNearItsRoomsTime(EventId room, long millis) {
+    return millis - time.roomMillis(room) < NEAR_MILLIS;
   }
 
   /** A phone only carries other rooms, and does not judge them just for their clocks. */

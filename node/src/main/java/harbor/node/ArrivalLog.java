@@ -73,12 +73,12 @@ final class ArrivalLog {
             && stored.stream().allMatch(each -> each.cameBy(Link.Medium.INTERNET));
     if (!begun || pageCount == 0 || page(pageCount - 1).size() == PAGE_ENTRIES) beginPage();
     List<Entry> page = page(pageCount - 1);
-    page.add(new Entry(upTo, archive.venueClock.nowMillis(), catchingUp, fromHome));
+    page.add(new Entry(upTo, archive.time.venueMillis(), catchingUp, fromHome));
     save(pageCount - 1, page);
   }
 
   private void beginPage() {
-    if (!begun && !archive.venueClock.agreesWithOthers()) {
+    if (!begun && !archive.time.agreesWithOthers()) {
       firstUnconfirmedPage = pageCount;
       unconfirmedOffset = offset();
     }
@@ -90,7 +90,7 @@ final class ArrivalLog {
   /** A server that started offline with a wrong clock learns its error only afterwards. */
   private void correctOnceConfirmed() {
     Integer first = firstUnconfirmedPage;
-    if (first == null || !archive.venueClock.agreesWithOthers()) return;
+    if (first == null || !archive.time.agreesWithOthers()) return;
     long error = offset() - unconfirmedOffset;
     archive.group().answers.add(() -> firstUnconfirmedPage = null);
     if (Math.abs(error) <= CLOCK_ERROR_MILLIS) return;
@@ -103,7 +103,7 @@ final class ArrivalLog {
   }
 
   private long offset() {
-    return archive.venueClock.nowMillis() - archive.venueClock.elapsedMillis();
+    return archive.time.venueMillis() - archive.time.elapsedMillis();
   }
 
   /**

@@ -1,5 +1,7 @@
 package harbor.node;
 
+import harbor.node.time.Clock;
+import harbor.node.time.Timekeeper;
 import harbor.room.Room;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;
@@ -20,9 +22,10 @@ import org.jspecify.annotations.Nullable;
  * Decides when to ask neighbours for a room's order clock, and answers them.
  *
  * <p>A node that has lost a room's clock with its disk asks hosts and members, and its messages
- * wait for the answer. A host also asks other hosts about any {@linkplain LateEvents doubtful
- * event}, so that what one of them has seen on time, all of them can vouch for. While an act that
- * can withdraw talk is in doubt it asks members too, since {@link TalkRestorer} must date that act.
+ * wait for the answer. A host also asks other hosts about any {@linkplain Timekeeper#isInDoubtBy
+ * doubtful event}, so that what one of them has seen on time, all of them can vouch for. While an
+ * act that can withdraw talk is in doubt it asks members too, since {@link TalkRestorer} must date
+ * that act.
  */
 final class ClockInquiry implements RoomTimePoll.Source {
   /** For so long after a room's clock is found to be lost, its catch-up may raise new doubts. */
@@ -74,13 +77,13 @@ final class ClockInquiry implements RoomTimePoll.Source {
       if (lostAt.containsKey(placed.room()) || !showsLoss(placed)) continue;
       lostAt.put(placed.room(), clock.steadyMillis());
       // Others' talk may have come first, and an answer clears no doubt about a later event.
-      toAsk.put(placed.room(), archive.orderClock.lastInDoubtFrom(placed));
+      toAsk.put(placed.room(), archive.time.lastInDoubtFrom(placed));
     }
     for (Placed placed : group.placed) {
-      if (!archive.isHost || !placed.kind().governs() || !archive.orderClock.isInDoubtBy(placed))
+      if (!archive.isHost || !placed.kind().governs() || !archive.time.isInDoubtBy(placed))
         continue;
       doubtfulActs.put(placed.room(), placed);
-      toAsk.put(placed.room(), archive.orderClock.lastInDoubtFrom(placed));
+      toAsk.put(placed.room(), archive.time.lastInDoubtFrom(placed));
     }
     for (Placed placed : group.doubtful)
       if (archive.isHost || isLost(placed.room())) toAsk.put(placed.room(), placed);
@@ -90,7 +93,7 @@ final class ClockInquiry implements RoomTimePoll.Source {
 
   private boolean asksMembers(EventId room) {
     Placed act = doubtfulActs.get(room);
-    if (act != null && !archive.orderClock.isInDoubtBy(act)) doubtfulActs.remove(room);
+    if (act != null && !archive.time.isInDoubtBy(act)) doubtfulActs.remove(room);
     return isLost(room) || doubtfulActs.containsKey(room);
   }
 
@@ -100,10 +103,10 @@ final class ClockInquiry implements RoomTimePoll.Source {
   private boolean showsLoss(Placed placed) {
     if (placed.room().equals(EventId.VENUE)) return false;
     Long ownTime = returnedOwn.get(placed.room().hint());
-    if (ownTime != null && !archive.orderClock.isMarked(placed.room(), ownTime)) return true;
+    if (ownTime != null && !archive.time.isMarked(placed.room(), ownTime)) return true;
     // An event that has only just been written sets the clock by itself.
     return startedRestored
-        && Math.abs(clock.wallMillis() - placed.event().clock()) > LateEvents.CLOCK_ERROR_MILLIS
+        && Math.abs(clock.wallMillis() - placed.event().clock()) > Timekeeper.CLOCK_ERROR_MILLIS
         && archive.keepsClockOf(placed.room())
         && archive.store.own(placed.id()) == null;
   }
@@ -137,13 +140,13 @@ final class ClockInquiry implements RoomTimePoll.Source {
     Placed placed = archive.history().placed(event);
     if (placed == null || !archive.keepsClockOf(placed.room()) || awaitsClockOf(placed.room()))
       return null;
-    return archive.orderClock.read(placed.room());
+    return archive.time.read(placed.room());
   }
 
   @Override
   public boolean told(EventId event, RoomTimePoll.Reading reading) {
     Placed placed = archive.history().placed(event);
-    return placed == null || archive.orderClock.told(placed, reading);
+    return placed == null || archive.time.told(placed, reading);
   }
 
   @Override

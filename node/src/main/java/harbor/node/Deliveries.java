@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toList;
 
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
+import harbor.node.time.OrderMarks;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;

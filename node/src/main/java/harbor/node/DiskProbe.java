@@ -2,6 +2,7 @@ package harbor.node;
 
 import harbor.node.store.StorageException;
 import harbor.node.store.Store;
+import harbor.node.time.Clock;
 import harbor.room.Refused;
 import harbor.sync.Sync;
 import harbor.sync.time.Timers;

@@ -1,5 +1,6 @@
 package harbor.node;
 
+import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.event.Body;
@@ -42,8 +43,7 @@ record Drafting(
     archive.timeCreditor.prepareForGuest(request.author().id(), request.room());
     try {
       long time =
-          Math.max(
-              terms.notBefore(), archive.orderClock.timeToSign(request.room(), archive.history()));
+          Math.max(terms.notBefore(), archive.time.timeToSign(request.room(), archive.history()));
       long now = clock.wallMillis();
       RoomEvent event =
           archive.history().compose(request.author(), request.room(), action(), now, time, null);

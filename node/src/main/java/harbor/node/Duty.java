@@ -1,5 +1,7 @@
 package harbor.node;
 
+import harbor.node.time.Clock;
+
 /** Something that a node writes unasked, such as what a server signs. */
 interface Duty {
   /**

@@ -36,7 +36,7 @@ final class EarlyArrivals {
     for (Arrival each : archive.group().stored) {
       Event event = each.event();
       if (event.isTalk()
-          && archive.venueClock.nowMillis() - event.clock() < AGE_MAX_MILLIS
+          && archive.time.venueMillis() - event.clock() < AGE_MAX_MILLIS
           && archive.history().placed(event.id()) == null) waiting.add(event.id());
     }
     return waiting;

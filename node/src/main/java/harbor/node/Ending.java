@@ -3,6 +3,7 @@ package harbor.node;
 import static java.util.Objects.requireNonNull;
 
 import harbor.node.store.Store;
+import harbor.node.time.Clock;
 import harbor.room.History;
 import harbor.room.event.Device;
 import harbor.room.event.Notary;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
+import harbor.node.time.Clock;
 import harbor.room.Erasures;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -87,14 +88,14 @@ public final class Eraser implements Duty {
   }
 
   private void enqueue(Event event) {
-    queue.add(new ErasureQueue.Entry(event.id(), archive.venueClock.nowMillis(), event.isStub()));
+    queue.add(new ErasureQueue.Entry(event.id(), archive.time.venueMillis(), event.isStub()));
   }
 
   private long waitMillis() {
     ErasureQueue.Entry first = queue.peek();
     if (first == null) return Long.MAX_VALUE;
     // One that was noted by a clock far ahead must not hold up the rest.
-    return delayMillis - Math.abs(archive.venueClock.nowMillis() - first.since());
+    return delayMillis - Math.abs(archive.time.venueMillis() - first.since());
   }
 
   private void step() {

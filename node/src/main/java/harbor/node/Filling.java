@@ -1,5 +1,6 @@
 package harbor.node;
 
+import harbor.node.time.Clock;
 import harbor.room.History;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;

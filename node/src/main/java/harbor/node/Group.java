@@ -1,6 +1,7 @@
 package harbor.node;
 
 import harbor.node.store.OwnEvent;
+import harbor.node.time.Timekeeper;
 import harbor.room.Change;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -34,7 +35,10 @@ final class Group {
 
   final List<Signed> signed = new ArrayList<>();
 
-  /** The placed events that raised a doubt about their room's clock: see {@link LateEvents}. */
+  /**
+   * The placed events that raised a doubt about their room's clock: see {@link
+   * Timekeeper#isInDoubtBy}.
+   */
   final List<Placed> doubtful = new ArrayList<>();
 
   /** The events that were held before, and have stopped being void. */

@@ -1,6 +1,7 @@
 package harbor.node;
 
 import harbor.node.store.Store;
+import harbor.node.time.Clock;
 import harbor.room.History;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;

@@ -1,6 +1,7 @@
 package harbor.node;
 
 import harbor.node.store.Store;
+import harbor.node.time.Timekeeper;
 import harbor.sync.Sync;
 import harbor.sync.reconcile.HomeLag;
 import harbor.sync.reconcile.Tally;
@@ -52,12 +53,12 @@ final class HomeCount {
     if (isUnmet()) sync.progress().homeLag().resume(count.tally());
   }
 
-  void review(VenueClock venueClock) {
+  void review(Timekeeper time) {
     HomeLag lag = sync.progress().homeLag();
     if (lag.isBehind()) {
       Tally tally = lag.tally().events() == 0 ? UNCOUNTED : lag.tally();
       if (!tally.equals(count.tally())) {
-        count = new Count(tally, venueClock.nowMillis());
+        count = new Count(tally, time.venueMillis());
         triedAtHeldCount = -1;
       }
       if (holdsAll() && !lag.lacksNamedEvents()) lag.clear();

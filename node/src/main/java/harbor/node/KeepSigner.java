@@ -2,6 +2,7 @@ package harbor.node;
 
 import static java.util.Objects.requireNonNull;
 
+import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.event.Body;

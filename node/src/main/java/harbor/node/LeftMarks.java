@@ -1,6 +1,7 @@
 package harbor.node;
 
 import harbor.node.store.StorageException;
+import harbor.node.time.OrderMarks;
 import harbor.room.event.EventId;
 import harbor.room.wire.Sha256;
 import harbor.room.wire.WireWriter;

@@ -1,5 +1,7 @@
 package harbor.node;
 
+import harbor.node.time.Clock;
+import harbor.node.time.Stopwatch;
 import harbor.room.History;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;

@@ -1,5 +1,6 @@
 package harbor.node;
 
+import harbor.node.time.Clock;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
 import harbor.sync.time.Timers;

@@ -1,6 +1,7 @@
 package harbor.node;
 
 import harbor.node.store.StorageException;
+import harbor.node.time.Clock;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,6 +2,7 @@ package harbor.node;
 
 import harbor.node.store.StorageException;
 import harbor.node.store.Store;
+import harbor.node.time.Clock;
 import harbor.sync.time.Timers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -3,6 +3,7 @@ package harbor.node;
 import static java.util.stream.Collectors.joining;
 
 import harbor.node.store.Store;
+import harbor.node.time.Clock;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;

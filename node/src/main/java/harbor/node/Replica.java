@@ -5,6 +5,8 @@ import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.node.store.StorageException;
 import harbor.node.store.Store;
+import harbor.node.time.Clock;
+import harbor.node.time.OrderMarks;
 import harbor.room.Action;
 import harbor.room.Admission;
 import harbor.room.History;
@@ -91,8 +93,7 @@ public final class Replica {
     Holdings holdings = new StoredHoldings(archive, missingTexts);
     sync = new Sync(device, holdings, notary, random, clock.steadyMillis());
     sync.setPower(usualPower(device));
-    sync.share(archive.venueClock);
-    sync.shareRoomTimes(archive.orderClock);
+    archive.time.shareThrough(sync);
     disk = new DiskProbe(store, sync, clock);
     imports = new Imports(archive);
     contact = new Contact(sync, clock);
@@ -102,7 +103,7 @@ public final class Replica {
     cargoNote = new CargoNote(store, sync);
     inquiry = new ClockInquiry(archive, device, clock, recovery.isRestored(), sync);
     readiness =
-        new Readiness(sync, device, clock, recovery, marks, archive.venueClock, inquiry, homeCount);
+        new Readiness(sync, device, clock, recovery, marks, archive.time, inquiry, homeCount);
     requests = new RequestQueue(readiness, clock);
     siblings =
         new Siblings(new SiblingsHost(archive, sync, readiness, chores::add), clock::steadyMillis);
@@ -129,7 +130,7 @@ public final class Replica {
 
   /** Says, before it starts, that the device has run before: an empty store is then a lost one. */
   public void hasRunBefore() {
-    readiness.hasRunBefore();
+    readiness.state.hasRunBefore();
   }
 
   /**
@@ -142,7 +143,7 @@ public final class Replica {
 
   /** Whether its store may be an old copy, for reasons that a successor would not find in it. */
   public boolean doubtsItsStore() {
-    return readiness.doubtsStore();
+    return readiness.state.doubtsStore();
   }
 
   /** Runs after each commit, before any of its writes is confirmed. */
@@ -166,7 +167,7 @@ public final class Replica {
 
   /** Whether it has only just started, and may yet refuse messages for what it could lack. */
   public boolean isStarting() {
-    return readiness.isStarting();
+    return readiness.state.isStarting();
   }
 
   /**
@@ -393,7 +394,7 @@ public final class Replica {
         group.answers.add(() -> write.refuse(refusal));
       }
     }
-    if (canStore()) for (Duty duty : duties) duty.write(!readiness.isHolding());
+    if (canStore()) for (Duty duty : duties) duty.write(!readiness.state.isHolding());
     if (canStore()) recovery.write(archive, device.id());
     if (canStore()) homeCount.write(archive);
     if (canStore()) cargoNote.write(archive);
@@ -566,7 +567,7 @@ public final class Replica {
 
   /** Whether other nodes have borne out the time by which it orders events. */
   public boolean isTimeConfirmed() {
-    return archive.venueClock.isConfirmed();
+    return archive.time.isConfirmed();
   }
 
   /** The nodes of a release from before this protocol that were lately heard, and refused. */
@@ -605,7 +606,7 @@ public final class Replica {
 
   /** The time in the order for an event that this node drafts now. */
   public long orderTime(EventId room) {
-    return archive.orderClock.nowMillis(room);
+    return archive.time.roomMillis(room);
   }
 
   /** Own messages that no other node is known to hold. Joins, reactions and so on do not count. */

@@ -1,5 +1,6 @@
 package harbor.node;
 
+import harbor.node.time.Clock;
 import harbor.room.History;
 import harbor.room.identity.DeviceId;
 import harbor.sync.time.Timers;
@@ -46,8 +47,8 @@ final class RequestQueue {
   /** Each device's come in the order given. */
   List<Write> take(History history) {
     if (entries.isEmpty()) return List.of();
-    boolean isHolding = readiness.isHolding();
-    if (isHolding && !readiness.wasOnlyRestarted()) return List.of();
+    boolean isHolding = readiness.state.isHolding();
+    if (isHolding && !readiness.state.wasOnlyRestarted()) return List.of();
     List<Write> taken = new ArrayList<>();
     Set<DeviceId> waiting = new HashSet<>();
     List<Entry> all = List.copyOf(entries);

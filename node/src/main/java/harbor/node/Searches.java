@@ -3,6 +3,7 @@ package harbor.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import harbor.node.time.Clock;
 import harbor.room.Directory;
 import harbor.room.Folding;
 import harbor.room.History;

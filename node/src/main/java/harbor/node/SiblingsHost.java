@@ -56,11 +56,11 @@ record SiblingsHost(Archive archive, Sync sync, Readiness readiness, Consumer<Wr
   @Override
   public void provedWhole() {
     sync.recall().waive();
-    readiness.provedWhole();
+    readiness.state.provedWhole();
   }
 
   @Override
   public boolean isWhole() {
-    return readiness.isWhole();
+    return readiness.state.isWhole();
   }
 }

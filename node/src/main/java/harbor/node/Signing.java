@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
+import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.Room;
@@ -66,7 +67,7 @@ record Signing(Archive archive, Readiness readiness, Clock clock) {
     archive.add(new Arrival(request.author().enrolment(), null, false, false, 0));
     archive.add(new Arrival(event, null, false, true, 0));
     // The room may not be open, and its last event may have been in the store before this run.
-    archive.orderClock.signed(requireNonNull(archive.history().placed(event.id())));
+    archive.time.signed(requireNonNull(archive.history().placed(event.id())));
     group.answers.add(() -> readiness.signed(event.device(), request.room()));
     OwnEvent own = new OwnEvent(event.id(), request.transaction(), Delivery.ONLY_ON_THIS_DEVICE);
     archive.store.putOwn(own);
@@ -91,11 +92,11 @@ record Signing(Archive archive, Readiness readiness, Clock clock) {
   private long timeMin(Request request, @Nullable EventId lastSigned) {
     long time =
         Math.max(
-            archive.orderClock.timeToSign(request.room(), archive.history()),
-            readiness.timeMin(request.room()));
+            archive.time.timeToSign(request.room(), archive.history()),
+            readiness.state.timeMin(request.room()));
     Placed lastOwn = archive.store.events().latestOf(request.room(), request.author().id());
     if (lastOwn == null || lastOwn.id().equals(lastSigned)) return time;
-    return Math.max(time, archive.orderClock.estimateAfterLoss(lastOwn, archive.history()));
+    return Math.max(time, archive.time.estimateAfterLoss(lastOwn, archive.history()));
   }
 
   private static String lastSignedKey(Request request) {

@@ -1,5 +1,7 @@
 package harbor.node;
 
+import harbor.node.time.OrderMarks;
+
 /**
  * Whether the store that a node starts with lacks something that the node has shown. The order
  * marks count the events in it, and stay behind when it is put back from a copy.

@@ -1,6 +1,7 @@
 package harbor.node;
 
 import harbor.node.store.OwnEvent;
+import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.Room;

@@ -3,6 +3,8 @@ package harbor.node;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
+import harbor.node.time.Clock;
+import harbor.node.time.Timekeeper;
 import harbor.room.History;
 import harbor.room.WithdrawnTalk;
 import harbor.room.event.Body;
@@ -217,15 +219,14 @@ final class TalkRestorer implements Duty {
 
   /** To say when an act was made takes the venue time, and its room's lead. */
   private boolean awaitsTime(WithdrawnTalk withdrawn) {
-    return (sync.progress().homeLag().hearsHome() && !archive.venueClock.agreesWithOthers())
+    return (sync.progress().homeLag().hearsHome() && !archive.time.agreesWithOthers())
         || withdrawn.isAnyAct(this::isInDoubt);
   }
 
   /** The order clock takes in a group's events only at its commit. */
   private boolean isInDoubt(Placed act) {
-    boolean isAdvanced = act.time() - act.event().clock() > LateEvents.CLOCK_ERROR_MILLIS;
-    return (isAdvanced && archive.group().placed.contains(act))
-        || archive.orderClock.isInDoubtBy(act);
+    boolean isAdvanced = act.time() - act.event().clock() > Timekeeper.CLOCK_ERROR_MILLIS;
+    return (isAdvanced && archive.group().placed.contains(act)) || archive.time.isInDoubtBy(act);
   }
 
   private long retryAt() {
@@ -248,14 +249,14 @@ final class TalkRestorer implements Duty {
           if (actCame == null || actCame.upTo() <= came.upTo()) return false;
           long madeAt = madeAt(act);
           // In a catch-up all talk would seem earlier than an act that is dated in the future.
-          boolean isFromTheFuture = madeAt > actCame.atMillis() + LateEvents.CLOCK_ERROR_MILLIS;
+          boolean isFromTheFuture = madeAt > actCame.atMillis() + Timekeeper.CLOCK_ERROR_MILLIS;
           return madeAt > came.atMillis() && !(came.catchingUp() && isFromTheFuture);
         });
   }
 
   /** Its time in the order is free of its author's known error, but has its room's lead. */
   private long madeAt(Placed act) {
-    long lead = archive.orderClock.nowMillis(act.room()) - archive.venueClock.nowMillis();
+    long lead = archive.time.roomMillis(act.room()) - archive.time.venueMillis();
     return Math.max(Math.min(act.event().clock(), act.time()), act.time() - lead);
   }
 

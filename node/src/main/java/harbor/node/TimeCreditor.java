@@ -2,6 +2,7 @@ package harbor.node;
 
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
+import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;

@@ -3,6 +3,7 @@ package harbor.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.store.MemoryStore;
+import harbor.node.time.Clock;
 import harbor.room.event.Cut;
 import harbor.room.event.Device;
 import harbor.room.event.Event;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
+import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;

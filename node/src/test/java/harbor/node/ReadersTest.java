@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harbor.node.store.MemoryStore;
 import harbor.node.store.StorageException;
+import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.Notary;

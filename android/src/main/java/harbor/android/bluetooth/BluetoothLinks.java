@@ -4,10 +4,10 @@ import android.content.Context;
 import android.os.Handler;
 import android.os.HandlerThread;
 import harbor.android.power.WakeLocks;
-import harbor.node.Clock;
+import harbor.assembly.Assembly;
 import harbor.node.link.bluetooth.Bluetooth;
+import harbor.node.time.Clock;
 import harbor.sync.link.Power;
-import harbor.web.assembly.Assembly;
 import java.security.SecureRandom;
 
 /** A node's {@link Bluetooth} links, over the phone's radio and on a thread of their own. */

@@ -3,9 +3,9 @@ package harbor.android.link;
 import android.content.Context;
 import android.net.ConnectivityManager;
 import android.net.Network;
+import harbor.assembly.Assembly;
 import harbor.node.link.badge.BadgeLink;
 import harbor.node.link.internet.HomeDialler;
-import harbor.web.assembly.Assembly;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -8,7 +8,7 @@ import android.content.Intent;
 import android.content.IntentFilter;
 import android.os.PowerManager;
 import android.os.SystemClock;
-import harbor.node.SuspendedTime;
+import harbor.node.time.SuspendedTime;
 
 /**
  * Lets the processor sleep while the screen is off, except for a moment after something has

@@ -1,7 +1,7 @@
 package harbor.android.store;
 
 import android.content.Context;
-import harbor.node.Clock;
+import harbor.assembly.Assembly;
 import harbor.node.folder.FolderLock;
 import harbor.node.folder.OrderFile;
 import harbor.node.folder.PrivateFiles;
@@ -10,10 +10,10 @@ import harbor.node.store.Sqlite;
 import harbor.node.store.StorageException;
 import harbor.node.store.Store;
 import harbor.node.store.Tenure;
+import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.SigningKey;
-import harbor.web.assembly.Assembly;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;

@@ -2,11 +2,11 @@ package harbor.cli.bluez;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import harbor.node.Clock;
+import harbor.assembly.Assembly;
 import harbor.node.link.bluetooth.Bluetooth;
+import harbor.node.time.Clock;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;
-import harbor.web.assembly.Assembly;
 import java.security.SecureRandom;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;

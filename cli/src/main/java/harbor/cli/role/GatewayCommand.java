@@ -1,10 +1,10 @@
 package harbor.cli.role;
 
+import harbor.assembly.Assembly;
 import harbor.cli.desk.DeskApi;
 import harbor.matrix.http.Routes;
 import harbor.room.identity.Role;
 import harbor.web.AppOffer;
-import harbor.web.assembly.Assembly;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;

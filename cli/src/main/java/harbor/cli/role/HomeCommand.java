@@ -1,8 +1,8 @@
 package harbor.cli.role;
 
+import harbor.assembly.Assembly;
 import harbor.cli.push.WebPush;
 import harbor.matrix.http.Routes;
-import harbor.node.Clock;
 import harbor.node.Node;
 import harbor.node.folder.DataFolder;
 import harbor.node.postgres.DatabaseUrl;
@@ -11,8 +11,8 @@ import harbor.node.postgres.Postgres;
 import harbor.node.store.Sqlite;
 import harbor.node.store.StorageException;
 import harbor.node.store.Tenure;
+import harbor.node.time.Clock;
 import harbor.room.identity.Role;
-import harbor.web.assembly.Assembly;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;

@@ -1,11 +1,11 @@
 package harbor.cli.role;
 
+import harbor.assembly.Assembly;
 import harbor.cli.bluez.BluezLinks;
 import harbor.node.link.lan.LocalNetwork;
 import harbor.node.link.lan.Subnet;
 import harbor.node.link.radio.EmulatedLinks;
 import harbor.node.link.radio.RadioSpec;
-import harbor.web.assembly.Assembly;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;

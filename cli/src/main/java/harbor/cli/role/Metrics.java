@@ -2,6 +2,7 @@ package harbor.cli.role;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import harbor.assembly.monitor.Health;
 import harbor.matrix.http.Call;
 import harbor.matrix.http.Document;
 import harbor.matrix.http.MatrixError;
@@ -9,7 +10,6 @@ import harbor.matrix.http.Routes;
 import harbor.matrix.session.Sessions;
 import harbor.node.folder.DataFolder;
 import harbor.node.monitor.Monitor;
-import harbor.web.monitor.Health;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package harbor.cli.role;
 
+import harbor.assembly.Assembly;
 import harbor.room.identity.Role;
-import harbor.web.assembly.Assembly;
 import java.io.IOException;
 import java.util.Set;
 import java.util.function.Consumer;

@@ -1,10 +1,11 @@
 package harbor.cli.role;
 
+import harbor.assembly.Assembly;
+import harbor.assembly.monitor.ServerReport;
 import harbor.cli.venue.KnownNodes;
 import harbor.matrix.http.Routes;
 import harbor.matrix.session.Sessions;
 import harbor.matrix.view.Ids;
-import harbor.node.Clock;
 import harbor.node.Ending;
 import harbor.node.Eraser;
 import harbor.node.Node;
@@ -19,10 +20,9 @@ import harbor.node.monitor.Monitor;
 import harbor.node.store.Sqlite;
 import harbor.node.store.StorageException;
 import harbor.node.store.Tenure;
+import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.identity.Role;
-import harbor.web.assembly.Assembly;
-import harbor.web.monitor.ServerReport;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;

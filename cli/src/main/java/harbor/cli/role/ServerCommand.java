@@ -1,7 +1,7 @@
 package harbor.cli.role;
 
+import harbor.assembly.Assembly;
 import harbor.matrix.http.Https;
-import harbor.web.assembly.Assembly;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -2,8 +2,8 @@ package harbor.cli.role;
 
 import static java.util.stream.Collectors.joining;
 
+import harbor.assembly.Assembly;
 import harbor.node.link.Network;
-import harbor.web.assembly.Assembly;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Consumer;

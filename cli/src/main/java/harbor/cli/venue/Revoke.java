@@ -1,11 +1,11 @@
 package harbor.cli.venue;
 
 import harbor.matrix.view.Ids;
-import harbor.node.Clock;
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.GatewaysFile;
 import harbor.node.folder.HeardFile;
 import harbor.node.folder.LagFile;
+import harbor.node.time.Clock;
 import harbor.room.History;
 import harbor.room.event.Cut;
 import harbor.room.event.Enrolment;

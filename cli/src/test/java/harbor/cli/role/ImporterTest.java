@@ -3,12 +3,12 @@ package harbor.cli.role;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Clock;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.folder.Bundle;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
+import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;

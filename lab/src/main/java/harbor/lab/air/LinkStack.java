@@ -2,11 +2,11 @@ package harbor.lab.air;
 
 import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
-import harbor.node.Clock;
 import harbor.node.link.bluetooth.Bluetooth;
 import harbor.node.link.lan.Lan;
 import harbor.node.link.radio.EmulatedLinks;
 import harbor.node.link.radio.EmulatedWifi;
+import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.sync.link.Link;
 import java.util.ArrayDeque;

@@ -3,12 +3,12 @@ package harbor.lab.bench;
 import static java.util.Objects.requireNonNull;
 
 import harbor.node.Answer;
-import harbor.node.Clock;
 import harbor.node.Node;
 import harbor.node.Request;
 import harbor.node.store.MemoryStore;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
+import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.Entry;
 import harbor.room.Refused;

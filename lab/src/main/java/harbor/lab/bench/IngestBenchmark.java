@@ -1,5 +1,6 @@
 package harbor.lab.bench;
 
+import harbor.assembly.Assembly;
 import harbor.lab.process.Loner;
 import harbor.lab.process.Program;
 import harbor.node.Answer;
@@ -24,7 +25,6 @@ import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
-import harbor.web.assembly.Assembly;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.channels.FileChannel;
@@ -158,7 +158,7 @@ public final class IngestBenchmark {
     List<RoomEvent> signed = congress.signMore(tenure.store(), 2 * third, random);
     List<Request> requests =
         Stream.generate(() -> congress.nextMessage(random)).limit(third).toList();
-    try (Assembly server = new Assembly(home, false, tenure, harbor.node.Clock.SYSTEM)) {
+    try (Assembly server = new Assembly(home, false, tenure, harbor.node.time.Clock.SYSTEM)) {
       server.start();
       Node node = server.node();
       while (node.ask(replica -> replica.isStarting()).join()) Thread.sleep(100);

@@ -1,7 +1,6 @@
 package harbor.lab.bench;
 
 import harbor.lab.bench.Conference.Session;
-import harbor.node.Clock;
 import harbor.node.postgres.DatabaseUrl;
 import harbor.node.postgres.Keys;
 import harbor.node.postgres.Postgres;
@@ -9,6 +8,7 @@ import harbor.node.store.MemoryStore;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
 import harbor.node.store.Tenure;
+import harbor.node.time.Clock;
 import harbor.room.Admission;
 import harbor.room.History;
 import harbor.room.event.Device;

@@ -2,7 +2,7 @@ package harbor.lab.sim;
 
 import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
-import harbor.node.Clock;
+import harbor.node.time.Clock;
 import java.util.function.LongSupplier;
 
 /** One node's view of the agenda's time: each of its two clocks has a zero of its own. */

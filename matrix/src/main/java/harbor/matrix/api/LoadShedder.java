@@ -2,8 +2,8 @@ package harbor.matrix.api;
 
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.http.RateLimit;
-import harbor.node.Clock;
 import harbor.node.Node;
+import harbor.node.time.Clock;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import java.util.concurrent.ThreadLocalRandom;

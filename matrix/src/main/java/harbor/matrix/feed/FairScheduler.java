@@ -2,7 +2,7 @@ package harbor.matrix.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import harbor.node.Clock;
+import harbor.node.time.Clock;
 import harbor.room.identity.UserId;
 import java.util.ArrayDeque;
 import java.util.HashMap;

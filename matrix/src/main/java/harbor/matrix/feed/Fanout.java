@@ -1,7 +1,7 @@
 package harbor.matrix.feed;
 
 import harbor.matrix.session.Session;
-import harbor.node.Clock;
+import harbor.node.time.Clock;
 import harbor.room.event.EventId;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;

@@ -1,6 +1,6 @@
 package harbor.matrix.feed;
 
-import harbor.node.Clock;
+import harbor.node.time.Clock;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;

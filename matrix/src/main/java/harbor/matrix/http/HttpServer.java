@@ -1,9 +1,9 @@
 package harbor.matrix.http;
 
-import harbor.node.Clock;
 import harbor.node.link.CheapGroups;
 import harbor.node.link.StrangersQueue;
 import harbor.node.link.TlsRecordLimit;
+import harbor.node.time.Clock;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;

@@ -1,6 +1,6 @@
 package harbor.matrix.http;
 
-import harbor.node.Clock;
+import harbor.node.time.Clock;
 import java.util.LinkedHashMap;
 import java.util.Map;
 

@@ -1,6 +1,6 @@
 package harbor.matrix.session;
 
-import harbor.node.Clock;
+import harbor.node.time.Clock;
 import harbor.room.identity.UserId;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

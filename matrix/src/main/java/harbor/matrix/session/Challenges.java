@@ -1,7 +1,7 @@
 package harbor.matrix.session;
 
 import harbor.matrix.http.MatrixError;
-import harbor.node.Clock;
+import harbor.node.time.Clock;
 import harbor.room.event.Enrolment;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;

@@ -5,9 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
-import harbor.node.Clock;
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.identity.Badge;

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import harbor.matrix.http.MatrixError;
-import harbor.node.Clock;
 import harbor.node.Listener;
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Kind;

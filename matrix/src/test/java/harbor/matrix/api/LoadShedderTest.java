@@ -2,7 +2,7 @@ package harbor.matrix.api;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import harbor.node.Clock;
+import harbor.node.time.Clock;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import org.junit.jupiter.api.Test;

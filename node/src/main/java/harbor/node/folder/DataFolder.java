@@ -2,12 +2,12 @@ package harbor.node.folder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import harbor.node.OrderMarks;
 import harbor.node.postgres.DatabaseUrl;
 import harbor.node.store.Space;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
 import harbor.node.store.Tenure;
+import harbor.node.time.OrderMarks;
 import harbor.room.event.Device;
 import harbor.room.identity.Venue;
 import java.io.Closeable;

@@ -1,7 +1,7 @@
 package harbor.node.folder;
 
-import harbor.node.OrderMarks;
 import harbor.node.store.StorageException;
+import harbor.node.time.OrderMarks;
 import harbor.room.event.EventId;
 import java.io.IOException;
 import java.io.RandomAccessFile;

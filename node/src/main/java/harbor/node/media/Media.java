@@ -1,6 +1,5 @@
 package harbor.node.media;
 
-import harbor.node.Clock;
 import harbor.node.Listener;
 import harbor.node.Node;
 import harbor.node.Replica;
@@ -13,6 +12,7 @@ import harbor.node.media.BlobMessage.Seek;
 import harbor.node.media.BlobStore.Pin;
 import harbor.node.media.RouteDiscovery.Route;
 import harbor.node.store.Delivery;
+import harbor.node.time.Clock;
 import harbor.room.History;
 import harbor.room.event.BlobId;
 import harbor.room.event.Device;

@@ -1,6 +1,6 @@
 package harbor.node.monitor;
 
-import harbor.node.Clock;
+import harbor.node.time.Clock;
 import harbor.room.event.Event;
 import harbor.room.identity.Badge;
 import harbor.room.identity.Role;

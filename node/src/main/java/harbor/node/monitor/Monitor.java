@@ -1,6 +1,5 @@
 package harbor.node.monitor;
 
-import harbor.node.Clock;
 import harbor.node.Listener;
 import harbor.node.Node;
 import harbor.node.Replica;
@@ -8,6 +7,7 @@ import harbor.node.Status;
 import harbor.node.link.Inbox;
 import harbor.node.link.Network;
 import harbor.node.store.Space;
+import harbor.node.time.Clock;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.Kind;

@@ -2,7 +2,7 @@ package harbor.node.monitor;
 
 import static java.util.Objects.requireNonNull;
 
-import harbor.node.Clock;
+import harbor.node.time.Clock;
 import harbor.room.History;
 import harbor.room.identity.Badge;
 import harbor.room.identity.Role;

@@ -1,7 +1,7 @@
 package harbor.node.monitor;
 
-import harbor.node.Clock;
 import harbor.node.Replica;
+import harbor.node.time.Clock;
 import harbor.room.History;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;

@@ -1,6 +1,6 @@
 package harbor.node.monitor;
 
-import harbor.node.Clock;
+import harbor.node.time.Clock;
 import harbor.room.History;
 import harbor.room.event.Enrolment;
 import harbor.room.identity.DeviceId;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import harbor.node.OrderMarks;
 import harbor.node.link.Organiser;
 import harbor.node.store.Sqlite;
 import harbor.node.store.StorageException;
 import harbor.node.store.Store;
+import harbor.node.time.OrderMarks;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;
 import harbor.room.identity.Role;

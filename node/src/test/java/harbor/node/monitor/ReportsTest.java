@@ -3,7 +3,7 @@ package harbor.node.monitor;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Clock;
+import harbor.node.time.Clock;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.room.wire.WireWriter;

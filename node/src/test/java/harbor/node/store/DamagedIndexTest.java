@@ -3,10 +3,10 @@ package harbor.node.store;
 import static harbor.node.store.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Clock;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.store.StorageException.Reason;
+import harbor.node.time.Clock;
 import harbor.room.event.Notary;
 import harbor.room.graph.ArrivalOrder;
 import java.io.IOException;

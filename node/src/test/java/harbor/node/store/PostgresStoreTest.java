@@ -8,10 +8,10 @@ import static harbor.node.store.Samples.message;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Clock;
 import harbor.node.Replica;
 import harbor.node.postgres.Keys;
 import harbor.node.postgres.Postgres;
+import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.event.Notary;
 import harbor.room.graph.EventStore;

@@ -1,6 +1,6 @@
 package harbor.node.story;
 
-import harbor.node.Clock;
+import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.event.Body;
 import harbor.room.event.Citations;

@@ -3,14 +3,14 @@ package harbor.node.story;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Clock;
 import harbor.node.Ending;
-import harbor.node.OrderMarks;
 import harbor.node.Replica;
 import harbor.node.Request;
 import harbor.node.link.bluetooth.Radio;
 import harbor.node.store.Delivery;
 import harbor.node.store.MemoryStore;
+import harbor.node.time.Clock;
+import harbor.node.time.OrderMarks;
 import harbor.room.Action;
 import harbor.room.Room;
 import harbor.room.event.Device;

@@ -1,7 +1,7 @@
 package harbor.node.link.bluetooth;
 
-import harbor.node.Clock;
 import harbor.node.link.LinkListener;
+import harbor.node.time.Clock;
 import harbor.room.identity.Venue;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;

@@ -1,7 +1,7 @@
 package harbor.node.link.internet;
 
-import harbor.node.Clock;
 import harbor.node.link.Network;
+import harbor.node.time.Clock;
 import harbor.room.identity.DeviceId;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;

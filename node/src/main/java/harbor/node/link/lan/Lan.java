@@ -1,8 +1,8 @@
 package harbor.node.link.lan;
 
-import harbor.node.Clock;
 import harbor.node.link.LinkListener;
 import harbor.node.link.lan.Packet.Kind;
+import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.identity.Role;
 import harbor.room.wire.Malformed;

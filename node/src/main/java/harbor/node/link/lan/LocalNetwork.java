@@ -1,8 +1,8 @@
 package harbor.node.link.lan;
 
-import harbor.node.Clock;
 import harbor.node.link.LinkListener;
 import harbor.node.link.Network;
+import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.sync.link.Link;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package harbor.node.link.radio;
 
-import harbor.node.Clock;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.link.LinkListener;
 import harbor.node.link.Network;
 import harbor.node.link.bluetooth.Bluetooth;
 import harbor.node.link.lan.Lan;
+import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;

@@ -1,11 +1,11 @@
 package harbor.node.link.radio;
 
-import harbor.node.Clock;
 import harbor.node.link.LinkListener;
 import harbor.node.link.lan.Datagrams;
 import harbor.node.link.lan.Lan;
 import harbor.node.link.lan.LocalNetwork;
 import harbor.node.link.lan.Subnet;
+import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.sync.link.Link;
 import java.net.InetAddress;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Clock;
 import harbor.node.link.Organiser;
 import harbor.node.link.Recorder;
+import harbor.node.time.Clock;
 import harbor.room.identity.Role;
 import harbor.room.identity.Venue;
 import harbor.sync.link.Link;

@@ -2,13 +2,13 @@ package harbor.node.link.internet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Clock;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.link.Inbox;
 import harbor.node.link.Network;
 import harbor.node.link.Organiser;
 import harbor.node.store.MemoryStore;
+import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;

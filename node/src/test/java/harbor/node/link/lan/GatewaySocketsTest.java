@@ -2,11 +2,11 @@ package harbor.node.link.lan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Clock;
 import harbor.node.link.LinkListener;
 import harbor.node.link.Network;
 import harbor.node.link.Organiser;
 import harbor.node.link.UdpSocket;
+import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.identity.Role;
 import harbor.sync.link.Link;

@@ -2,10 +2,10 @@ package harbor.node.link.lan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Clock;
 import harbor.node.link.LinkListener;
 import harbor.node.link.Organiser;
 import harbor.node.link.lan.Packet.Kind;
+import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.identity.Role;
 import harbor.sync.frame.Frame;

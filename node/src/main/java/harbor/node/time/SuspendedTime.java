@@ -1,4 +1,4 @@
-package harbor.node;
+package harbor.node.time;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;

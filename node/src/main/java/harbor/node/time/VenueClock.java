@@ -1,4 +1,4 @@
-package harbor.node;
+package harbor.node.time;
 
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
@@ -112,7 +112,6 @@ final class VenueClock implements TimeExchange.Source {
     return wall >= last && (wall + correction < last || correction > driftMax);
   }
 
-  /** Whether the steady clock has run on from the last run, and so the machine has. */
   boolean ranOn() {
     return ranOn;
   }
@@ -122,7 +121,6 @@ final class VenueClock implements TimeExchange.Source {
     return stoppedMillis;
   }
 
-  /** The steady clock, plus the time for which it stood still while the machine slept. */
   long elapsedMillis() {
     return clock.steadyMillis() + sleptMillis;
   }
@@ -168,7 +166,6 @@ final class VenueClock implements TimeExchange.Source {
     return agreesWithOthers() || role == Role.HOME;
   }
 
-  /** The home server's time is the venue's even before this holds, but its clock may be wrong. */
   boolean agreesWithOthers() {
     return basis != Basis.NOTHING;
   }
@@ -205,7 +202,6 @@ final class VenueClock implements TimeExchange.Source {
     return seemsSlow;
   }
 
-  /** Whether phones have answered a gateway's poll, and nobody has borne out its time. */
   boolean isContradicted() {
     if (role != Role.GATEWAY || isConfirmed()) return false;
     long own = nowMillis() - elapsedMillis();

@@ -1,4 +1,4 @@
-package harbor.web.monitor;
+package harbor.assembly.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

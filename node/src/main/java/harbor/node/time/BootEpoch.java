@@ -1,4 +1,4 @@
-package harbor.node;
+package harbor.node.time;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 

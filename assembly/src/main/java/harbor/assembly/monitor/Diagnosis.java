@@ -1,11 +1,11 @@
-package harbor.web.monitor;
+package harbor.assembly.monitor;
 
+import harbor.assembly.monitor.Finding.Severity;
 import harbor.node.Status;
 import harbor.node.monitor.Reading;
 import harbor.node.monitor.Waits;
 import harbor.room.identity.Role;
 import harbor.sync.link.Link;
-import harbor.web.monitor.Finding.Severity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,7 +1,7 @@
-package harbor.node;
+package harbor.node.time;
 
-import static harbor.node.LateEvents.AGE_MAX_MILLIS;
-import static harbor.node.LateEvents.CLOCK_ERROR_MILLIS;
+import static harbor.node.time.LateEvents.AGE_MAX_MILLIS;
+import static harbor.node.time.LateEvents.CLOCK_ERROR_MILLIS;
 
 import harbor.node.store.StorageException;
 import harbor.node.store.Store;
@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +126,6 @@ final class OrderClock implements RoomTimeExchange.Source {
     changedSinceSync = true;
   }
 
-  /** The earliest time for an event that is signed now. */
   long timeToSign(EventId room, History history) {
     Unjudged early = unjudged.remove(room);
     Placed placed = early == null ? null : history.placed(early.event());
@@ -134,7 +134,6 @@ final class OrderClock implements RoomTimeExchange.Source {
     return Math.max(nowMillis(room), floorOf(room));
   }
 
-  /** Takes in an event that this node has just signed. */
   void signed(Placed own) {
     follow(own);
     justSigned.add(own.id());
@@ -145,7 +144,7 @@ final class OrderClock implements RoomTimeExchange.Source {
   }
 
   /** Call it before the commit. Others' events are stored even if the marks cannot be. */
-  void save(Group group) {
+  void save() {
     venueMillis();
     if (venueClock.agreesWithOthers() && hasUnconfirmedLeads())
       marks.put(OrderMarks.LEADS_UNCONFIRMED, 0);
@@ -155,9 +154,12 @@ final class OrderClock implements RoomTimeExchange.Source {
     if (changedSinceSync) timeNote.markStale();
     justSigned.clear();
     syncMarks();
-    leads.copyToStore(group);
-    lateEvents.copyToStore(group);
-    timeNote.copyToStore(group);
+  }
+
+  void copyToStore(Consumer<Runnable> afterCommit) {
+    leads.copyToStore(afterCommit);
+    lateEvents.copyToStore(afterCommit);
+    timeNote.copyToStore(afterCommit);
   }
 
   private void syncMarks() {
@@ -217,14 +219,12 @@ final class OrderClock implements RoomTimeExchange.Source {
     if (millis > nowMillis(room) && millis < READABLE_MILLIS_MAX) moveTo(room, millis);
   }
 
-  /** Takes in any event that is placed, before the clock follows it. */
   boolean isPutInDoubtBy(Placed placed) {
     long roomTime = nowMillis(placed.room());
     if (Math.abs(placed.time() - roomTime) <= CLOCK_ERROR_MILLIS) borneOut.add(placed.room());
     return !justSigned.contains(placed.id()) && lateEvents.note(placed, roomTime, venueMillis());
   }
 
-  /** The room's last doubtful event, if that comes after this one; else this one. */
   Placed lastInDoubtFrom(Placed placed) {
     long doubted = lateEvents.doubtedUpTo(placed.room());
     if (doubted <= placed.time()) return placed;
@@ -241,7 +241,6 @@ final class OrderClock implements RoomTimeExchange.Source {
     return new RoomTimePoll.Reading(millis, lateEvents.doubtedUpTo(room));
   }
 
-  /** Takes in the reading of one who holds the event. Returns whether no doubt is left of that. */
   boolean told(Placed placed, RoomTimePoll.Reading reading) {
     if (reading.millis() >= READABLE_MILLIS_MAX) return true;
     reached(placed.room(), reading.millis());
@@ -249,22 +248,18 @@ final class OrderClock implements RoomTimeExchange.Source {
     return !isInDoubtBy(placed);
   }
 
-  /** Whether the event came late, and may show that its room's clock is ahead of this one. */
   boolean isInDoubtBy(Placed placed) {
     return lateEvents.isDoubtful(placed, nowMillis(placed.room()), venueMillis());
   }
 
-  /** Whether an earlier run's mark covers an event that was signed here with this time. */
   boolean isMarked(EventId room, long time) {
     return time < floorOf(room);
   }
 
-  /** Takes in an accepted event. Call it before the commit. */
   void follow(Placed placed) {
     moveTo(placed.room(), placed.time());
   }
 
-  /** As {@link #follow}, once somebody first signs in the room, if the event is accepted then. */
   void followLater(Placed placed) {
     Unjudged early = new Unjudged(placed.id(), placed.time() - steadyMillis());
     unjudged.merge(

@@ -1,4 +1,4 @@
-package harbor.web.monitor;
+package harbor.assembly.monitor;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.http.Call;

@@ -1,16 +1,16 @@
-package harbor.web.monitor;
+package harbor.assembly.monitor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.matrix.MatrixServer;
-import harbor.node.Clock;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.link.Network;
 import harbor.node.monitor.Monitor;
 import harbor.node.store.MemoryStore;
 import harbor.node.store.Space;
+import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.event.Notary;
 import harbor.room.identity.PrintedBadge;

@@ -1,4 +1,4 @@
-package harbor.web.monitor;
+package harbor.assembly.monitor;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;

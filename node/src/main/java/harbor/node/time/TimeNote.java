@@ -1,9 +1,10 @@
-package harbor.node;
+package harbor.node.time;
 
 import harbor.node.store.Store;
 import harbor.room.event.EventId;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.Consumer;
 
 /** A copy in the store of what the {@link VenueClock} keeps among the marks, for a backup. */
 final class TimeNote {
@@ -40,11 +41,11 @@ final class TimeNote {
   }
 
   /** As {@link RoomLeads#copyToStore}. */
-  void copyToStore(Group group) {
-    if (!stale || group.stored.isEmpty()) return;
+  void copyToStore(Consumer<Runnable> afterCommit) {
+    if (!stale) return;
     StringJoiner values = new StringJoiner(" ");
     for (EventId key : KEYS) values.add(Long.toString(marks.get(key)));
     store.putNote(NOTE, values.toString());
-    group.answers.add(() -> stale = false);
+    afterCommit.accept(() -> stale = false);
   }
 }

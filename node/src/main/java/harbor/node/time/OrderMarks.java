@@ -1,4 +1,4 @@
-package harbor.node;
+package harbor.node.time;
 
 import harbor.room.event.EventId;
 import java.util.ArrayList;
@@ -19,7 +19,7 @@ public class OrderMarks {
   static final EventId TIME_BASIS = key(4);
   static final EventId LAST_VENUE_TIME = key(5);
   static final EventId LEADS_UNCONFIRMED = key(6);
-  protected static final EventId HELD_COUNT = key(7);
+  public static final EventId HELD_COUNT = key(7);
   protected static final EventId FILE_IDENTITY = key(8);
   protected static final EventId WRITTEN_AT = key(9);
   static final EventId LOST_TIME = key(10);
@@ -36,7 +36,7 @@ public class OrderMarks {
   }
 
   /** See {@link LeftMarks}. */
-  static EventId leftKey(int index) {
+  public static EventId leftKey(int index) {
     return key(FIRST_LEFT_KEY + index);
   }
 
@@ -49,7 +49,7 @@ public class OrderMarks {
     return key.high() == 0 && key.middle() == 0 && key.low() >= 0 && key.low() < numbered.length;
   }
 
-  protected final boolean has(EventId key) {
+  public final boolean has(EventId key) {
     return marks.containsKey(key);
   }
 

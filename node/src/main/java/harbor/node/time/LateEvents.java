@@ -1,4 +1,4 @@
-package harbor.node;
+package harbor.node.time;
 
 import harbor.node.store.Store;
 import harbor.room.event.EventId;
@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Remembers how far each room's {@link OrderClock} is in doubt.
@@ -93,11 +94,11 @@ final class LateEvents {
   }
 
   /** As {@link RoomLeads#copyToStore}. */
-  void copyToStore(Group group) {
-    if (uncopied.isEmpty() || group.stored.isEmpty()) return;
+  void copyToStore(Consumer<Runnable> afterCommit) {
+    if (uncopied.isEmpty()) return;
     List<EventId> rooms = new ArrayList<>(uncopied);
     for (EventId room : rooms) store.putNote(noteOf(room), Long.toString(doubtedUpTo(room)));
-    group.answers.add(() -> rooms.forEach(uncopied::remove));
+    afterCommit.accept(() -> rooms.forEach(uncopied::remove));
   }
 
   private void set(EventId room, long time) {

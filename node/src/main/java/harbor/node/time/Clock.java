@@ -1,4 +1,4 @@
-package harbor.node;
+package harbor.node.time;
 
 /** Time, as a node is given it. */
 public interface Clock {

@@ -1,34 +1,34 @@
-package harbor.node;
+package harbor.node.time;
 
 /** Adds up the time for which a condition has held. */
-final class Stopwatch {
+public final class Stopwatch {
   private final Clock clock;
   private long totalMillis;
   private long notedAt;
   private boolean running;
 
-  Stopwatch(Clock clock) {
+  public Stopwatch(Clock clock) {
     this.clock = clock;
   }
 
   /** Says whether the condition holds from now on. */
-  void runIf(boolean holds) {
+  public void runIf(boolean holds) {
     totalMillis = millis();
     notedAt = clock.steadyMillis();
     running = holds;
   }
 
-  void reset() {
+  public void reset() {
     totalMillis = 0;
     skip();
   }
 
   /** Leaves out the time since it was last told of the condition. */
-  void skip() {
+  public void skip() {
     notedAt = clock.steadyMillis();
   }
 
-  long millis() {
+  public long millis() {
     return totalMillis + (running ? clock.steadyMillis() - notedAt : 0);
   }
 }

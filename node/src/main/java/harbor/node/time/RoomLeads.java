@@ -1,4 +1,4 @@
-package harbor.node;
+package harbor.node.time;
 
 import harbor.node.store.Store;
 import harbor.room.event.EventId;
@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -72,12 +73,11 @@ final class RoomLeads {
     return rooms;
   }
 
-  /** Only a group that stores something anyway, so that a full disk is not tried without end. */
-  void copyToStore(Group group) {
-    if (uncopied.isEmpty() || group.stored.isEmpty()) return;
+  void copyToStore(Consumer<Runnable> afterCommit) {
+    if (uncopied.isEmpty()) return;
     List<EventId> rooms = new ArrayList<>(uncopied);
     for (EventId room : rooms) store.putNote(noteOf(room), Long.toString(of(room)));
-    group.answers.add(() -> rooms.forEach(uncopied::remove));
+    afterCommit.accept(() -> rooms.forEach(uncopied::remove));
   }
 
   private static EventId keyOf(EventId room) {

@@ -1,4 +1,4 @@
-package harbor.web.monitor;
+package harbor.assembly.monitor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
