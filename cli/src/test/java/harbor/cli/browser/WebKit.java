@@ -3,9 +3,8 @@ package harbor.cli.browser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import harbor.cli.role.Shell;
+import harbor.lab.process.ReservedPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -25,10 +24,7 @@ final class WebKit implements AutoCloseable {
   private String session;
 
   WebKit(Path home) throws IOException {
-    int port;
-    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = free.getLocalPort();
-    }
+    int port = ReservedPorts.next();
     ProcessBuilder command =
         new ProcessBuilder("xvfb-run", "-a", "WebKitWebDriver", "--port=" + port);
     command.environment().put("HOME", home.toString());

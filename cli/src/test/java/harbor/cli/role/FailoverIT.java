@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.cli.role.Calls.Call;
 import harbor.cli.role.RoamingClient.Said;
+import harbor.lab.process.ReservedPorts;
 import harbor.room.identity.PrintedBadge;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,7 +56,7 @@ class FailoverIT {
     active = new HomeServer("a", venue, database);
     standby = new HomeServer("b", venue, database);
     String events = " --import v/venue.events" + PastTalk.optionFor(folder, HISTORY_EVENTS);
-    gatewayPort = ScratchDatabase.freePort();
+    gatewayPort = ReservedPorts.next();
     RunningNode gateway =
         venue.start(
             "%s%s --api-port %d --home 127.0.0.1:%d,127.0.0.1:%d"

@@ -1,5 +1,6 @@
 package harbor.cli.role;
 
+import harbor.lab.process.ReservedPorts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,8 +8,8 @@ import java.util.List;
 /** One of a venue's home servers: fixed ports, and a path of its own to the database. */
 final class HomeServer implements AutoCloseable {
   final String name;
-  final int apiPort = ScratchDatabase.freePort();
-  final int nodePort = ScratchDatabase.freePort();
+  final int apiPort = ReservedPorts.next();
+  final int nodePort = ReservedPorts.next();
   final StallingProxy pathToDatabase;
   private final SmallVenue venue;
   private final ScratchDatabase database;

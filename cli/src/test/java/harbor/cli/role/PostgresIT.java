@@ -2,6 +2,7 @@ package harbor.cli.role;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.lab.process.ReservedPorts;
 import harbor.room.identity.PrintedBadge;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +25,7 @@ class PostgresIT {
   void start() throws Exception {
     venue = new SmallVenue(folder);
     database = new ScratchDatabase(folder);
-    listen = "127.0.0.1:" + ScratchDatabase.freePort();
+    listen = "127.0.0.1:" + ReservedPorts.next();
     home = startHome(" --database " + database.url());
     home.join(venue.room);
   }

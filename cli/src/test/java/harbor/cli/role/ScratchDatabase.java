@@ -3,26 +3,22 @@ package harbor.cli.role;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.lab.process.ReservedPorts;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A real PostgreSQL server that wants a password, with one empty database. */
 final class ScratchDatabase implements AutoCloseable {
   static final String PASSWORD = "never-in-a-log";
 
-  private static final List<Socket> PORT_HOLDERS = new CopyOnWriteArrayList<>();
-
   /** Its programs find the password. */
   final Shell shell;
 
-  final int port = freePort();
+  final int port = ReservedPorts.next();
   private final Process script;
   private final BufferedReader answers;
 
@@ -36,18 +32,6 @@ final class ScratchDatabase implements AutoCloseable {
     script = builder.start();
     answers = script.inputReader(UTF_8);
     assertThat(answers.readLine()).isEqualTo("up");
-  }
-
-  /**
-   * The socket that draws it stays bound, so the system gives the port to nobody else. It does not
-   * listen, so a server that asks for the port by its number still gets it.
-   */
-  static int freePort() throws IOException {
-    Socket holder = new Socket();
-    holder.setReuseAddress(true);
-    holder.bind(new InetSocketAddress(0));
-    PORT_HOLDERS.add(holder);
-    return holder.getLocalPort();
   }
 
   static String urlOf(int port, String database) {

@@ -3,16 +3,12 @@ package harbor.lab.process;
 import harbor.lab.client.Client;
 import harbor.node.folder.DataFolder;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.Matcher;
@@ -54,13 +50,9 @@ public final class Loner implements AutoCloseable {
 
   /** On loopback, for home servers that must know of each other before they start. */
   public static List<String> freeAddresses(int count) throws IOException {
-    Set<String> addresses = new LinkedHashSet<>();
-    while (addresses.size() < count) {
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        addresses.add("127.0.0.1:" + socket.getLocalPort());
-      }
-    }
-    return List.copyOf(addresses);
+    List<String> addresses = new ArrayList<>();
+    for (int i = 0; i < count; i++) addresses.add("127.0.0.1:" + ReservedPorts.next());
+    return addresses;
   }
 
   /** Where other nodes dial a home server. */
