@@ -44,6 +44,14 @@ public final class Followers {
     return rooms;
   }
 
+  /** Of any other room a phone has only what it happened to hear, and cannot know what it lacks. */
+  public boolean isKeptHere(EventId room) {
+    UserId owner = archive.owner();
+    return archive.isHost
+        || archive.history().roomsConcerning(owner).contains(room)
+        || followedBy(owner).contains(room);
+  }
+
   /** As the user's own clients are told it: a follower has been joined since the creation. */
   public @Nullable Member member(Room room, UserId user) {
     return onlyFollows(room, user)

@@ -143,18 +143,15 @@ final class StateApi {
   private static CompletableFuture<JsonNode> summary(Exchange exchange) {
     return exchange.read(
         replica -> {
-          Room room = present(exchange.view(replica)).room();
+          RoomView view = present(exchange.view(replica));
+          Room room = view.room();
           List<UserId> banned = new ArrayList<>();
           for (Member member : room.members()) {
             if (member.membership() == Membership.BANNED) banned.add(member.user());
           }
           String topic = room.setting(Body.Setting.TOPIC);
           return new Summary(
-              room.stateDigest(),
-              room.joinedCount(),
-              banned,
-              topic,
-              replica.status().mayBeIncomplete());
+              room.stateDigest(), room.joinedCount(), banned, topic, view.mayBeIncomplete());
         },
         StateApi::json);
   }

@@ -160,7 +160,7 @@ final class TimelineApi {
           return new Reading(
               page,
               filter.lazyMembers() ? view.membersIn(page.lines()) : null,
-              replica.status().mayBeIncomplete() || view.gap() != null,
+              view.mayBeIncomplete(),
               view.gap());
         },
         reading -> json(reading, start, exchange.session()));

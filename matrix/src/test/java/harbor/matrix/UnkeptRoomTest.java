@@ -1,0 +1,46 @@
+package harbor.matrix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.room.event.JoinRule;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Anyone may read a public room, but a phone fetches only those that its user has chosen. */
+class UnkeptRoomTest {
+  private final Attendee ben = new Attendee(2, "Ben");
+  private final String room = ben.creates(JoinRule.PUBLIC);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPhoneSaysThatItMayLackSomeOfARoomUntilThatIsJoinedOrFollowed(boolean joins) {
+    try (Phone phone = new Phone(17, "Ana")) {
+      ben.tells(phone);
+      assertThat(doubtsOf(phone)).containsOnly(true);
+
+      String path = "/rooms/" + room;
+      phone.owner().post(joins ? path + "/join" : Client.HARBOR + path + "/follow", "");
+
+      assertThat(doubtsOf(phone)).containsOnly(false);
+    }
+  }
+
+  @Test
+  void aGatewayKeepsEveryRoom() {
+    try (Phone gateway = Phone.gateway(18)) {
+      ben.tells(gateway);
+
+      assertThat(doubtsOf(gateway)).containsOnly(false);
+    }
+  }
+
+  private List<Boolean> doubtsOf(Phone node) {
+    Client client = node.owner();
+    String path = "/rooms/" + room;
+    return List.of(
+        client.get(path + "/messages?dir=b").required("chat.harbor.catching_up").asBoolean(),
+        client.get(Client.HARBOR + path + "/summary").required("catching_up").asBoolean());
+  }
+}
