@@ -183,7 +183,7 @@ final class TalkRestorer implements Duty {
     // What it lacks may be the act that takes the right away again, or another server's KEEP.
     review.awaitsCatchUp = catchingUp && !readmitted.isEmpty();
     if (!review.awaitsCatchUp) chosen.addAll(readmitted);
-    chosen.addAll(deletionsOfRestoredTalk(talk, chosen));
+    chosen.addAll(lateDeletions(talk, chosen));
     // If not all fit, a deleted text must not be what shows.
     chosen.sort(Comparator.comparing(each -> each.kind() != Kind.REDACTION));
     if (age < HOME_WAIT_MILLIS && isLeftToHome(chosen)) return false;
@@ -261,18 +261,24 @@ final class TalkRestorer implements Duty {
   }
 
   /**
-   * A message must not come back without its author's deletion of it, whenever that was made. But a
-   * reason would give a voice to someone who has lost the right to it.
+   * A message must not show again after its author has deleted it, whenever that was. But a reason
+   * would give a voice to someone who has lost the right to it. And whoever finds a lost device
+   * must not be able to delete what its revocation keeps.
    */
-  private List<Placed> deletionsOfRestoredTalk(List<Placed> talk, List<Placed> chosen) {
+  private List<Placed> lateDeletions(List<Placed> talk, List<Placed> chosen) {
+    History history = archive.history();
     List<Placed> deletions = new ArrayList<>();
     for (Placed each : talk) {
       if (!(each.roomEvent().body() instanceof Body.Redaction deletion)
           || !deletion.reason().isEmpty()
           || !archive.isNearItsRoomsTime(each.room(), each.time())) continue;
-      Placed target = archive.history().placed(requireNonNull(each.target()));
-      if (target != null && (chosen.contains(target) || archive.history().isRestored(target)))
-        deletions.add(each);
+      Placed target = history.placed(requireNonNull(each.target()));
+      if (target == null) continue;
+      boolean isDeletable =
+          history.isRevoked(each.roomEvent().device())
+              ? history.isRestored(target)
+              : history.verdict(target).isAccepted();
+      if (isDeletable || chosen.contains(target)) deletions.add(each);
     }
     return deletions;
   }

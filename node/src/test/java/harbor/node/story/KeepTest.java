@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.Action;
+import harbor.room.History;
 import harbor.room.event.Body;
 import harbor.room.event.Citations;
 import harbor.room.event.Cut;
@@ -207,6 +208,32 @@ class KeepTest {
     venue.pass(2 * MINUTE);
 
     assertThat(home.replica().history().verdict(placedAtHome(deletion)).isAccepted()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "KICK_FROM_A_CLOSED_ROOM, true, true",
+    "KICK_FROM_A_CLOSED_ROOM, false, true",
+    "LOST_BADGE, true, false",
+    "LOST_BADGE, false, false"
+  })
+  void norDoesOneThatTheCutKeepsUnlessAFinderMayHaveDeletedIt(
+      Loss loss, boolean comesBeforeTheAct, boolean isDeleted) {
+    Event said = ana.post("Regretted");
+    split();
+    takeAnasRight(loss);
+    venue.pass(MINUTE);
+    Event deletion = ana.act(new Action.Redact(said.id()));
+    if (comesBeforeTheAct) gateway.publish(deletion);
+    heal();
+
+    gateway.publish(deletion);
+    Event after = sayAt(gateway, "After");
+    venue.pass(2 * MINUTE);
+
+    History history = home.replica().history();
+    assertThat(history.verdict(placedAtHome(deletion)).isAccepted()).isEqualTo(isDeleted);
+    assertThat(history.verdict(placedAtHome(after)).isAccepted()).isFalse();
   }
 
   @Test
