@@ -1,6 +1,7 @@
 package harbor.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -119,7 +120,10 @@ class VenueMakeTest {
       Files.writeString(csv, "name,email\n" + (people + " ").replace(" ", ",we@a.example\n"));
       make(0);
     }
-    assertThat(fest.resolve("badges.csv")).content().contains("u1,Ana,", "u2,Ben,", "u3,Cy,");
+    assertThat(fest.resolve("badges.csv"))
+        .content(UTF_8)
+        .startsWith("\uFEFFbadge,name,")
+        .contains("u1,Ana,", "u2,Ben,", "u3,Cy,");
 
     venue(0, "revoke", "u1", "--keep-nothing");
     assertThat(make(0)).contains("Ana gets u4, since u1 is revoked", "(1 new)");

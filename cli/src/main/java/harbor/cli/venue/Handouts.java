@@ -36,7 +36,8 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
     Map<Register.Entry, PrintedBadge> minted =
         allotment.badges().values().parallelStream()
             .collect(Collectors.toMap(each -> each, venue.mint()::badge));
-    StringBuilder table = new StringBuilder("badge,name,email,role,code\n");
+    // Without the byte order mark, Excel does not read the names as UTF-8.
+    StringBuilder table = new StringBuilder("\uFEFFbadge,name,email,role,code\n");
     for (Map.Entry<Holder, Register.Entry> each : allotment.badges().entrySet()) {
       Holder holder = each.getKey();
       PrintedBadge badge = requireNonNull(minted.get(each.getValue()));
