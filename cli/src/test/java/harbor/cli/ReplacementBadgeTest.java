@@ -94,6 +94,27 @@ class ReplacementBadgeTest {
   }
 
   @Test
+  void soHasOneThatIsIssuedByHandButNotANamesakes() throws Exception {
+    setLevel("Cy", 75);
+    act(olga, lobby.id(), new Action.Ban(userOf("Eve")));
+    store.commit();
+    for (String name : List.of("Cy", "Eve"))
+      venue(0, "revoke", userOf(name).toString(), "--keep-nothing");
+
+    String said = venue(0, "badge", "cy", "Eve", "Ben");
+    importAll();
+
+    List<UserId> issued = new ArrayList<>();
+    for (String file : said.lines().filter(line -> line.endsWith(".badge")).toList())
+      issued.add(deviceFor(Files.readString(Path.of(file))).user());
+    assertThat(issued).map(lobby.levels()::of).containsExactly(75, 0, 0);
+    assertThat(issued)
+        .map(lobby::membership)
+        .containsExactly(Membership.NONE, Membership.BANNED, Membership.NONE);
+    assertThat(said).contains("(Eve) is banned, like the earlier badge");
+  }
+
+  @Test
   void soHasTheNextOneAndARerunSignsNothing() throws Exception {
     act(olga, lobby.id(), new Action.Ban(userOf("Eve")));
     replace("Ben", "Eve");

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * else's events.
  */
 final class Handover {
+  private static final String USE_THE_APP = "See to them in the app.";
+
   private final VenueFolder venue;
   private final LiveVenue live;
   private final History history;
@@ -55,11 +57,16 @@ final class Handover {
 
   private boolean mayGoOnBlindly(List<Replacement> fresh, boolean force) throws IOException {
     String badges = String.join(", ", fresh.stream().map(Replacement::toString).toList());
+    // No later run looks at a badge that was issued by hand.
+    boolean isFinal = fresh.get(0).badge().holder().isEmpty();
     if (live.data() == null && !force) {
       notes.accept(
-          ("No server's history is at hand, so no ban and no level was handed on to %s. Run this"
-                  + " again with --history and a gateway's data folder, or see to them in the app.")
-              .formatted(badges));
+          "No server's history is at hand, so no ban and no level was handed on to %s. %s"
+              .formatted(
+                  badges,
+                  isFinal
+                      ? USE_THE_APP
+                      : "Run this again with --history and a gateway's data folder, or see to them in the app."));
       return false;
     }
     // A revocation that went by a history has checked it just now, or was told not to.
@@ -71,8 +78,12 @@ final class Handover {
               .formatted(live.data(), badges));
     }
     notes.accept(
-        "The latest bans may not have been handed on to %s. The next run with a server that is up to date does that."
-            .formatted(badges));
+        "The latest bans may not have been handed on to %s. %s"
+            .formatted(
+                badges,
+                isFinal
+                    ? USE_THE_APP
+                    : "The next run with a server that is up to date does that."));
     return true;
   }
 

@@ -12,9 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -35,25 +34,7 @@ final class Make extends Chore {
       description = "Like examples/attendees.csv, or a ticket shop's export as CSV or XLSX.")
   Path csv;
 
-  // Shows what was done in the app where no node on this machine uses the venue's folder. It is off
-  // because only the organiser knows where a node's data is. Give it when the command's note asks
-  // for it. There is no figure for the gain. See journal/venue-folder-and-the-app.md.
-  @Option(
-      names = "--history",
-      paramLabel = "DATA",
-      description = {
-        "A gateway's data folder, from which a replacement badge gets its bans and levels.",
-        "Default: that of a node which runs in FOLDER, imports from it, or was named before."
-      })
-  @Nullable Path data;
-
-  // Replaces a badge by a history that is out of date, or by the file alone. It is off because that
-  // can lift a ban or undo a demotion. Turn it on before the doors open, or if the badge cannot
-  // wait. There is no figure for the gain. See journal/venue-folder-and-the-app.md.
-  @Option(
-      names = "--force",
-      description = "Replace badges even if the latest bans and demotions may not be known.")
-  boolean force;
+  @Mixin HandoverOptions handover = new HandoverOptions();
 
   /** What is handed out follows from what was saved before it, so a kill anywhere is harmless. */
   @Override
@@ -66,14 +47,14 @@ final class Make extends Chore {
     out.flush();
     if (!VenueFolder.exists(path)) VenueFolder.create(path, VenueFolder.USUAL_FOUNDER_NAME);
     try (VenueFolder venue = new VenueFolder(path);
-        LiveVenue live = LiveVenue.open(path, venue, data, notes::add)) {
+        LiveVenue live = LiveVenue.open(path, venue, handover.data, notes::add)) {
       Allotment allotment = Allotment.of(plan, venue, notes::add);
       venue.enter(allotment.fresh());
       RoomKeeper keeper = new RoomKeeper(venue, live, allotment, notes::add);
       int newRooms = keeper.follow(plan);
-      if (data != null) keeper.noteWhatStays();
+      if (handover.data != null) keeper.noteWhatStays();
       new Handover(venue, live, notes::add)
-          .toAll(List.copyOf(allotment.replacements().values()), force);
+          .toAll(List.copyOf(allotment.replacements().values()), handover.force);
       GatewayRoll.complete(venue, allotment.badges().values());
       for (Holder each : plan.holders())
         if (plan.desks().contains(each.key())) venue.desks().add(allotment.userOf(each));
