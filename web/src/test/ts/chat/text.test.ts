@@ -84,15 +84,16 @@ test("times follow the device into another time zone", () => {
 
 const styled = (text: string) => spansOf(text).map(({ style, text }) => `${style}:${text}`);
 
-test("marks go, but for the stars of italics, and nothing is marked inside code", () => {
+test("single marks stay, and nothing is marked inside code", () => {
   assert.deepEqual(styled("**a** _b_ (*c d*), `*d*`"), [
     "bold:a",
-    "plain: ",
+    "plain: _",
     "italic:b",
-    "plain: (*",
+    "plain:_ (*",
     "italic:c d",
-    "plain:*), ",
+    "plain:*), `",
     "code:*d*",
+    "plain:`",
   ]);
   assert.deepEqual(styled("```c++\nint _a_;\n  `b`\n```"), ["block:int _a_;\n  `b`"]);
   assert.deepEqual(styled("```ls\n```"), ["block:ls"]);
@@ -110,17 +111,13 @@ test("what was pasted is left alone", () => {
   }
 });
 
-test("only marks are ever left out, and never from inside a command", () => {
+test("only the marks of bold and of blocks are left out, and never from inside a command", () => {
   const random = seeded(2);
-  const marks = { plain: "", italic: "_", code: "`", bold: "**", block: "```" };
+  const marks = { plain: "", italic: "", code: "", bold: "**", block: "```" };
   for (let i = 0; i < 20_000; i++) {
     const text = drawn(random, ["**", ..."*_`  ab/\\(.,ツ"], 16);
     let written = "";
-    for (const span of spansOf(text)) {
-      const isStarred = span.style === "italic" && text[written.length] !== "_";
-      const mark = isStarred ? "" : marks[span.style];
-      written += mark + span.text + mark;
-    }
+    for (const span of spansOf(text)) written += marks[span.style] + span.text + marks[span.style];
     assert.equal(written, text);
     const command = `./${drawn(random, ["**", "`a`", ..."*_ab/\\(.,"], 16)}`;
     assert.deepEqual(styled(command), [`plain:${command}`]);

@@ -21,8 +21,8 @@ const WORDS = /^[\p{L}\p{N}\p{Extended_Pictographic}@#"“¿¡](.*[^\s/\\=,_-])?
 const CONTEXT = 4;
 
 /**
- * Finds code, bold and italics, as in Markdown. They do not nest, and none is ever HTML. Italics keep
- * their stars, since nothing tells `ls *test*` from a stressed word.
+ * Finds code, bold and italics, as in Markdown. They do not nest, and none is ever HTML. Single
+ * marks stay, since nothing tells a pasted *test*, _id_ or `date` from a word that is marked up.
  */
 export function spansOf(text: string): Span[] {
   const spans: Span[] = [];
@@ -35,7 +35,7 @@ export function spansOf(text: string): Span[] {
       pattern.lastIndex = match.index + 1;
       continue;
     }
-    const keptMark = span.style === "italic" && match[0].startsWith("*") ? 1 : 0;
+    const keptMark = span.style === "italic" || span.style === "code" ? 1 : 0;
     spans.push({ text: text.slice(done, match.index + keptMark), style: "plain" }, span);
     done = pattern.lastIndex - keptMark;
   }

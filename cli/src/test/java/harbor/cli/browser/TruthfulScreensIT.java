@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
  * What the screen says is so: of urgent news, of who is meant, of what was read, of who is gone.
  */
 class TruthfulScreensIT extends BrowserTest {
-  private static final String PASTED = "  rm -rf build/*/tmp/* __init__ ¯\\_(ツ)_/¯";
+  private static final String PASTED = "  rm -rf build/*/tmp/* __init__ `date` _id_ ¯\\_(ツ)_/¯";
 
   @Test
   void aCorrectionReachesWhoeverHasDismissedTheFirstWordingOrLeft() throws Exception {
