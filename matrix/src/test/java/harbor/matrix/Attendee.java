@@ -32,7 +32,11 @@ final class Attendee {
   }
 
   Attendee(int number, Role role, String name) {
-    device = Badges.device(number, role, name);
+    this(Badges.device(number, role, name));
+  }
+
+  Attendee(Device device) {
+    this.device = device;
     history =
         new History(
             device.venue(), new MemoryEventStore(), Notary.PLAIN, new History.Observer() {});

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.room.Action;
+import harbor.room.event.Device;
 import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
+import harbor.room.identity.Role;
+import harbor.room.identity.SigningKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -59,6 +63,26 @@ class MembershipTest {
     assertThat(ana.history(room, "f", 100))
         .extracting(event -> event.path("type").asText())
         .containsExactly("m.room.create");
+  }
+
+  @Test
+  void butALaterJoinOnAPhoneThatIsCutOffOverridesALeaveElsewhere() {
+    Attendee laptop =
+        new Attendee(
+            Device.enrol(
+                Badges.printed(17, Role.ATTENDEE, "Ana"), SigningKey.generate(new Random(1))));
+    ben.setClock(System.currentTimeMillis() - 600_000);
+    laptop.setClock(System.currentTimeMillis() - 300_000);
+    String room = ben.creates(JoinRule.PUBLIC);
+    laptop.hears(ben);
+    laptop.does(room, new Action.Join());
+    laptop.tells(phone);
+    laptop.does(room, new Action.Leave());
+
+    ana.post("/join/" + room, "");
+    laptop.tells(phone);
+
+    assertThat(ana.get("/joined_rooms").toString()).contains(room);
   }
 
   @Test

@@ -9,11 +9,14 @@ import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.RoomView;
 import harbor.matrix.view.StateKey;
 import harbor.node.Replica;
+import harbor.node.Status;
+import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Room;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import java.util.HashMap;
@@ -28,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * left meanwhile on the far side of a split. Any thread may call it.
  */
 final class StateChanges {
+  /** A second join within this time is taken for the same one. */
+  private static final long RETRY_MILLIS = 60_000;
+
   // A check must see the user's change before it, or two like requests would both pass.
   private final Map<UserId, CompletableFuture<ObjectNode>> lastChanges = new HashMap<>();
 
@@ -80,7 +86,18 @@ final class StateChanges {
     if (action instanceof Action.Join
         && replica.history().lacksOfficialJoin(exchange.session().device(), room.id())) return null;
     ClientEvent current = equivalent(action, view, user);
-    return current != null && current.placed().roomEvent().sender().equals(user) ? current : null;
+    if (current == null || !current.placed().roomEvent().sender().equals(user)) return null;
+    return action instanceof Action.Join && mayBeUndone(current, replica.status()) ? null : current;
+  }
+
+  /**
+   * A phone that is cut off may have missed a kick, or a leave on another device. Servers may too,
+   * but their bots join all their rooms at each start, and would soon spend a badge's allowance.
+   */
+  private static boolean mayBeUndone(ClientEvent join, Status status) {
+    boolean isServer = status.role() == Role.GATEWAY || status.role() == Role.HOME;
+    long age = Clock.SYSTEM.wallMillis() - join.placed().event().clock();
+    return !isServer && !status.online() && Math.abs(age) > RETRY_MILLIS;
   }
 
   private static @Nullable String objection(Action action, Room room, History history) {
