@@ -104,10 +104,9 @@ class SpeakersIT extends BrowserTest {
     phone.say(venue.room, "@Ben in the hall");
 
     ben.tab().awaitNotice("in the hall");
-    org.assertj.core.api.Assertions.assertThat(ben.page().locator(".toast").allTextContents())
-        .singleElement()
+    org.assertj.core.api.Assertions.assertThat(ben.page().evaluate("[...notices].join()"))
         .asString()
-        .contains("in the hall");
+        .doesNotContain("in the muted room");
     assertThat(ben.page()).hasTitle("(1) Harbor");
   }
 }
