@@ -260,7 +260,7 @@ class OnboardingIT extends BrowserTest {
     Locator questions = ben.find(LIST, "Questions").getByRole(LISTITEM);
     assertThat(questions).containsText(new String[] {"Why this?", "really"});
     questions.last().getByTitle("Vote").click();
-    assertThat(questions.first()).containsText("1Is rm -rf really safe?");
+    assertThat(questions.first()).containsText("1Is `rm -rf` really _safe_?");
     ben.audit("votes");
   }
 
