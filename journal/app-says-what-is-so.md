@@ -27,7 +27,7 @@ A dismissal now holds for a wording and a pin. Remembering each dismissed wordin
 For those who have left the room there were three ways. Forbidding it does not help those who left already, or with another client. Joining again unasked overrules the user and a moderator. So they ask the node every 5 s, and members, who are nearly everyone, still pay nothing beyond their sync.
 
 ## Marks were guessed anywhere
-Strict boundaries mend `build/*/tmp/*`, `__init__` and `count(*), max(*)`. No rule mends `ls *test*`, so italics keep their stars. They lose their underscores, since a whole word between two is rare in a command. Keeping every mark would be simpler still, and would make each formatted message uglier for the rare ``echo `date` ``, which still shows as code without its backticks. *Copy text* always gives the original.
+Strict boundaries mend `build/*/tmp/*`, `__init__` and `count(*), max(*)`. No rule mends `ls *test*`, so italics keep their stars. At first backticks and underscores still went, to spare each formatted message for the sake of a rare ``echo `date` `` or `_id_`. But someone who types such a command from the screen runs another, and a visible mark harms nobody. So all single marks now stay, which also removed a case from the code. Only the doubled stars of bold and the fences of blocks go. *Copy text* always gives the original.
 
 ## Smaller choices
 - An invitation from someone who is banned from the venue stays valid in the rules, since guests depend on it. Only the invitee's view shows it as left.

@@ -29,7 +29,7 @@ Each has a case in `HostileKeepTest`, and all of those fail on the build before.
 
 ## What is open
 
-- **A late deletion.** If it was made after a kick, and the cut keeps its target or it gives a reason, it is withdrawn and the text shows again. A moderator must delete that. Past 256, an edit waits for a moderator too, and the earlier text shows.
+- **A late deletion.** If it was made after a kick, and gives a reason, it is withdrawn and the text shows again ([R103](bugs/r103-late-deletion-is-withdrawn.md)). A moderator must delete that. Past 256, an edit waits for a moderator too, and the earlier text shows.
 - **A lead that nobody can tell.** If no host or member who saw the act on time answers within the minute, or a member lies first, the act is dated too late, as before. Up to 30 s of lead raises no doubt.
 - **The list for moderators goes by the author's word.** Messages that were backdated after a demotion were offered, beside honest ones. That is why a person decides.
 - **A room's creator can still spend** her members' accounts for attendees' rooms, and with 50 of them a gateway's share. This was reckoned, and not run.

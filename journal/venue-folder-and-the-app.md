@@ -33,3 +33,5 @@ In each room the latest badge about which anybody decided anything counts. So an
 **Finding a history.** The folder used to see only servers that ran in `setup/`. The reproduction's home server kept its data elsewhere and only imported from there, so no history was in sight. Now a node that imports straight from the folder leaves its path in `nodes/`, and a path that was once given to `--history` is remembered.
 
 **Without a good one.** A history that is stopped, alone or behind stops the run, unless the revocation has just gone by one. With no history at all the venue may not have opened yet, and refusing would break the first steps of the guide. The badge is issued with no level, and a note says why. A ban is then missed until a run has a history. A badge that is in use gets nothing from a history that is behind, since that cut would withdraw what its holder has said.
+
+**Badges that are issued by hand.** `venue badge` handed nothing on, so it lifted bans. An option that names the earlier badge would be exact, but whoever forgets it gets the old fault. So the name decides, as it does for a list without emails: a badge inherits if all earlier ones with its name are revoked. A note tells what was handed on. A new person who has a revoked one's name must be given another spelling. Such a badge is looked at only once, so a ban that comes in later is left to the app.

@@ -19,3 +19,5 @@
 **Review.** A tester found that a stopped server's history silenced the note, though it lacked the app's change, and that a damaged one made the command fail. Only a server that is running and up to date now counts, and damage is only noted: `aStoppedServersHistoryIsNotTakenForAllThatTheAppHasDone`, `aDamagedHistoryInTheFolderIsOnlyNoted`.
 
 **The second fix.** The rule changed: among version 3 settings the last in order wins, and old ones keep their order among themselves, so no store needed a migration. `OverruledSettings` is deleted. [The decision](../venue-folder-and-the-app.md) has the rest.
+
+**What stays after that.** With no history at hand, a changed topic still loses to an earlier one from the app while the room's order runs ahead of the laptop's clock. The folder cannot know of that lead. A time far enough ahead to win in any case would put the whole room's order ahead, and would beat topics that really are later.

@@ -1,0 +1,19 @@
+# R103. A message showed again if its author deleted it just after her kick
+
+- **Status:** partly fixed
+- **Found by:** [an attack on `KEEP`](../attacking-keep.md)
+- **Test:** `KeepTest.norDoesOneThatTheCutKeepsUnlessAFinderMayHaveDeletedIt`, `HostileKeepTest.aKickedUserGetsNoVoiceThroughTheReasonOfADeletion`
+- **Cost:** with a modified client, someone who was kicked can still delete up to 256 of her own messages at each server
+
+**How it showed.** Ana is kicked from a closed room, beyond a split. She deletes an earlier message, and her device confirms that. When the kick arrives, the deletion is withdrawn and the text is back.
+
+**Cause.** A server restored a late deletion only if it had restored its target too. A message that the kick's cut kept needed no restoring.
+
+**Fix.** A server restores an author's late deletion of any message that shows. The rules already allowed such a `KEEP`, so no stored verdict changes. To accept these deletions by rule would need no server, but would change what existing histories show.
+
+**What is left.** In each of these cases a moderator must delete the message.
+
+- *The deletion gives a reason,* which the app never does. Restoring those was the first design, and let a kicked user go on speaking through her reasons.
+- *She was banned.* A server's `KEEP` yields to a ban in force, so nobody can erase what they were banned for.
+- *Her badge was revoked as lost.* Its finder could otherwise delete all that she had said.
+- *No server is in reach,* until one is.
