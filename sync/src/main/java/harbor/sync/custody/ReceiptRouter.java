@@ -78,6 +78,7 @@ public final class ReceiptRouter {
   private final AwaitedReceipts awaited;
   private final BooleanSupplier hasStream;
   private final ReceiptSigner signer;
+  private final DeferredReceipts deferred;
   private final Timers.Alarm tidy;
   private final boolean isHome;
   private final LatestHints<Route> routes;
@@ -90,6 +91,7 @@ public final class ReceiptRouter {
     this.hasStream = hasStream;
     this.awaited = awaited;
     this.signer = new ReceiptSigner(local);
+    this.deferred = new DeferredReceipts(local.timers);
     this.isHome = local.device.enrolment().badge().role() == Role.HOME;
     this.routes = new LatestHints<>(local.isServer ? SERVER_ROUTES_MAX : PHONE_ROUTES_MAX);
     this.tidy =
@@ -178,7 +180,7 @@ public final class ReceiptRouter {
         route.source = null;
       }
     }
-    for (Lane lane : onwards) air(receipt, lane);
+    for (Lane lane : onwards) if (!deferred.takes(receipt.ids, lane)) air(receipt, lane);
     awaited.take(receipt.ids, receipt.byHome);
     if (!local.isServer) local.held.deliver(receipt.ids.hints());
   }

@@ -341,9 +341,27 @@ public final class AntiEntropy {
         lane.isBusy()
             || lane.isGivingCatchUp()
             || (lane.isBroadcast() && lane.wasBusy() && !speaker.isSpeaker());
-    if (lead < 0 ? flows : !lane.doubt.isGrave() && isOnOrder(lead, lane)) return false;
-    return stalemates.isWorthALook(
-        speaker.device, (int) (digest.hash() - held.hash(digest.range(), salt)));
+    int hintSum = (int) (digest.hash() - held.hash(digest.range(), salt));
+    boolean mendsItself =
+        lead < 0
+            ? flows
+            : !lane.doubt.isGrave()
+                && isOnOrder(lead, lane)
+                && !isUnnoticed(lead, hintSum, speaker);
+    return !mendsItself && stalemates.isWorthALook(speaker.device, hintSum);
+  }
+
+  /**
+   * In a brisk crowd a leaf is nearly always waiting for some repair, which must not pass for an
+   * older event that it has never heard of.
+   */
+  private boolean isUnnoticed(int lead, int hintSum, Neighbour speaker) {
+    return lead > 0
+        && speaker.isSpeaker()
+        && speaker.lane.isBriskCrowd()
+        && !speaker.lane.isBusy()
+        && !isComparing()
+        && !fetcher.mayAccountFor(hintSum);
   }
 
   /** What has only just come here may still be on its way there. The next digest will tell. */
