@@ -3,6 +3,7 @@ package harbor.sync;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
+import harbor.sync.frame.Range;
 import harbor.sync.lane.Arrival;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
@@ -48,6 +49,12 @@ final class Intake {
 
   boolean isEmpty() {
     return fresh.isEmpty();
+  }
+
+  boolean hasAnyIn(Range range) {
+    return fresh.values().stream()
+        .map(Arrival::event)
+        .anyMatch(event -> range.contains(Range.positionOf(event.clock(), event.id().hint())));
   }
 
   @Nullable Event withHint(int hint) {

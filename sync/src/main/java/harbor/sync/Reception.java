@@ -170,8 +170,14 @@ final class Reception {
   private boolean mayCompare(Item.Summary summary, Neighbour from, Station station) {
     // It would find that the others lack what it has yet to send, and have them all ask for it.
     if (isLeftToOthers(summary, from, station) || from.lane.ownTalk.isWaiting()) return false;
-    // What a mix in the same frame has just yielded is not counted yet. The next digest will do.
-    return from.lane.isBroadcast() ? gatherer.intake.isEmpty() : station.heeds(summary);
+    if (!from.lane.isBroadcast()) return station.heeds(summary);
+    // What the same frame has just yielded is not counted yet. The next digest will do, except in a
+    // brisk crowd, where most frames yield something.
+    return gatherer.intake.isEmpty()
+        || (from.lane.isBriskCrowd()
+            && from == station.hub()
+            && summary.digests().stream()
+                .noneMatch(each -> gatherer.intake.hasAnyIn(each.range())));
   }
 
   /** A leaf compares with its parent alone, and nobody turns to a hub that it hardly hears. */

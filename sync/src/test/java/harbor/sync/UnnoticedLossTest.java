@@ -25,7 +25,7 @@ class UnnoticedLossTest {
   @BeforeEach
   void listenToTheCrowd() {
     for (int i = 0; i < 60; i++) {
-      rig.hear(air, Samples.ANA, Samples.hubsBeacon(), digest());
+      rig.hear(air, Samples.ANA, Samples.hubsBeacon(), digest(Range.ALL));
       said.add(Samples.numbered(i));
       Item talk = new Item.Slice(null, said.get(i).bytes(), false, false, 0);
       Frame frame =
@@ -48,15 +48,25 @@ class UnnoticedLossTest {
     assertThat(sweepsIfTheHubAlsoHolds(List.of(named.get(0), named.get(2)))).isFalse();
   }
 
+  @Test
+  void newerTalkInTheDigestsFrameDoesNotHideTheDifference() {
+    said.add(Samples.numbered(-4));
+    Item talk = new Item.Slice(null, Samples.message(5, "new").bytes(), false, false, 0);
+    rig.hear(air, Samples.ANA, talk, digest(new Range(0, Range.positionOf(1, 0))));
+    rig.pass(4_000);
+
+    assertThat(air.storeQueries()).isNotEmpty();
+  }
+
   private boolean sweepsIfTheHubAlsoHolds(List<Event> events) {
     said.addAll(events);
-    rig.hear(air, Samples.ANA, digest());
+    rig.hear(air, Samples.ANA, digest(Range.ALL));
     rig.pass(4_000);
     return !air.storeQueries().isEmpty();
   }
 
-  private Item digest() {
-    long hash = new HeldSet(new Shelf(said), new Timers(0)).hash(Range.ALL, 0);
-    return new Item.Summary(0, List.of(new Item.Digest(Range.ALL, said.size(), hash)));
+  private Item digest(Range range) {
+    long hash = new HeldSet(new Shelf(said), new Timers(0)).hash(range, 0);
+    return new Item.Summary(0, List.of(new Item.Digest(range, said.size(), hash)));
   }
 }

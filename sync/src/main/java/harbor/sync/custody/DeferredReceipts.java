@@ -14,6 +14,9 @@ final class DeferredReceipts {
   /** Whoever misses a receipt asks for it. */
   private static final int WAITING_MAX = 512;
 
+  /** The receipts for an outage follow its backlog within this time. */
+  private static final long RETURN_MILLIS = 15_000;
+
   /** About a fifth of a radio. */
   private static final long GAP_MILLIS = 100;
 
@@ -28,7 +31,7 @@ final class DeferredReceipts {
 
   /** Returns false if the receipt need not wait. */
   boolean takes(SignedIds ids, Lane lane) {
-    if (!lane.isBroadcast() || lane.isHurried() || !lane.isGivingCatchUp()) return false;
+    if (!lane.wasFedWithin(RETURN_MILLIS) || !lane.isGivingCatchUp()) return false;
     if (waiting.size() < WAITING_MAX) waiting.add(new Waiting(ids, lane));
     next.within(GAP_MILLIS);
     return true;
