@@ -15,6 +15,7 @@ The hub's digests showed the gap from 176 s on, every few seconds. The phone beg
 - A digest was ignored if its frame had also brought an event. That was so for five of the first eight that showed the gap.
 
 The low half of a digest is the sum of the hints. So in a brisk crowd a leaf now checks whether some of its wanted events, up to eight, add up to the difference (`Fetcher.mayAccountFor`).
+It also heeds its hub's digest if the events of the same frame lie outside the digest's ranges (`Reception.mayCompare`).
 
 ## One cell, one announcement, 31 s
 
@@ -24,7 +25,7 @@ while parcels flow, so they asked at 263.3 s, and three of them needed until 271
 Such an event now joins the parcels (`Cell.hasOvertakenBacklog`).
 
 The parcels also flowed for 14 s, because 45 kB of home receipts took half of the hub's radio for seven of them. Receipts rank above backfill, and a hub in the foyer is the
-way back for much of the venue's talk. Four other cells took 16 to 18 s. Receipts that are passed on now wait for the catch-up, and then go at ten a second (`DeferredReceipts`).
+way back for much of the venue's talk. Four other cells took 16 to 18 s. Receipts that are passed on now wait for a backlog from a faster network, and then go at ten a second (`DeferredReceipts`).
 
 ## Figures
 
@@ -32,13 +33,18 @@ way back for much of the venue's talk. Four other cells took 16 to 18 s. Receipt
 | --- | --- | --- |
 | Limit | 45 | 20 |
 | Before, seed 1 | 80.8 | 31.2 |
-| With the three changes, seed 1 | 42.7 | 12.3 |
+| All but the rule about a digest's frame, seed 1 | 42.7 | 12.3 |
 | The same, seed 2 | 15.8 | 13.2 |
+| All four changes, seed 1 | 23.6 | 12.4 |
 
-The first column's gain is the sum of hints' alone. The other two changes were not measured apart. `UnnoticedLossTest` and `OvertakenBacklogTest` have a case for each that fails without it.
+In the first column the sum of hints gains 38 s, and the rule about the frame 19 s. The two changes behind the second column were not measured apart.
+`UnnoticedLossTest` and `OvertakenBacklogTest` have a case for each change that fails without it.
 
 ## Wrong guesses, and what was not done
 
 - Both delays were first put down to one cell, whose phones were the last to show any message from before 160 s. But those messages came from the internet, and the first check does not count them.
 - To drop the receipts would be simpler than to defer them, but an author asks for one ever more rarely, down to once in five minutes.
 - Receipts at the priority of backfill would still go first: shares are made only when that queue is empty.
+- At first receipts waited for any catch-up. That redrew every rush beside a gateway: `RushTest` went from 42.4 s to 54.9 (limit 45), and a fuzzed floor's idle traffic to 1,271 bytes a second (limit 1,240).
+  Each change was switched on alone to find that. Why the rush was slower was not traced, and its margin of 2.6 s remains thin.
+- A small parcel's name still rides in its first frame. To say it again later would prevent most such losses, at the cost of a frame.
