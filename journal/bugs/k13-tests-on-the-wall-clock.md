@@ -4,7 +4,7 @@
 - **Found by:** the outside review that made the list of bugs
 - **Test:** `OtherHubTest`, `MirrorTest`, `ProcessesIT`, `FairStopwatchTest`; none that is expected to fail, since what is left fails only now and then
 - **Cost:** none measured
-- **Known issue:** `ProcessesIT` runs real links that lose a tenth of their frames, and should fail about one build in 300 by a run of losses. It and `FailoverIT` measure promises about real time. They come before all other tests for a core, but other programs that overload the machine could still make them fail. This concerns only those who build Harbor: read the failure before running it again.
+- **Known issue:** `ProcessesIT` runs real links that lose a tenth of their frames, and should fail about one build in 30 by a run of losses. It and `FailoverIT` measure promises about real time. They come before all other tests for a core, but other programs that overload the machine could still make them fail. This concerns only those who build Harbor: read the failure before running it again.
 
 **How it showed.** It was found by reading the tests, after a build had failed and nothing recorded why. Two races that may have been the cause were closed then, in `StockClientStoriesIT` (a8e80ff) and `BluezIT` (c21eaab).
 
@@ -30,3 +30,16 @@ Left to try: heed such answers in larger crowds too, where the same questions go
 
 `ComplaintsIT` failed once when a read got no reply, just after the test had zeroed the database under its node. A node stops when it finds damage, and the test had assumed that it would answer that read first.
 The read may now fail too. The node must still exit with 1, and say in one line that it is damaged.
+
+**Four more failures, each seen once.**
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `SavedStoresTest` | The test makes each `ALTER TABLE` sleep for 5 s, three went in one round trip, and the writer gave up after 15 s. So it passed or failed by milliseconds. The fault was the product's: a long history's migration would have been given up in the same way | A migration has no time limit. A lost lease still ends it |
+| `SeveralServersIT` | A second way to draw ports had been written, which released them before use | There is one, `ReservedPorts` |
+| `LargeVenueIT` | Its locator matched a passing notice as well as the room, which fails at once. It was first written down as a phone that never got the announcements, without reading the log to its end | The locator matches only the room |
+| `ProcessesIT`, the power cut | The survivors' p90 was 11.2 s, against 10 | None |
+
+The last was simulated on 500 seeds, with the same faults and the same statistic, and 14 were over 10 s. So the earlier estimate of one build in 300 was ten times too low.
+In most of the twelve worst, a phone missed one message just before its power cut, and the author's next three wait for it. After its start the phone waits for three round trips and a second for a digest before it asks, and asking takes two round trips more.
+Left to try: ask at once where the crowd is under ten. That changes every small simulation's draws, and would mend only about half of these seeds.
