@@ -36,6 +36,7 @@ way back for much of the venue's talk. Four other cells took 16 to 18 s. Receipt
 | All but the rule about a digest's frame, seed 1 | 42.7 | 12.3 |
 | The same, seed 2 | 15.8 | 13.2 |
 | All four changes, seed 1 | 23.6 | 12.4 |
+| The same, seed 3 | 21.2 | 15.1 |
 
 In the first column the sum of hints gains 38 s, and the rule about the frame 19 s. The two changes behind the second column were not measured apart.
 `UnnoticedLossTest` and `OvertakenBacklogTest` have a case for each change that fails without it.
