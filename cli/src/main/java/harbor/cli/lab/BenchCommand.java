@@ -16,6 +16,7 @@ import picocli.CommandLine.Option;
     subcommands = {
       BenchCommand.Rooms.class,
       BenchClientsCommand.class,
+      BenchVenueCommand.class,
       BenchIngestCommand.class,
       BenchDaysCommand.class,
       BenchNewcomerCommand.class,

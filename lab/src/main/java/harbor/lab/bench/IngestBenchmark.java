@@ -57,7 +57,7 @@ public final class IngestBenchmark {
 
   private static final int SENDS_AT_ONCE = 256;
   private static final int STARTS = 3;
-  private static final double GATEWAY_SECONDS_MAX = 30;
+  private static final double GATEWAY_SECONDS_MAX = 600;
   private static final int COPIED_AT_ONCE = 5_000;
   private static final Pattern WRITTEN = Pattern.compile("write_bytes: (\\d+)");
 

@@ -90,7 +90,7 @@ final class Caller {
   }
 
   final EventLoop loop;
-  private final InetSocketAddress from;
+  private final @Nullable InetSocketAddress from;
   final InetSocketAddress server;
   private final Deque<Connection> idle = new ArrayDeque<>();
 
@@ -99,18 +99,19 @@ final class Caller {
   private final Set<Channel> open = ConcurrentHashMap.newKeySet(2);
 
   /**
+   * @param from null leaves its address to the system
    * @param idleMax how many connections it keeps between requests
    */
   Caller(
       EventLoop loop,
-      InetAddress from,
+      @Nullable InetAddress from,
       InetSocketAddress server,
       @Nullable SslContext tls,
       int idleMax) {
     this.tls = tls;
     this.idleMax = idleMax;
     this.loop = loop;
-    this.from = new InetSocketAddress(from, 0);
+    this.from = from == null ? null : new InetSocketAddress(from, 0);
     this.server = server;
   }
 

@@ -3,6 +3,7 @@ package harbor.lab.bench.clients;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import harbor.lab.process.Loner;
+import harbor.node.folder.Scratch;
 import harbor.room.Refused;
 import harbor.room.identity.Role;
 import java.io.IOException;
@@ -58,7 +59,14 @@ public final class ClientsBenchmark {
   /** Returns whether every reader got every message, once and in order. */
   public boolean run(Launch launch, Path folder) throws IOException, InterruptedException, Refused {
     List<Server> nodes = new ArrayList<>();
-    try (Premises premises = new Premises(folder, workload.rooms(), new Random(workload.seed()))) {
+    try (Scratch scratch = Scratch.in(folder)) {
+      Premises premises =
+          new Premises(
+              scratch.folder(),
+              workload.rooms(),
+              new Random(workload.seed()),
+              System.currentTimeMillis());
+      premises.writeEvents();
       try {
         List<String> options = workload.tls() ? premises.certify() : List.of();
         List<Path> data =

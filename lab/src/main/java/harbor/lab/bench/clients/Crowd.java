@@ -12,11 +12,11 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -63,13 +63,7 @@ final class Crowd implements AutoCloseable {
     this.workload = workload;
     this.random = new Random(workload.seed());
     this.keynote = premises.keynote;
-    this.tls =
-        workload.tls()
-            ? SslContextBuilder.forClient()
-                .trustManager(premises.certificate().toFile())
-                .endpointIdentificationAlgorithm(null)
-                .build()
-            : null;
+    this.tls = workload.tls() ? premises.trust() : null;
     for (int i = 0; i < workload.clients(); i++) {
       here.add(attendee(premises, 1 + i / HALL, servers, i < workload.talkers(), true));
     }
@@ -176,6 +170,10 @@ final class Crowd implements AutoCloseable {
   private void inTurns(Function<Guest, CompletableFuture<?>> step) {
     List<Guest> all = new ArrayList<>(List.of(organiser, rogue));
     Stream.of(elsewhere, bystanders, here).forEach(all::addAll);
+    inTurns(all, step);
+  }
+
+  static void inTurns(Collection<Guest> all, Function<Guest, CompletableFuture<?>> step) {
     Semaphore door = new Semaphore(ARRIVING_AT_ONCE);
     List<CompletableFuture<?>> arrivals = new ArrayList<>();
     for (Guest guest : all) {

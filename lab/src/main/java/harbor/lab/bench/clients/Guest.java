@@ -48,6 +48,8 @@ final class Guest implements Roaming.Client {
   enum Style {
     /** As the app: it keeps its own key, and reads the stream. */
     APP(0, 0, ""),
+    /** As the app on a phone, whose node signs. */
+    PHONE(0, 0, ""),
     /** It keeps its own key, and polls. */
     EXTENDED(50, 1_000, "&chat.harbor.extensions=true"),
     STOCK(20, 20, "");
@@ -118,7 +120,7 @@ final class Guest implements Roaming.Client {
 
   @Override
   public CompletableFuture<?> signIn(Roaming.Host host) {
-    return (style == Style.STOCK ? proveBadge(host) : proveDevice(host))
+    return (style == Style.STOCK || style == Style.PHONE ? proveBadge(host) : proveDevice(host))
         .thenAccept(grant -> host.token = grant.path("access_token").asText());
   }
 
@@ -157,6 +159,38 @@ final class Guest implements Roaming.Client {
     CompletableFuture<?> done = completedFuture(true);
     for (String room : wanted) done = done.thenCompose(before -> insist("/v3/join/" + room, "{}"));
     return done;
+  }
+
+  /** Unlike {@link #join}, it outlasts the loss of a host. */
+  CompletableFuture<Void> joinAnywhere(String room) {
+    return roaming
+        .call("POST", "/v3/join/" + room, "{}")
+        .thenCompose(
+            reply ->
+                reply.status() == SIGNATURE_NEEDED
+                    ? signJoin(room, reply.json())
+                    : completedFuture(reply))
+        .thenCompose(
+            reply -> {
+              if (reply.isOk()) return CompletableFuture.allOf();
+              tally.get().failed("join", reply);
+              Executor later = CompletableFuture.delayedExecutor(RETRY_MILLIS, MILLISECONDS);
+              return supplyAsync(() -> room, later).thenCompose(this::joinAnywhere);
+            });
+  }
+
+  private CompletableFuture<Caller.Reply> signJoin(String room, JsonNode draft) {
+    String signature = signatureOf(draft);
+    atRisk.put(room, signed(draft, signature, "join"));
+    return roaming.call(
+        "POST",
+        HARBOR + "/drafts/" + draft.path("draft_id").asText(),
+        "{\"signature\":\"" + signature + "\"}");
+  }
+
+  private static String signed(JsonNode draft, String signature, String transaction) {
+    return "{\"draft\":\"%s\",\"signature\":\"%s\",\"transaction_id\":\"%s\"}"
+        .formatted(draft.path("draft").asText(), signature, transaction);
   }
 
   private String signatureOf(JsonNode draft) {
@@ -214,9 +248,7 @@ final class Guest implements Roaming.Client {
   }
 
   private CompletableFuture<Caller.Reply> upload(JsonNode draft, Ledger.Message message) {
-    String event =
-        "{\"draft\":\"%s\",\"signature\":\"%s\",\"transaction_id\":\"%d\"}"
-            .formatted(draft.path("draft").asText(), signatureOf(draft), message.serial);
+    String event = signed(draft, signatureOf(draft), String.valueOf(message.serial));
     return roaming
         .call("POST", HARBOR + "/events", "{\"events\":[" + event + "]}")
         .thenApply(
@@ -242,7 +274,7 @@ final class Guest implements Roaming.Client {
 
   /** Until its loop is shut down. */
   void follow(boolean lazy) {
-    if (style == Style.APP) loop.execute(this::stream);
+    if (style == Style.APP || style == Style.PHONE) loop.execute(this::stream);
     else poll(style.syncPath(true, lazy), style.syncPath(false, lazy) + "&timeout=25000&since=");
   }
 
@@ -280,7 +312,10 @@ final class Guest implements Roaming.Client {
   private void takeLine(Roaming.Host host, ByteBuf line) {
     if (!host.equals(roaming.current())) return;
     heardAtNanos = System.nanoTime();
-    if (!host.equals(lastHeardFrom)) readings.values().forEach(Reading::noteMove);
+    if (lastHeardFrom != null && !host.equals(lastHeardFrom)) {
+      readings.values().forEach(Reading::noteMove);
+      tally.get().moves.increment();
+    }
     lastHeardFrom = host;
 
     tally.get().bytes.add(line.readableBytes());
@@ -361,6 +396,10 @@ final class Guest implements Roaming.Client {
               ledger.fault(failure.toString(), 1);
               return null;
             });
+  }
+
+  boolean holds(Ledger.Message message) {
+    return requireNonNull(readings.get(message.room)).holds(message);
   }
 
   int countMissing(Map<String, BitSet> owed) {

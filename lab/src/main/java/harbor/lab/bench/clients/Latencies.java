@@ -1,29 +1,42 @@
 package harbor.lab.bench.clients;
 
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Counts times by the millisecond. Any thread may call it. */
 final class Latencies {
-  private static final int MILLIS_MAX = 600_000;
+  private final Map<Integer, LongAdder> counts = new ConcurrentHashMap<>();
 
-  private final AtomicLongArray counts = new AtomicLongArray(MILLIS_MAX + 1);
-
+  /** A moment by another machine's clock can give a time below zero. */
   void addSince(long nanos) {
-    counts.incrementAndGet((int) Math.min(MILLIS_MAX, (System.nanoTime() - nanos) / 1_000_000));
+    add((int) Math.floorDiv(System.nanoTime() - nanos, 1_000_000), 1);
+  }
+
+  void add(int millis, long count) {
+    counts.computeIfAbsent(millis, first -> new LongAdder()).add(count);
+  }
+
+  SortedMap<Integer, Long> histogram() {
+    SortedMap<Integer, Long> histogram = new TreeMap<>();
+    counts.forEach((millis, count) -> histogram.put(millis, count.sum()));
+    return histogram;
   }
 
   long count() {
-    long count = 0;
-    for (int millis = 0; millis <= MILLIS_MAX; millis++) count += counts.get(millis);
-    return count;
+    return counts.values().stream().mapToLong(LongAdder::sum).sum();
   }
 
   /** Rounded up; 0 if there are none. */
   int quantileMillis(double share) {
     long left = (long) Math.ceil(share * count());
-    int millis = 0;
-    while (left > 0) left -= counts.get(millis++);
-    return millis;
+    for (Map.Entry<Integer, Long> each : histogram().entrySet()) {
+      left -= each.getValue();
+      if (left <= 0) return each.getKey() + 1;
+    }
+    return 0;
   }
 
   @Override

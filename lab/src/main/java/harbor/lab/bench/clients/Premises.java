@@ -5,7 +5,6 @@ import harbor.lab.setup.CredulousNotary;
 import harbor.matrix.view.Ids;
 import harbor.node.folder.Bundle;
 import harbor.node.folder.DataFolder;
-import harbor.node.folder.Scratch;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
 import harbor.room.Action;
@@ -24,6 +23,8 @@ import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,8 +33,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 
-/** A venue made for one run, in a folder that is removed at the end. */
-final class Premises implements AutoCloseable {
+/** A venue made for one run. The same draws and time make the same venue, keys included. */
+final class Premises {
   /** What the stored messages begin with. */
   static final String STORED = "Earlier: ";
 
@@ -52,16 +53,15 @@ final class Premises implements AutoCloseable {
   final String keynote;
 
   private final List<Event> made = new ArrayList<>();
-  private final Scratch scratch;
   private final Random random;
   private final SigningKey key;
-  private final long openedAt = System.currentTimeMillis() - AGE.toMillis();
+  private final long openedAt;
   private int badges;
 
-  Premises(Path parent, int rooms, Random random) throws IOException, Refused {
+  Premises(Path folder, int rooms, Random random, long nowMillis) throws Refused {
     this.random = random;
-    scratch = Scratch.in(parent);
-    folder = scratch.folder();
+    this.folder = folder;
+    openedAt = nowMillis - AGE.toMillis();
     key = SigningKey.generate(random);
     organiser = issue(Role.ORGANISER);
     Device device = Device.enrol(organiser, SigningKey.generate(random));
@@ -95,7 +95,10 @@ final class Premises implements AutoCloseable {
     announcements = sessions.remove(0);
     keynote = sessions.remove(0);
     events = folder.resolve("venue.events");
-    new Bundle(device.venue(), made).write(events);
+  }
+
+  void writeEvents() throws IOException {
+    new Bundle(organiser.venue(), made).write(events);
   }
 
   /** Writes the same three days of talk into nodes' folders, by people who are not in the crowd. */
@@ -148,13 +151,23 @@ final class Premises implements AutoCloseable {
     return List.of("--https-cert=" + certificate(), "--https-key=" + folder.resolve("key.pem"));
   }
 
-  Path certificate() {
+  SslContext trust() throws IOException {
+    return SslContextBuilder.forClient()
+        .trustManager(certificate().toFile())
+        .endpointIdentificationAlgorithm(null)
+        .build();
+  }
+
+  private Path certificate() {
     return folder.resolve("certificate.pem");
   }
 
   PrintedBadge issue(Role role) {
-    badges++;
-    return PrintedBadge.issue(key, new UserId(badges), role, "Attendee " + badges, random);
+    return issue(++badges, role, random);
+  }
+
+  PrintedBadge issue(int number, Role role, Random secrets) {
+    return PrintedBadge.issue(key, new UserId(number), role, "Attendee " + number, secrets);
   }
 
   /** The nth room is chosen an nth as often as the first. */
@@ -166,10 +179,5 @@ final class Premises implements AutoCloseable {
       if (random.nextDouble() * weight < 1.0 / n) chosen = sessions.get(n - 1);
     }
     return chosen;
-  }
-
-  @Override
-  public void close() throws IOException {
-    scratch.close();
   }
 }

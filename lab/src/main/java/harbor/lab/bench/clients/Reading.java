@@ -79,6 +79,10 @@ final class Reading {
     return message;
   }
 
+  synchronized boolean holds(Ledger.Message message) {
+    return held.get(message.place);
+  }
+
   synchronized int countMissing(Map<String, BitSet> owed) {
     BitSet missing = (BitSet) owed.getOrDefault(room, new BitSet()).clone();
     missing.andNot(held);

@@ -15,6 +15,9 @@ final class Tally {
   /** How late the generator itself was. If that is much, the machine was too busy to measure on. */
   final Latencies lateness = new Latencies();
 
+  /** Of readers, from one host to another. */
+  final LongAdder moves = new LongAdder();
+
   final LongAdder syncs = new LongAdder();
   final LongAdder bytes = new LongAdder();
   final Map<String, Integer> failures = new ConcurrentSkipListMap<>();

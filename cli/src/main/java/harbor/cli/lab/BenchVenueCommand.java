@@ -1,0 +1,105 @@
+package harbor.cli.lab;
+
+import harbor.lab.bench.clients.VenueBenchmark;
+import harbor.room.Refused;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "venue",
+    description = "Put a crowd on servers and phones that you run yourself, on any machines.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      BenchVenueCommand.Make.class,
+      BenchVenueCommand.Play.class,
+      BenchVenueCommand.Check.class
+    })
+final class BenchVenueCommand {
+  @Command(name = "make", description = "Make the rooms, the badges and a certificate for a plan.")
+  static final class Make implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "PLAN", description = "See docs/load-test.md.")
+    Path plan;
+
+    @Parameters(
+        index = "1",
+        paramLabel = "FOLDER",
+        description = "A new one, to copy to every machine.")
+    Path folder;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, Refused {
+      VenueBenchmark.make(plan, folder);
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(name = "play", description = "Play one share of the crowd, and record what it sees.")
+  static final class Play implements Callable<Integer> {
+    @Spec CommandSpec spec;
+
+    @Parameters(paramLabel = "FOLDER", description = "From 'make'.")
+    Path folder;
+
+    @Option(names = "--share", required = true, description = "Its place in the plan, from 0.")
+    int share;
+
+    @Option(
+        names = "--start",
+        required = true,
+        description = "In Unix seconds, the same for all shares.")
+    long start;
+
+    @Option(names = "--out", required = true, paramLabel = "FILE", description = "For the record.")
+    Path record;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, Refused {
+      new VenueBenchmark(folder)
+          .play(share, TimeUnit.SECONDS.toMillis(start), record, spec.commandLine().getOut());
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(
+      name = "check",
+      description = {
+        "Print each stage's waits.",
+        "Fails unless every reader got every message, once and in order, and all nodes agree."
+      })
+  static final class Check implements Callable<Integer> {
+    @Spec CommandSpec spec;
+
+    @Parameters(index = "0", paramLabel = "FOLDER", description = "From 'make'.")
+    Path folder;
+
+    @Parameters(
+        index = "1..*",
+        arity = "1..*",
+        paramLabel = "RECORD",
+        description = "One of each share.")
+    List<Path> records;
+
+    @Option(
+        names = "--lost",
+        split = ",",
+        paramLabel = "HOST:PORT",
+        description = "Servers that you have destroyed.")
+    Set<String> lost = Set.of();
+
+    @Override
+    public Integer call() throws IOException, Refused {
+      boolean held = new VenueBenchmark(folder).check(records, lost, spec.commandLine().getOut());
+      return held ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+  }
+}

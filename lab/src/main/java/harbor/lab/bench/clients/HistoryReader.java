@@ -1,0 +1,67 @@
+package harbor.lab.bench.clients;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import harbor.lab.bench.clients.ShareRecord.RoomHistory;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads whole rooms at one node, as a guest who is signed in there. */
+record HistoryReader(Guest guest) {
+  private static final String QUERY =
+      "/messages?dir=b&limit=1000&filter="
+          + URLEncoder.encode("{\"types\":[\"m.room.message\"]}", UTF_8);
+
+  CompletableFuture<Map<String, RoomHistory>> read(List<String> rooms) {
+    Map<String, RoomHistory> all = new TreeMap<>();
+    CompletableFuture<?> done = completedFuture(true);
+    for (String room : rooms)
+      done =
+          done.thenCompose(before -> readRoom(room)).thenAccept(history -> all.put(room, history));
+    return done.thenApply(last -> all);
+  }
+
+  private CompletableFuture<RoomHistory> readRoom(String room) {
+    return readBack(room, "", new ArrayList<>())
+        .thenCompose(
+            ids ->
+                get(Guest.HARBOR + "/rooms/" + room + "/summary")
+                    .thenApply(
+                        summary ->
+                            new RoomHistory(
+                                ids.size(),
+                                UUID.nameUUIDFromBytes(String.join("", ids).getBytes(UTF_8))
+                                    .toString(),
+                                summary.required("joined").asInt(),
+                                summary.required("state_digest").asText())));
+  }
+
+  private CompletableFuture<List<String>> readBack(String room, String from, List<String> ids) {
+    return get("/v3/rooms/" + room + QUERY + from)
+        .thenCompose(
+            page -> {
+              page.required("chunk").forEach(event -> ids.add(event.required("event_id").asText()));
+              return page.has("end")
+                  ? readBack(room, "&from=" + page.get("end").asText(), ids)
+                  : completedFuture(ids);
+            });
+  }
+
+  private CompletableFuture<JsonNode> get(String path) {
+    return guest
+        .roaming
+        .call("GET", path, "")
+        .thenApply(
+            reply -> {
+              if (!reply.isOk()) throw new IllegalStateException(path + ": " + reply.complaint());
+              return reply.json();
+            });
+  }
+}

@@ -1,0 +1,246 @@
+package harbor.lab.bench.clients;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import harbor.lab.bench.clients.ShareRecord.RoomHistory;
+import harbor.lab.bench.clients.VenuePlan.Place;
+import harbor.lab.json.Fields;
+import harbor.node.link.internet.HomeDialler;
+import harbor.room.identity.PrintedBadge;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Plays one share's part of a {@link Timetable}, and records what its people see. */
+final class ShareCrowd implements AutoCloseable {
+  /** A page would ask every gateway, and take the first that answers. */
+  private static final int HOSTS_MAX = 3;
+
+  private static final int PATIENCE_SECONDS = 180;
+
+  /** A stage's figures, with its talk apart by where that came from. */
+  private record Stage(Tally tally, Map<String, Latencies> times) {
+    Latencies timesOf(String what) {
+      return times.computeIfAbsent(what, first -> new Latencies());
+    }
+
+    ShareRecord.Figures figures() {
+      Map<String, Map<Integer, Long>> histograms = new TreeMap<>();
+      times.forEach((what, each) -> histograms.put(what, each.histogram()));
+      histograms.put("confirmations", tally.confirmations.histogram());
+      histograms.put("the generators' lateness", tally.lateness.histogram());
+      Map<String, Integer> counts = new TreeMap<>(tally.failures);
+      counts.put("moves", tally.moves.intValue());
+      return new ShareRecord.Figures(histograms, counts);
+    }
+  }
+
+  private final VenueBenchmark venue;
+  private final int index;
+  private final Place place;
+  private final Timetable timetable;
+  private final List<InetSocketAddress> nodes;
+  private final @Nullable SslContext tls;
+  private final @Nullable InetAddress from;
+  private final PrintWriter out;
+  private final Ledger ledger = new Ledger();
+  private final List<Stage> stages = new ArrayList<>();
+  private final Map<Integer, Guest> guests = new TreeMap<>();
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(
+          Runtime.getRuntime().availableProcessors(), NioIoHandler.newFactory());
+  private volatile Tally tally = new Tally();
+
+  ShareCrowd(VenueBenchmark venue, int index, PrintWriter out) throws IOException {
+    VenuePlan.Share share = venue.plan.shares().get(index);
+    this.venue = venue;
+    this.index = index;
+    this.out = out;
+    place = share.at();
+    nodes = venue.plan.nodesOf(share);
+    tls = place == Place.PHONE ? null : venue.premises.trust();
+    from = share.from() == null ? null : InetAddress.getAllByName(share.from())[0];
+    timetable = new Timetable(venue.plan, venue.premises);
+    venue.plan.stages().forEach(each -> stages.add(new Stage(new Tally(), new HashMap<>())));
+
+    int first = venue.plan.firstPersonOf(index);
+    for (Timetable.Person person : timetable.people.subList(first, first + share.people())) {
+      int number = person.number();
+      List<InetSocketAddress> hosts =
+          place == Place.PHONE
+              ? List.of(nodes.get(number - first))
+              : HomeDialler.inOrderFor(number, nodes);
+      guests.put(number, guest(venue.badgeOf(number), hosts, person.rooms()));
+    }
+    if (index == 0)
+      guests.put(
+          Timetable.ORGANISER, guest(venue.premises.organiser, nodes, timetable.organiser.rooms()));
+  }
+
+  private Guest guest(PrintedBadge badge, List<InetSocketAddress> hosts, List<String> rooms) {
+    EventLoop loop = loops.next();
+    List<Caller> callers =
+        hosts.stream().limit(HOSTS_MAX).map(host -> new Caller(loop, from, host, tls, 1)).toList();
+    Guest.Style style = place == Place.PHONE ? Guest.Style.PHONE : Guest.Style.APP;
+    return new Guest(callers, badge, style, rooms, ledger, () -> tally, true);
+  }
+
+  ShareRecord play(long startNanos) throws InterruptedException {
+    List<Ledger.Message> messages =
+        timetable.steps.stream()
+            .filter(step -> !step.isJoin())
+            .map(step -> enter(step, startNanos))
+            .toList();
+    sleepUntil(startNanos);
+    arrive(startNanos);
+
+    List<CompletableFuture<?>> answers = new ArrayList<>();
+    Iterator<Ledger.Message> next = messages.iterator();
+    for (Timetable.Step step : timetable.steps) {
+      long due = startNanos + step.nanos();
+      sleepUntil(due);
+      Stage stage = stages.get(step.stage());
+      tally = stage.tally;
+      Ledger.Message message = step.isJoin() ? null : next.next();
+      Guest guest = guests.get(step.who().number());
+      if (guest == null) continue;
+
+      stage.tally.lateness.addSince(due);
+      Latencies joins = stage.timesOf("joins");
+      answers.add(
+          message == null
+              ? guest.joinAnywhere(step.room()).thenRun(() -> joins.addSince(due))
+              : guest.say(message, stage.tally));
+    }
+
+    sleepUntil(startNanos + timetable.endNanos + SECONDS.toNanos(venue.plan.settleSeconds()));
+    answers.removeIf(each -> each.isDone() && !each.isCompletedExceptionally());
+    ledger.fault("never answered", answers.size());
+    return new ShareRecord(
+        index,
+        stages.stream().map(Stage::figures).toList(),
+        sightings(messages),
+        readHistories(),
+        ledger.faults());
+  }
+
+  private Ledger.Message enter(Timetable.Step step, long startNanos) {
+    String path =
+        (step.who().equals(timetable.organiser)
+                ? "announcements"
+                : "talk, " + Fields.nameOf(step.who().at()))
+            + " to "
+            + Fields.nameOf(place);
+    return ledger.enter(
+        step.room(),
+        step.words(),
+        startNanos + step.nanos(),
+        stages.get(step.stage()).timesOf(path));
+  }
+
+  private void arrive(long startNanos) {
+    all("signed in", startNanos, guest -> guest.signIn(guest.roaming.current()));
+    all("in their rooms", startNanos, guest -> guest.join(guest.rooms));
+    if (place == Place.HOME)
+      all("signed in at a spare", startNanos, guest -> guest.roaming.signInAtSpare());
+    all(
+        "reading",
+        startNanos,
+        guest -> {
+          CompletableFuture<Integer> firstSync = guest.nextFirstSync();
+          guest.follow(true);
+          return firstSync;
+        });
+  }
+
+  private void all(String state, long startNanos, Function<Guest, CompletableFuture<?>> step) {
+    Crowd.inTurns(guests.values(), guest -> step.apply(guest).orTimeout(PATIENCE_SECONDS, SECONDS));
+    out.printf("%.1f s: %d are %s%n", (System.nanoTime() - startNanos) / 1e9, guests.size(), state);
+  }
+
+  private static void sleepUntil(long nanos) throws InterruptedException {
+    NANOSECONDS.sleep(nanos - System.nanoTime());
+  }
+
+  private List<ShareRecord.Sighting> sightings(List<Ledger.Message> messages) {
+    Map<String, List<Guest>> members = new HashMap<>();
+    for (Guest guest : guests.values())
+      for (String room : guest.rooms)
+        members.computeIfAbsent(room, first -> new ArrayList<>()).add(guest);
+
+    List<ShareRecord.Sighting> sightings = new ArrayList<>();
+    for (Ledger.Message message : messages) {
+      long lacking =
+          members.getOrDefault(message.room, List.of()).stream()
+              .filter(guest -> !guest.holds(message))
+              .count();
+      String order = message.order.get();
+      sightings.add(
+          new ShareRecord.Sighting(message.fate, order == null ? "" : order, (int) lacking));
+    }
+    return sightings;
+  }
+
+  private Map<String, Map<String, RoomHistory>> readHistories() {
+    Map<String, CompletableFuture<Map<String, RoomHistory>>> readings =
+        place == Place.PHONE ? readPhones() : readServers();
+    readings.replaceAll((node, reading) -> reading.orTimeout(PATIENCE_SECONDS, SECONDS));
+    Map<String, Map<String, RoomHistory>> histories = new TreeMap<>();
+    readings.forEach(
+        (node, reading) -> {
+          try {
+            histories.put(node, reading.join());
+          } catch (CompletionException e) {
+            out.printf("%s gave no history: %s%n", node, e.getCause());
+          }
+        });
+    return histories;
+  }
+
+  private Map<String, CompletableFuture<Map<String, RoomHistory>>> readPhones() {
+    Map<String, CompletableFuture<Map<String, RoomHistory>>> readings = new TreeMap<>();
+    for (Guest guest : guests.values())
+      readings.put(
+          VenuePlan.phoneName(index, readings.size()), new HistoryReader(guest).read(guest.rooms));
+    return readings;
+  }
+
+  /** The shares that use a kind of server divide those among them. */
+  private Map<String, CompletableFuture<Map<String, RoomHistory>>> readServers() {
+    List<String> rooms = new ArrayList<>(venue.premises.sessions);
+    rooms.addAll(List.of(venue.premises.announcements, venue.premises.keynote));
+    List<Integer> alike = venue.plan.sharesAt(place);
+    Map<String, CompletableFuture<Map<String, RoomHistory>>> readings = new TreeMap<>();
+    for (int i = alike.indexOf(index); i < nodes.size(); i += alike.size()) {
+      Guest reader = guest(venue.premises.organiser, List.of(nodes.get(i)), List.of());
+      readings.put(
+          VenuePlan.nameOf(nodes.get(i)),
+          reader
+              .signIn(reader.roaming.current())
+              .thenCompose(done -> new HistoryReader(reader).read(rooms)));
+    }
+    return readings;
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 2, SECONDS).awaitUninterruptibly();
+  }
+}
