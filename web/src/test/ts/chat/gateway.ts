@@ -97,6 +97,7 @@ export class Gateway {
   /** What it makes of each draft before it offers it. */
   tamper = (fields: Fields) => fields;
   fitness = 4;
+  hosts = [WEST];
   /** Needs that it gives with every draft. */
   extraNeeds: string[] = [];
   /** Whether it can read an event. One that it cannot fails the whole request. */
@@ -158,7 +159,7 @@ export class Gateway {
     if (path.endsWith("/fitness")) return [200, { fitness: this.fitness }];
     if (!hasToken) return [401, {}];
     if (path.endsWith("/host"))
-      return [200, { name: this.name, users: 1, hosts: [WEST], fitness: this.fitness }];
+      return [200, { name: this.name, users: 1, hosts: this.hosts, fitness: this.fitness }];
     if (path.endsWith("/status")) return [200, { online: this.online }];
     if (path.endsWith("/needs"))
       return [200, { needs: body.ids.map((id: string) => this.others.get(id)) }];

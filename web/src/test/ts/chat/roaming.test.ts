@@ -738,6 +738,24 @@ for (const [state, fitness, seconds] of [
   });
 }
 
+test("among forty gateways without internet a page asks only a few, and the home server", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  let draws = 0;
+  context.mock.method(Math, "random", () => (++draws * 0.618) % 1);
+  east.hosts = [...Array.from({ length: 40 }, (_, n) => `http://gateway${n}.test`), WEST];
+  east.fitness = west.fitness = 3;
+  let asked = 0;
+  east.delay = (path) => void (path.endsWith("/fitness") && asked++);
+  const { hosts } = openTab();
+  void hosts.request("GET", "/status");
+  await pass(60_000);
+  assert.ok(asked > 0 && asked <= 20, `${asked} were asked`);
+
+  west.fitness = 4;
+  await pass(40_000);
+  assert.equal(hosts.current.value?.name, "West");
+});
+
 test("a link that drops for ten seconds moves no page", async (context) => {
   const { east, openTab, pass } = venue(context);
   const { hosts } = openTab();

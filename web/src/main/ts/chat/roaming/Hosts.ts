@@ -35,6 +35,8 @@ const TEND_EVERY_MILLIS = 2_000;
 const [ALONE, WELL] = [2, 4];
 /** A link that drops is often back within seconds. Each page waits up to as long again. */
 const CUT_OFF_PATIENCE_MILLIS = 15_000;
+/** About. When the internet fails, every page of the venue asks, and 40 gateways would each get them all. */
+const ASKED_HOSTS = 4;
 
 /** The address of the host that served the page. */
 const ORIGIN = "";
@@ -268,9 +270,10 @@ export class Hosts {
     const patience = fitness < ALONE ? TEND_EVERY_MILLIS : this.cutOffPatience;
     if (this.unwellSince === undefined || since(this.unwellSince) < patience) return undefined;
     this.unwellSince = Date.now();
-    const others = this.addresses().filter(
-      (each) => each !== address && !this.distrusted.has(each),
-    );
+    // The home servers are listed last.
+    const others = this.addresses()
+      .filter((each) => each !== address && !this.distrusted.has(each))
+      .filter((each, _, all) => each === all.at(-1) || Math.random() * all.length < ASKED_HOSTS);
     const all = await Promise.all(others.map(fitnessAt));
     const best = Math.max(...all);
     // Drawn, so that a hall's pages do not all go to one host.
