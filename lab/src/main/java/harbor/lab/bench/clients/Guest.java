@@ -19,10 +19,12 @@ import io.netty.channel.EventLoop;
 import java.net.URLEncoder;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -80,6 +82,7 @@ final class Guest implements Roaming.Client {
   private final SigningKey key;
   private String since = "";
   private final Map<String, Reading> readings = new HashMap<>();
+  private final Set<String> roomsWithGaps = new HashSet<>();
   private final Supplier<Tally> tally;
   private final Ledger ledger;
 
@@ -357,10 +360,30 @@ final class Guest implements Roaming.Client {
       reading.takeTimeline(timeline.path("events"), limited);
       // Who has only just come has missed nothing, and does not scroll.
       if (limited && (!first || hasSynced)) readBack(room.getKey(), timeline.path("prev_batch"));
+      noteGap(room.getKey(), room.getValue().path("chat.harbor.gap"), limited);
     }
     hasSynced |= first;
     if (first) afresh.complete(bytes);
     since = sync.path("next_batch").asText(since);
+  }
+
+  /** No sync carries what fills a phone's own gap. So the room is read again when that closes. */
+  private void noteGap(String room, JsonNode gap, boolean limited) {
+    if (gap.isObject() && roomsWithGaps.add(room))
+      tally.get().failures.merge("a phone's room had a gap", 1, Integer::sum);
+    if ((gap.isNull() || (limited && gap.isMissingNode())) && roomsWithGaps.remove(room))
+      readAgain(room, "");
+  }
+
+  private void readAgain(String room, String from) {
+    get(
+        "messages",
+        "/v3/rooms/" + room + HistoryReader.QUERY + from,
+        reply -> {
+          JsonNode page = reply.json();
+          requireNonNull(readings.get(room)).takePage(page.path("chunk"));
+          if (page.has("end")) readAgain(room, "&from=" + page.get("end").asText());
+        });
   }
 
   /** Fills a gap as clients do: page by page, until one brings nothing new. */

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reads whole rooms at one node, as a guest who is signed in there. */
 record HistoryReader(Guest guest) {
-  private static final String QUERY =
+  static final String QUERY =
       "/messages?dir=b&limit=1000&filter="
           + URLEncoder.encode("{\"types\":[\"m.room.message\"]}", UTF_8);
 

@@ -18,6 +18,7 @@ import java.io.PrintWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -34,6 +35,7 @@ final class ShareCrowd implements AutoCloseable {
   private static final int HOSTS_MAX = 3;
 
   private static final int PATIENCE_SECONDS = 180;
+  private static final int DRAIN_SECONDS = 60;
 
   /** A stage's figures, with its talk apart by where that came from. */
   private record Stage(Tally tally, Map<String, Latencies> times) {
@@ -131,6 +133,7 @@ final class ShareCrowd implements AutoCloseable {
     }
 
     sleepUntil(startNanos + timetable.endNanos + SECONDS.toNanos(venue.plan.settleSeconds()));
+    for (int i = 0; i < DRAIN_SECONDS && isWaiting(answers); i++) SECONDS.sleep(1);
     answers.removeIf(each -> each.isDone() && !each.isCompletedExceptionally());
     ledger.fault("never answered", answers.size());
     return new ShareRecord(
@@ -139,6 +142,12 @@ final class ShareCrowd implements AutoCloseable {
         sightings(messages),
         readHistories(),
         ledger.faults());
+  }
+
+  private boolean isWaiting(List<CompletableFuture<?>> answers) {
+    if (!answers.stream().allMatch(CompletableFuture::isDone)) return true;
+    Map<String, BitSet> owed = ledger.owed();
+    return guests.values().stream().anyMatch(guest -> guest.countMissing(owed) > 0);
   }
 
   private Ledger.Message enter(Timetable.Step step, long startNanos) {

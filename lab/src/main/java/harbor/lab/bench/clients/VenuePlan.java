@@ -94,7 +94,10 @@ record VenuePlan(
     Place at = fields.choice("at", Place.values());
     int people = fields.whole("people", 1, COUNT_MAX);
     return new Share(
-        at, people, at == Place.PHONE ? fields.whole("first_port", 1, PORT_MAX + 1 - people) : 0, fields.textOrNull("from"));
+        at,
+        people,
+        at == Place.PHONE ? fields.whole("first_port", 1, PORT_MAX + 1 - people) : 0,
+        fields.textOrNull("from"));
   }
 
   private static Stage stage(Fields fields) {

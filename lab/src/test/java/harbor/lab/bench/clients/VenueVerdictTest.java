@@ -35,7 +35,17 @@ class VenueVerdictTest {
     VenuePlan.Share share = new VenuePlan.Share(VenuePlan.Place.HOME, 5, 0, null);
     List<VenuePlan.Stage> stages = List.of(new VenuePlan.Stage("peak", 1, 1));
     VenuePlan plan =
-        new VenuePlan(1, BadgeLink.addressesIn("a:1,b:1,c:1"), List.of(), List.of(share, share), 1, 1, 1, 0, stages, 0);
+        new VenuePlan(
+            1,
+            BadgeLink.addressesIn("a:1,b:1,c:1"),
+            List.of(),
+            List.of(share, share),
+            1,
+            1,
+            1,
+            0,
+            stages,
+            0);
     List<ShareRecord> records =
         List.of(
             new ShareRecord(0, List.of(), List.of(atSender), histories, Map.of()),
