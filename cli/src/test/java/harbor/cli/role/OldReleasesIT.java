@@ -152,7 +152,8 @@ class OldReleasesIT {
   /** By the badge's number and its holder's name. */
   private Map<String, String> codesByHolder() throws Exception {
     Map<String, String> codes = new HashMap<>();
-    for (String row : Files.readAllLines(folder.resolve("fest/badges.csv"))) {
+    List<String> rows = Files.readAllLines(folder.resolve("fest/badges.csv"));
+    for (String row : rows.subList(1, rows.size())) {
       String[] cells = row.split(",", 5);
       codes.put(cells[0] + " " + cells[1], cells[4]);
     }
