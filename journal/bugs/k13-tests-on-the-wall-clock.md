@@ -43,3 +43,7 @@ The read may now fail too. The node must still exit with 1, and say in one line 
 The last was simulated on 500 seeds, with the same faults and the same statistic, and 14 were over 10 s. So the earlier estimate of one build in 300 was ten times too low.
 In most of the twelve worst, a phone missed one message just before its power cut, and the author's next three wait for it. After its start the phone waits for three round trips and a second for a digest before it asks, and asking takes two round trips more.
 Left to try: ask at once where the crowd is under ten. That changes every small simulation's draws, and would mend only about half of these seeds.
+
+`FailoverIT` took 12.5 s over a freeze, against 10, and that had been put down to a busy machine. The record of calls showed another cause. The standby was up after 5.7 s, and then refused its guests as "catching up" about half of the time:
+for ten minutes after a start, any known gap held up each guest's first message, and a gateway's talk opened one ten times a second. Each refusal cost the client a second at the frozen server.
+A server that has taken over an unbroken database now stops doubting once it is level. The first guess, that the wait for that proof was too long, was wrong: it takes half a second.

@@ -100,6 +100,7 @@ final class CatchUpState {
   private boolean levelOnce;
   private boolean hadRecalled;
   private boolean hadCompany;
+  private boolean tookOver;
   private boolean doubtsStore = true;
 
   /** Known, that is: a backup that lacks none of the device's own events leaves no trace. */
@@ -142,6 +143,12 @@ final class CatchUpState {
     lostDisk = true;
     storeAge = StoreAge.OLD;
     recovery.begin();
+  }
+
+  /** The store is no old copy, so once it is level, a gap is only talk on its way. */
+  void takesOver() {
+    tookOver = true;
+    sync.recall().waive();
   }
 
   void note(Group group) {
@@ -348,6 +355,7 @@ final class CatchUpState {
     if (recovery.isRestored()) return true;
     if (recovery.isUnderway()) return isUnproved() && (recovery.sawGaps() || sync.canFetch());
     if (!levelOnce) return progress.isTakingStock() || progress.isBehind();
+    if (tookOver) return false;
     // Whoever gave the proof may have lacked the same. Between two attempts to fetch it, a gap is
     // only known of, and no less a gap.
     return clock.steadyMillis() - startedAt < DOUBT_MILLIS

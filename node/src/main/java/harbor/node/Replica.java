@@ -138,7 +138,7 @@ public final class Replica {
    * not been restored since. Whatever that run learnt of a lost disk is noted in the store.
    */
   public void takesOver() {
-    sync.recall().waive();
+    readiness.state.takesOver();
   }
 
   /** Whether its store may be an old copy, for reasons that a successor would not find in it. */
