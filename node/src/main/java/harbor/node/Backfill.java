@@ -4,12 +4,14 @@ import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;
+import harbor.room.Room;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import harbor.room.state.Membership;
 import harbor.room.window.Page;
 import harbor.room.window.PageEnd;
 import harbor.room.window.PageQuery;
@@ -53,6 +55,7 @@ public final class Backfill implements Paging, Duty {
   private static final Progress UNKNOWN = new Progress(0, 0);
 
   private final Archive archive;
+  private final UserId user;
   private final Clock clock;
   private final WindowNotes notes;
   private final BlindCuts blindCuts;
@@ -66,8 +69,9 @@ public final class Backfill implements Paging, Duty {
   private final Map<PageQuery, Long> wantedAt = new LinkedHashMap<>();
   private final Map<EventId, Long> openAt = new HashMap<>();
 
-  Backfill(Archive archive, WindowNotes notes, Clock clock) {
+  Backfill(Archive archive, UserId user, WindowNotes notes, Clock clock) {
     this.archive = archive;
+    this.user = user;
     this.notes = notes;
     this.clock = clock;
     blindCuts = new BlindCuts(clock, this::want);
@@ -148,7 +152,17 @@ public final class Backfill implements Paging, Duty {
     Page page = archive.history().page(query);
     if (page == null) return null;
     int later = talkAfter(query);
-    return new Page(page.events(), page.end().asTold(later, archive.isHost), page.reads() + later);
+    return new Page(
+        page.events(), page.end().asTold(later, standingIn(query.room())), page.reads() + later);
+  }
+
+  private PageEnd.Holder standingIn(EventId id) {
+    if (archive.isHost) return PageEnd.Holder.SERVER;
+    Room room =
+        archive.history().roomsConcerning(user).contains(id) ? archive.history().room(id) : null;
+    return room != null && room.membership(user) == Membership.JOINED && !hasGap(id)
+        ? PageEnd.Holder.MEMBER
+        : PageEnd.Holder.STRANGER;
   }
 
   private int talkAfter(PageQuery query) {
@@ -235,7 +249,9 @@ public final class Backfill implements Paging, Duty {
       fillings.remove(room);
     }
     Filling filling = fillingOf(room, end.start());
-    if (byKeeper && talkAfter(query) >= end.laterTalk() - IN_FLIGHT_MAX) filling.vouch(end);
+    // A member doubts itself for a while after meeting anyone who lacks much, such as this node.
+    boolean isBelieved = byKeeper || end.holder() == PageEnd.Holder.MEMBER;
+    if (isBelieved && talkAfter(query) >= end.laterTalk() - IN_FLIGHT_MAX) filling.vouch(end);
     if (widens) filling.reachFor(end.start());
     else filling.open();
   }

@@ -167,7 +167,7 @@ final class Filling {
     boolean isRecent = clock.wallMillis() - ofPages.lastRushAt() < RUSH_SPREADS_MILLIS;
     if (vouched == null
         || clock.steadyMillis() - vouchedAt > Paging.WORD_MILLIS
-        || (isRecent && !vouched.byServer())) return null;
+        || (isRecent && vouched.holder() != PageEnd.Holder.SERVER)) return null;
     return from.compareTo(vouched.start()) > 0 ? from : vouched.start();
   }
 

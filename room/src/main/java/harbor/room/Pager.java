@@ -70,7 +70,7 @@ final class Pager {
       beyond.add(each.id().hint());
       beyondTime = each.time();
     }
-    PageEnd end = new PageEnd(start, beyond, beyondTime, waitingTalk(), 0, false);
+    PageEnd end = new PageEnd(start, beyond, beyondTime, waitingTalk(), 0, PageEnd.Holder.STRANGER);
     return contents.toPage(end, scanned);
   }
 

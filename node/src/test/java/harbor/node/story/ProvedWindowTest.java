@@ -174,6 +174,21 @@ class ProvedWindowTest {
     assertThat(window()).hasSize(50 + 60 + rush.size());
   }
 
+  @Test
+  void overAnOldRushAMembersPageCountsAndAStrangersDoesNot() {
+    talk(speakers, 100);
+    List<Event> rush = rush(60);
+    Peer member = speakers.get(0);
+    copy(keeper, member);
+    conference.pass(3_600_000);
+    take(newest(), page(newest()), false);
+    assertThat(window()).hasSize(1);
+
+    for (PageQuery query : backfill().wanted())
+      take(query, requireNonNull(member.replica().backfill().page(query)), false);
+    assertThat(window()).containsAll(rush);
+  }
+
   /** So many people say their first words at once, and none hears another. */
   private List<Event> rush(int people) {
     List<Peer> crowd = IntStream.range(0, people).mapToObj(i -> member("p" + i)).toList();

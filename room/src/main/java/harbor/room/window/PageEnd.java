@@ -15,7 +15,6 @@ import java.util.List;
  * @param beyondTime the time of the earliest of those
  * @param waiting the hints of some talk that the holder cannot place. Only the newest page has any
  * @param laterTalk how much talk the holder has after the page, up to some thousands
- * @param byServer the holder is a gateway or a home server
  */
 public record PageEnd(
     OrderKey start,
@@ -23,16 +22,24 @@ public record PageEnd(
     long beyondTime,
     List<Integer> waiting,
     int laterTalk,
-    boolean byServer) {
+    Holder holder) {
   public static final int BEYOND_MAX = 30;
   public static final int WAITING_MAX = 16;
 
-  public static PageEnd at(OrderKey start) {
-    return new PageEnd(start, List.of(), 0, List.of(), 0, false);
+  /** The ordinal is sent. */
+  public enum Holder {
+    STRANGER,
+    SERVER,
+    /** A phone whose user has joined the room, and which has no gap in it. */
+    MEMBER
   }
 
-  public PageEnd asTold(int count, boolean isServer) {
-    return new PageEnd(start, beyond, beyondTime, waiting, count, isServer);
+  public static PageEnd at(OrderKey start) {
+    return new PageEnd(start, List.of(), 0, List.of(), 0, Holder.STRANGER);
+  }
+
+  public PageEnd asTold(int count, Holder by) {
+    return new PageEnd(start, beyond, beyondTime, waiting, count, by);
   }
 
   public static PageEnd read(WireReader in) {
@@ -40,7 +47,7 @@ public record PageEnd(
     List<Integer> beyond = in.list(BEYOND_MAX, PageEnd::readHint);
     long beyondTime = beyond.isEmpty() ? 0 : in.fixed(Long.BYTES);
     List<Integer> waiting = in.list(WAITING_MAX, PageEnd::readHint);
-    return new PageEnd(start, beyond, beyondTime, waiting, in.varint(), in.bool());
+    return new PageEnd(start, beyond, beyondTime, waiting, in.varint(), in.choice(Holder.values()));
   }
 
   public void write(WireWriter out) {
@@ -48,7 +55,7 @@ public record PageEnd(
     out.list(beyond, PageEnd::writeHint);
     if (!beyond.isEmpty()) out.fixed(Long.BYTES, beyondTime);
     out.list(waiting, PageEnd::writeHint);
-    out.varint(laterTalk).bool(byServer);
+    out.varint(laterTalk).u8(holder.ordinal());
   }
 
   private static int readHint(WireReader in) {
