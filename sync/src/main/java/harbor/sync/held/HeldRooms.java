@@ -1,5 +1,6 @@
 package harbor.sync.held;
 
+import java.util.Objects;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
@@ -65,6 +66,7 @@ public final class HeldRooms {
   private final Timers.Alarm read;
   private final Map<Integer, RoomHints> ready = new HashMap<>();
   private final Map<Integer, Reading> readings = new LinkedHashMap<>();
+  private int hurried = Question.STORE;
   private @Nullable Map<Integer, List<EventId>> idsByRoom;
 
   HeldRooms(Holdings holdings, HeldSet held, Proofs proofs, Timers timers) {
@@ -131,6 +133,11 @@ public final class HeldRooms {
     return hints;
   }
 
+  /** Someone is waiting for this room, so it is read before the others. */
+  public void hurry(int room) {
+    hurried = room;
+  }
+
   /** For an event that has just been stored, or has stopped being void. */
   public void add(Event event) {
     if (event.kind() == Kind.CREATE && idsByRoom != null) note(event.id(), idsByRoom);
@@ -164,9 +171,8 @@ public final class HeldRooms {
 
   private void readPage() {
     if (readings.isEmpty()) return;
-    Map.Entry<Integer, Reading> first = readings.entrySet().iterator().next();
-    int room = first.getKey();
-    Reading reading = first.getValue();
+    int room = readings.containsKey(hurried) ? hurried : readings.keySet().iterator().next();
+    Reading reading = Objects.requireNonNull(readings.get(room));
     if (!reading.begun) begin(room, reading);
     EventId source = reading.sources.peek();
     List<Placed> page =

@@ -158,7 +158,10 @@ final class Lookup {
     if (!HeldRooms.isOfTheVenue(room)
         && local.rooms.knows(room)
         && local.rooms.of(room) == null
-        && count < COUNTED_MAX) return null;
+        && count < COUNTED_MAX) {
+      local.rooms.hurry(room);
+      return null;
+    }
     Page page = local.holdings.paging().page(query);
     if (page != null) steps.add((double) STEPS_PER_READ * page.reads());
     if (page == null || page.events().size() > Answer.HINTS_MAX)
