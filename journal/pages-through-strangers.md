@@ -74,3 +74,5 @@ One room took 28.7 s on connections and 30.2 s on broadcasts, for nine seeds of 
 
 - At that size the plenary is most likely [a rush](proving-a-window.md) throughout, so its window needs a keeper's word. But the neighbour doubts itself for some 20 s after meeting a phone that lacks so much. This is inferred from traces at smaller sizes.
 - A page waits until 4,096 of its room's events are counted, and rooms are read one after another. The neighbour's own sweeps had started on other rooms first. That cost 4 s in a trace at 300,000 events.
+
+Both were mended together: any member with no gap is believed over an old rush, and a room whose page is awaited is read first. On three seeds, one room then took 9.5 s on either link. On connections, four rooms took 20.0 s, which leaves no margin, and one through two strangers at most 16.0.
