@@ -76,7 +76,7 @@ final class Archive implements History.Observer {
     this.history = new History(venue, store.events(), notary, this);
     this.windowNotes = new WindowNotes(store);
     this.searches = new Searches(this, clock);
-    this.backfill = new Backfill(this, device.user(), windowNotes, clock);
+    this.backfill = new Backfill(this, windowNotes, clock);
     windowNotes.restore(history);
   }
 

@@ -11,6 +11,7 @@ import harbor.room.graph.EventStore;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import harbor.room.state.Member;
 import harbor.room.state.Membership;
 import harbor.room.window.Page;
 import harbor.room.window.PageEnd;
@@ -55,7 +56,6 @@ public final class Backfill implements Paging, Duty {
   private static final Progress UNKNOWN = new Progress(0, 0);
 
   private final Archive archive;
-  private final UserId user;
   private final Clock clock;
   private final WindowNotes notes;
   private final BlindCuts blindCuts;
@@ -69,9 +69,8 @@ public final class Backfill implements Paging, Duty {
   private final Map<PageQuery, Long> wantedAt = new LinkedHashMap<>();
   private final Map<EventId, Long> openAt = new HashMap<>();
 
-  Backfill(Archive archive, UserId user, WindowNotes notes, Clock clock) {
+  Backfill(Archive archive, WindowNotes notes, Clock clock) {
     this.archive = archive;
-    this.user = user;
     this.notes = notes;
     this.clock = clock;
     blindCuts = new BlindCuts(clock, this::want);
@@ -153,16 +152,22 @@ public final class Backfill implements Paging, Duty {
     if (page == null) return null;
     int later = talkAfter(query);
     return new Page(
-        page.events(), page.end().asTold(later, standingIn(query.room())), page.reads() + later);
+        page.events(),
+        page.end().asTold(later, standingIn(query.room(), page.end().start())),
+        page.reads() + later);
   }
 
-  private PageEnd.Holder standingIn(EventId id) {
+  private PageEnd.Holder standingIn(EventId id, OrderKey from) {
     if (archive.isHost) return PageEnd.Holder.SERVER;
+    UserId user = archive.owner();
     Room room =
         archive.history().roomsConcerning(user).contains(id) ? archive.history().room(id) : null;
-    return room != null && room.membership(user) == Membership.JOINED && !hasGap(id)
-        ? PageEnd.Holder.MEMBER
-        : PageEnd.Holder.STRANGER;
+    Member member = room == null ? null : room.member(user);
+    boolean wasThere =
+        member != null
+            && member.membership() == Membership.JOINED
+            && member.since().key().compareTo(from) <= 0;
+    return wasThere && !hasGap(id) ? PageEnd.Holder.MEMBER : PageEnd.Holder.STRANGER;
   }
 
   private int talkAfter(PageQuery query) {

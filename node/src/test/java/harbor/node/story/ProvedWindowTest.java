@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Backfill;
+import harbor.room.Action;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.OrderKey;
 import harbor.room.window.LooseEnds;
 import harbor.room.window.Page;
+import harbor.room.window.PageEnd;
 import harbor.room.window.PageQuery;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -187,6 +189,21 @@ class ProvedWindowTest {
     for (PageQuery query : backfill().wanted())
       take(query, requireNonNull(member.replica().backfill().page(query)), false);
     assertThat(window()).containsAll(rush);
+  }
+
+  @Test
+  void norDoesThatOfAMemberWhoJoinedAfterIt() {
+    talk(speakers, 100);
+    Peer latecomer = conference.member("latecomer");
+    copy(keeper, latecomer);
+    rush(60);
+    conference.pass(3_600_000);
+    latecomer.act(new Action.Leave());
+    latecomer.act(new Action.Join());
+
+    Page page = requireNonNull(latecomer.replica().backfill().page(newest()));
+
+    assertThat(page.end().holder()).isEqualTo(PageEnd.Holder.STRANGER);
   }
 
   /** So many people say their first words at once, and none hears another. */

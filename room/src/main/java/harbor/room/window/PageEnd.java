@@ -30,7 +30,9 @@ public record PageEnd(
   public enum Holder {
     STRANGER,
     SERVER,
-    /** A phone whose user has joined the room, and which has no gap in it. */
+    /**
+     * A phone whose user joined before the page starts, and which knows of nothing that it lacks.
+     */
     MEMBER
   }
 
@@ -40,6 +42,11 @@ public record PageEnd(
 
   public PageEnd asTold(int count, Holder by) {
     return new PageEnd(start, beyond, beyondTime, waiting, count, by);
+  }
+
+  /** For a page that is stale, or whose holder is behind, or gives its word as a keeper. */
+  public PageEnd withoutMembersWord() {
+    return holder == Holder.MEMBER ? asTold(laterTalk, Holder.STRANGER) : this;
   }
 
   public static PageEnd read(WireReader in) {

@@ -37,7 +37,11 @@ final class Errand extends Round {
     if (fetch.missed() > 0) fail();
     boolean isFresh = local.timers.since(answeredAt()) <= Paging.WORD_MILLIS;
     if (!hasFailed() && end != null && question instanceof Question.PageOf page)
-      local.holdings.paging().fetched(page.page(), end, isVouchedFor() && isFresh);
+      local
+          .holdings
+          .paging()
+          .fetched(
+              page.page(), isFresh ? end : end.withoutMembersWord(), isVouchedFor() && isFresh);
     return true;
   }
 }

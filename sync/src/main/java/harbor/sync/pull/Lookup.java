@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,11 +51,13 @@ final class Lookup {
   private static final long READS_SPAN_MILLIS = 100;
 
   private final Local local;
+  private final BooleanSupplier isBehind;
   private final Fading steps;
   private final Fading reads;
 
-  Lookup(Local local) {
+  Lookup(Local local, BooleanSupplier isBehind) {
     this.local = local;
+    this.isBehind = isBehind;
     this.steps = new Fading(local.timers, STEPS_SPAN_MILLIS);
     this.reads = new Fading(local.timers, READS_SPAN_MILLIS);
   }
@@ -175,7 +178,7 @@ final class Lookup {
         hintsOf(page.events()),
         List.of(),
         0,
-        page.end());
+        whole || isBehind.getAsBoolean() ? page.end().withoutMembersWord() : page.end());
   }
 
   private Answer selection(List<? extends Event> events, boolean whole) {

@@ -428,6 +428,11 @@ public final class Pull {
     }
 
     @Override
+    public boolean knowsThatItLacks() {
+      return missingCount() > 0 || host.isSweepingBacklog();
+    }
+
+    @Override
     public boolean accepts(Question.Surplus surplus, Neighbour from) {
       if (surplus.hints().isEmpty() && from == routes.upstream()) {
         Interest interest = topics.get(surplus.topic());

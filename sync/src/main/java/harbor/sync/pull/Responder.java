@@ -50,6 +50,9 @@ final class Responder {
     /** Whether a backlog is coming in, so that what a page lacks may yet come. */
     boolean isCatchingUp();
 
+    /** Merely to be comparing with a neighbour is not to know that. */
+    boolean knowsThatItLacks();
+
     /** Gets what it lacks of these, if it wants the topic. Returns whether it does. */
     boolean accepts(Question.Surplus surplus, Neighbour from);
 
@@ -103,7 +106,7 @@ final class Responder {
     this.keeper = keeper;
     this.queries = queries;
     this.transfers = transfers;
-    this.lookup = new Lookup(local);
+    this.lookup = new Lookup(local, keeper::knowsThatItLacks);
     this.store = new StoreAnswers(local, lookup);
   }
 
