@@ -45,6 +45,12 @@ final class Lookup {
 
   private static final int COUNTED_MAX = 4_096;
 
+  /**
+   * A smaller store is soon read and compared. So its pages need not jump the queue, nor make do
+   * with a member's word, which is weaker than a keeper's.
+   */
+  private static final int LARGE_STORE_EVENTS = 100_000;
+
   /** One frame may be full of questions, and a phone has other things to do. */
   private static final int READS_AT_ONCE_MAX = 2_500;
 
@@ -158,11 +164,12 @@ final class Lookup {
     // Its count keeps the asker from taking a cache for the whole. A long room need not be counted
     // out.
     int count = local.rooms.countSoFar(room);
+    boolean isLarge = local.held.size() >= LARGE_STORE_EVENTS;
     if (!HeldRooms.isOfTheVenue(room)
         && local.rooms.knows(room)
         && local.rooms.of(room) == null
         && count < COUNTED_MAX) {
-      local.rooms.hurry(room);
+      if (isLarge) local.rooms.hurry(room);
       return null;
     }
     Page page = local.holdings.paging().page(query);
@@ -178,7 +185,9 @@ final class Lookup {
         hintsOf(page.events()),
         List.of(),
         0,
-        whole || isBehind.getAsBoolean() ? page.end().withoutMembersWord() : page.end());
+        isLarge && !whole && !isBehind.getAsBoolean()
+            ? page.end()
+            : page.end().withoutMembersWord());
   }
 
   private Answer selection(List<? extends Event> events, boolean whole) {
