@@ -89,3 +89,5 @@ Those conditions cost nothing in the benchmark. With 30,000 people and two milli
 | One room through two strangers | 20 s | 16.0, 24.6 | 17.2, 17.7 |
 
 What each of the two changes gains alone was not measured at that size.
+
+Both act only at a holder of 100,000 events or more. At 95,000, one room takes 9.5 or 9.6 s without them, on five seeds and either link, so there the weaker word would gain nothing. In small stores they also redrew `congress-wing`, to no purpose. With the threshold, its record is again the same, byte for byte.
