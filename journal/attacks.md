@@ -1,7 +1,7 @@
 # Attacks on the air
 
 > The figures are of the first design of sync. `Watchdog` has since replaced `Understudy` and `Lookout`: see [the relay election](relay-election.md).
-> [SECURITY.md](../SECURITY.md#what-lies-can-cost) has today's, by the same method on seeds 1 to 3. The talk there ends at 300 s, and the last column counts until 365 s.
+> [The last section](#the-last-figures-before-the-pull) has later ones, by the same method on seeds 1 to 3. The talk there ends at 300 s, and the last column counts until 365 s.
 
 **The problem.** A signature on every frame would break the airtime budget, so a stranger can forge every item but events and receipts, under any
 name. The standard `hostile` scenario passed on 20 seeds before any defence was written: its attacks last 10 s. Attacks that never stop did not.
@@ -177,3 +177,49 @@ without them and 2.4 to 4.5 with them, over the seeds and versions tried.
 With a flood of made-up names (`splice`), a node doubts its lane and gives up any request after one try. It did so too for a long event of which it held 12 pieces of 13, and
 then waited for reconciliation. `StrangerTest` had passed on its one seed, and failed once event ids changed. Now each piece held buys one try, since a piece costs its sender more than a request costs us.
 Over 16 seeds, runs that ended with a message missing fell from 4 to none, and the longest wait from 78 s to 57. That is still slow: without the attack it is 10 s.
+
+## The last figures before the pull
+
+SECURITY.md had these until phones came to pull their own rooms. They were not measured again, so it now states only the limits that `StrangerTest` holds on every build.
+
+Below are the extra bytes that honest nodes sent for each of an attacker's, at `1b5250d3` on the worst of three seeds, with 30 phones on Bluetooth, a message a second, and two attacks a second that never stop.
+A newcomer fetches 500 old messages from 200 s on. `StrangerTest` holds a smaller hall to limits for these attacks, and
+`BlockadeTest` checks that talk goes on under [forged beacons](../SECURITY.md#forged-beacons), and false stands and routes.
+
+| Attack | First 90 s | Next 100 s | From the newcomer's start |
+| --- | --- | --- | --- |
+| asking for events; for listings | 19; 33 | 5.4; 5.5 | **11; 21** |
+| false names of events; listings; digests | 8.5; 11; 27 | 3.7; 5.0; 5.6 | 4.2; 5.9; 4.3 |
+| events of unknown devices, and questions about known ones | 11 | 9.5 | 9.2 |
+| damaged frames that still parse; random and damaged ones | 7.1; 1.5 | 7.4; 7.5 | 4.4; 3.0 |
+| signed events that wait for what never comes | 3.0 | 2.7 | **10** |
+| a hub that does nothing; false round trips | 3.8; 0.4 | 0.2; 1.5 | 1.1; **17** |
+| replays; poison; false pings, pongs, claims, recalls, backlogs, congestion and senders | 1.9 or less | 1.2 or less | 1.9 or less |
+
+So once the reserves were spent the multiple was **under 10**, until a newcomer came. The reserve grows by 600 bytes a second here. In a silent hall, on one seed, the attacks with unknown devices and for listings ended at 4.0 and 3.5. In every run 90% of talk arrived within 2.1 s, and the newcomer had the history within 55 s (10 s in peace).
+
+A repair stream answers out of an allowance that only signed talk earns: half a frame for each row, and at each pause eight, and a quarter for each row since the last. A stranger who asks all the
+time can raise the unasked mixes to one a row, and no further. A false mix or name makes a listener throw its copy of the stream away, and after a second one it
+asks by name for a minute or more. So a stranger can take the stream's savings from a cell, and can hold back one lost event for up to 90 s.
+
+Attacks on catch-up were measured with 1,500 old messages, and a newcomer at 180 s. In peace it took 14 to 20 s.
+
+| Attack | First 95 s | Next 80 s | From the newcomer's start | Newcomer |
+| --- | --- | --- | --- | --- |
+| sketches of made-up names; listings that name other askers | 8.4; 10 | 4.6; 6.1 | 4.4; 5.3 | 17 s; 38 s |
+| false shares of real parcels; made-up parcels | 0.6 | 0.5 | 2.0; 0.6 | 52 s; 23 s |
+| sketches that hide events; real events replayed in parcels | 0.4; 0 | 0.4; 0 | 0.6; 0 | 29 s; 28 s |
+| false shortages | 0.1 | 0.1 | **32** | 47 s |
+
+A false shortage costs most, for as long as a real catch-up flows: a dozen bytes have a parcel sent about twice. The reserve pays for that,
+and no parcel has more than 256 shares.
+
+| Forged field | What the forger gains | What limits it |
+| --- | --- | --- |
+| The frame counter, in a hub's name | The hub seems to be heard badly. Its leaves turn to another hub or elect one, and ignore its repairs and digests. Or they take their own radio for poor, and do not stand for office | A count that leaps far beyond the frames heard is ignored. Small steps are undone by the hub's next beacon |
+| The crowd | It outranks an honest new hub, which resigns | As for a false hub |
+| A hub's office and landmarks | Honest nodes do not take office, so talk is not relayed or repaired | After 8 events and 10 s, only hubs with true repairs count, for five minutes |
+| A leaf's office, in a hub's name | Listeners drop that hub, and may elect another | The hub's next beacon restores it |
+| The offices of orphan, objector and distant leaf | Extra hubs are elected, needless ones stay, and a hub repeats every event for two minutes | Hubs resign again once the lies stop |
+| The partition | A foreign name brings extra hubs and comparisons. One name given to two partitions hides the split, so that no hub may be elected there | Answers are rationed, a name travels 11 hops at most, and leaves compare digests across the split |
+| The round trip; the mark of a slow radio | Timers stretch; a long catch-up is first sought over connections | A round trip counts as 12 s at most; the broadcasts are used after 45 s without progress |

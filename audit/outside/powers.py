@@ -3,7 +3,7 @@ import asyncio, hashlib, hmac, json, os, random, struct, subprocess
 from pathlib import Path
 from clients import EXT, V3, Browser, Guest
 from radios import RECEIVE, Air
-from rig import Rig
+from rig import Rig, sh
 from signing import BY_DESK, BY_VENUE, Badge, Key, raw, text
 
 ERASE_S, PATIENCE_S, QUIET_S = 5, 90, 5
@@ -280,12 +280,42 @@ class Powers:
         for what, each in ("message", words), ("late message", late), ("chosen name", name), ("printed name", self.pest.name):
             await self.must_go(f"an erased person's {what}", each)
 
+    async def try_files(self):
+        content = phrase() * 400
+        path = (await self.ana.call("POST", "/_matrix/media/v3/upload?filename=notes.json", content))[1]["content_uri"]
+        event = (await self.done(self.ana, "PUT", f"{V3}/rooms/{self.room}/send/m.room.message/file", {"msgtype": "m.file", "body": "notes.json", "url": path}))[1]["event_id"]
+        await self.shown(self.rig.nodes, event, "notes.json")
+
+        def keepers():
+            return [node.name for node in self.rig.nodes if any(file.is_file() and file.stat().st_size > len(content) for file in node.data.glob("files/**/*"))]
+
+        async def all_get_it():
+            return all([await node.call("GET", "/_matrix/client/v1/media/download/" + path.removeprefix("mxc://")) == (200, content) for node in (self.ben, self.cem, self.home)])
+
+        async def is_gone():
+            return not keepers()
+        self.must("control: a file reaches phones and the home server", await self.until(all_get_it) and len(keepers()) > 3, keepers())
+        self.must("a file is on no disk in the clear", not self.holders_of(content[:50]))
+        await self.say(self.ana, "m", verb="redact", target=event)
+        self.must("a deleted message's file is on no disk", await self.until(is_gone), keepers())
+
+    async def try_the_end(self):
+        words = phrase()
+        await self.shown(self.rig.nodes, await self.say(self.ana, "n " + words), words)
+        await asyncio.sleep(QUIET_S)
+        await self.cem.move("lan", "corner")
+        await asyncio.to_thread(sh, [self.rig.harbor, "venue", "end", self.rig.venue], "y\nend the event\n")
+        await self.must_go("after the end, and but for a phone that is away, talk", words, [n for n in self.rig.nodes if n is not self.cem])
+        await self.cem.move("lan", "east")
+        await self.must_go("once that phone is back, talk", words)
+
 
 async def measure(options, out):
     powers = Powers(options, out)
     try:
         await powers.build()
-        for each in powers.try_frames, powers.try_desk, powers.try_stubs, powers.try_erasure, powers.try_reports, powers.try_erasing_a_person:
+        for each in (powers.try_frames, powers.try_desk, powers.try_stubs, powers.try_erasure, powers.try_reports, powers.try_erasing_a_person,
+                     powers.try_files, powers.try_the_end):
             await each()
         powers.must("no node dies", all(node.process.poll() is None for node in powers.rig.nodes))
     finally:
