@@ -27,6 +27,7 @@ final class Fetch {
   private int turn;
   private int gained;
   private int missed;
+  private boolean hadUnchecked;
 
   Fetch(Local local, Host host, Transfers transfers) {
     this.local = local;
@@ -73,7 +74,9 @@ final class Fetch {
     dropOrphansIfStuck();
     for (Iterator<Integer> each = awaited.iterator(); each.hasNext(); ) {
       int hint = each.next();
-      if (transfers.awaits(hint) || host.isAtHand(hint)) continue;
+      boolean isAtHand = host.isAtHand(hint);
+      hadUnchecked |= isAtHand;
+      if (transfers.awaits(hint) || isAtHand) continue;
       if (leftToHost.contains(hint) && host.isFetching(hint)) continue;
       each.remove();
       if (local.held.hasHint(hint)) gained++;
@@ -96,6 +99,11 @@ final class Fetch {
   /** How many did not come, or were refused. */
   int missed() {
     return missed;
+  }
+
+  /** Whether one that was missed may have come, and have waited in vain for its enrolment. */
+  boolean mayHaveLostOrphans() {
+    return missed > 0 && hadUnchecked;
   }
 
   /**

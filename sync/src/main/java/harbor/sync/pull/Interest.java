@@ -77,6 +77,7 @@ final class Interest {
   private boolean compared;
   private boolean wasVouchedFor;
   private boolean hasVouchedInError;
+  private boolean hasLostOrphans;
   private int heldAtLastRound;
   private long startedAt;
 
@@ -261,6 +262,7 @@ final class Interest {
     round =
         starter.start(
             source, reachOver(lane), !compared || prompted || (misses > 0 && misses < MISSES_MAX));
+    round.followsLostOrphans = hasLostOrphans;
     startedAt = local.timers.now();
     inDoubt = false;
     prompted = false;
@@ -323,6 +325,7 @@ final class Interest {
         isSettled && last.isVouchedFor() ? 0 : !isSettled && misses == 0 ? 1 : unvouched + 1;
     hasVouchedInError |= compared && last.fetch.gained() >= Pull.BEHIND_FROM;
     wasVouchedFor |= isSettled && last.isVouchedFor();
+    hasLostOrphans = last.fetch.mayHaveLostOrphans() || (hasLostOrphans && !isSettled);
     compared |= isSettled || misses >= 2;
     misses = isSettled ? 0 : last.fetch.gained() >= Pull.BEHIND_FROM ? 1 : misses + 1;
     if (!isSettled && misses > 1 && room != null) routes.seekPeers();

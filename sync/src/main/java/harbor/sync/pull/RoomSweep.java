@@ -140,7 +140,10 @@ final class RoomSweep extends Sweep {
 
   @Override
   boolean wantsNeeds(Stretch stretch, int count) {
-    return room == null || stretch.differences() > REPAIR_MAX || count < FRESH_BELOW;
+    return room == null
+        || followsLostOrphans
+        || stretch.differences() > REPAIR_MAX
+        || count < FRESH_BELOW;
   }
 
   @Override

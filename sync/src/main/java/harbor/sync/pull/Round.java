@@ -26,6 +26,12 @@ abstract class Round {
   /** Once a keeper has been found, the relays know the way. */
   int reach;
 
+  /**
+   * A relay stores nothing, so it cannot say who signed an event. After such a failure the keeper
+   * is asked to name the needs of even a few.
+   */
+  boolean followsLostOrphans;
+
   private final Queries queries;
   private int unanswered;
   private int sourceCount;
