@@ -2,7 +2,7 @@
 
 **The problem.** An organiser must see that a gateway is cut off, and what to do, at the very time when the internet is down.
 Before this a node gave only the few fields of `/status` in the client API, with no history and no traffic.
-[docs/monitoring.md](../docs/monitoring.md) says what each figure means.
+[docs/monitoring.md](../docs/operations.md#monitoring) says what each figure means.
 
 ## Choices
 

@@ -23,7 +23,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [H11](h11-wrong-clock-pins-notifications.md) | A clock that was ahead pinned the choice of notifications | fixed | `session.test.ts`: "a choice of notifications is later than the last" | None measured |
 | [K1 (R5, R6)](k1-r5-r6-overdraft-erases-what-others-rely-on.md) | A badge could erase other people's messages, and undo its own bans, by overdrawing its allowance | fixed | `RetentionTest` in `room` and in `node`, `LateFloodTest`, `OverdraftTest`, `AllowanceTest.anOverdrawnBadgeLosesAllThatNobodyRetainsButAReplyStays`, `OldHistoryContract` | A hostile badge can add three allowances to a disk, not one, and a staff badge more; ten hostile badges took 103 MiB of heap, where they took 56; schema 7 adds a row for each event that cites another badge; the rules of placing change, so nodes must be upgraded together |
 | [K2 (R8)](k2-r8-reply-before-its-target.md) | Any member could put a reply before the message that it answers | fixed | `AnswersTest`, and `Promises.followsWhatItAnswers` in `ConvergenceTest` | A change of protocol: such events are rejected, and a message in a thread waits for the thread's root. No event's bytes change |
-| [K3](k3-scenarios-left-out-of-ci.md) | CI left out nine of the 34 scenarios | **partly fixed** | `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief`, `connectionsAloneKeepThemAndEndWithTheSameViews`; expected to fail: `AcceptanceTest.crowdedFloorsKeepTheScenariosOwnLimitsToo`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits` | `AcceptanceTest` takes about three times as long. The two Summits take 65 minutes of processor time and 16 GB, after all other tests |
+| [K3](k3-scenarios-left-out-of-ci.md) | CI left out nine of the 34 scenarios | **partly fixed** | `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief`, `connectionsAloneKeepThemAndEndWithTheSameViews`, `AcceptanceTest.crowdedFloorsKeepTheScenariosOwnLimitsToo`; expected to fail: `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits` | `AcceptanceTest` takes about three times as long. The two Summits take 65 minutes of processor time and 16 GB, after all other tests |
 | [K4 (Y8)](k4-y8-pocket-without-connections.md) | A phone in a pocket that had no connections did not catch up, and did not pass events on | fixed | `PocketsWithoutConnectionsTest`, `SleeperTest`, `ExtrasTest.venuesWithOneExtraKeepEveryPromise` | A new item on the wire (extension kind 4); what is meant for such a phone takes ten times the air, up to 80% of the sender's pace; a stranger can claim that too, until a reserve is spent |
 | [K5 (P3, R6)](k5-p3-r6-venue-ban-erases-bystanders.md) | A ban from the venue erased other people's messages | fixed | `VenueBanTest.whatOthersSaidInHisRoomStays`, `VenueBanTest.theTalkOfThoseWhomHeInvitedStays`, `LateFloodTest` | A ban from the venue now has a cut, of 20 bytes for each tip, and is refused for a while after a lost disk, as other bans are; nodes must be upgraded together to agree |
 | [K6](k6-refusals-without-end.md) | A node that had lost its disk could refuse all writes for as long as it was alone | fixed | `BoundedWaitTest`, above all `underRandomFaultsNoRunRefusesForLongerThanTheBoundAndNobodysOrderBreaks` | A device whose own events are not back within the bound now forks its chain, which changes no order; a wiped moderator who is alone for 15 minutes can ban, and so withdraw what she had seen |
@@ -35,9 +35,9 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K10](k10-other-admitted-limits.md) | The documents admitted faults that the code did not mend | fixed | those of the entries below | See the entries below |
 | [K10](k10-stolen-token-outlasts-a-logout.md) | A hosted device's stolen token outlasted a logout | fixed | `HostingTest.aLogoutEndsThePasswordThatItsTokenDrewAndTheSessionsOfThatPassword`, `HostingTest.aStockClientsTokenDrawsNoPasswordAndItsLogoutEndsNothingElse` | Signing out of an app whose key the host keeps also signs out the stock clients whose password it drew; the notes of sessions and passwords gain a field |
 | [K10](k10-stores-and-leases.md) | A stuck holder kept the lease, a damaged store kept its unsent messages, a room could be half made, and damage to the log's end could go unnoticed | fixed | `LeaseTest.aHolderWhoseNodeIsStuckHandsTheLeaseOn`, `SalvageTest`, `BackupIT.messagesThatNeverLeftADamagedStoreAreGotOutOfIt`, `RoomsTest.norIsOneWhoseDiskFillsUpAsItIsMade`, `WitnessTest.theWitnessOfACommitIsOnTheDiskBeforeTheCommitIsConfirmed`, `RoomsTest.norIsOneAmongWhoseEventsTheAllowanceEnds`, `BrowserKeyTest.aRoomWhoseMakingIsInterruptedIsNotLeftWithoutItsName`, `aRoomThatTheAllowanceHasNoRoomForIsNotMadeInPart`, `roaming.test.ts`: "a room whose host fails before its name is signed…" | Each commit to SQLite takes two syncs instead of one; a home server whose thread is busy with one thing for 30 s steps down |
-| [K11](k11-tests-pass-by-their-seed.md) | Some simulated tests passed on their own seed and failed on others | **partly fixed** | `WalkingTest.soItDoesOnOtherSeeds`, `HallsTest.soItIsOnOtherSeeds`, `StrangerTest.theLastEventsAreSmearedWhateverTheSeed`, `SpeakerTest.aHubThatHasBeenAwayIsClearAsSoonAsItIsBack`; expected to fail: `WalkingTest.soItDoesWhereBothRoomsBeginWithOneHubInTheDoorway` | In a crowd of up to 45, a room that is served from a doorway elects a hub of its own; no change of format |
+| [K11](k11-tests-pass-by-their-seed.md) | Some simulated tests passed on their own seed and failed on others | fixed | `WalkingTest.soItDoesOnOtherSeeds`, `HallsTest.soItIsOnOtherSeeds`, `StrangerTest.theLastEventsAreSmearedWhateverTheSeed`, `SpeakerTest.aHubThatHasBeenAwayIsClearAsSoonAsItIsBack`, `WalkingTest.soItDoesWhereBothRoomsBeginWithOneHubInTheDoorway` | In a crowd of up to 45, a room that is served from a doorway elects a hub of its own; no change of format |
 | [K12](k12-membership-promise-was-widened.md) | The model's promise that an accepted act is a member's had been widened to pass a story | fixed | `Promises.isByAMember` in `ConvergenceTest` | None measured |
-| [K12](k12-tests-were-loosened.md) | Several tests had been loosened, and one of them hid that a narrow channel misses the 10 s promise | **partly fixed** | `CrowdTest`, `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`, `FuzzTest.whatOnceFailed`; expected to fail: `BasinTest.nineInTenOfEveryRoomsMessagesComeInTimeWhateverTheSeed` | None measured |
+| [K12](k12-tests-were-loosened.md) | Several tests had been loosened, and one of them hid that a narrow channel misses the 10 s promise | fixed | `CrowdTest`, `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`, `FuzzTest.whatOnceFailed`, `BasinTest.nineInTenOfEveryRoomsMessagesComeInTimeWhateverTheSeed` | None measured |
 | [K13](k13-tests-on-the-wall-clock.md) | Some tests depended on the wall clock or on chance, and could fail a sound build | **partly fixed** | `OtherHubTest`, `MirrorTest`, `ProcessesIT`; none that is expected to fail, since what is left fails only now and then | None measured |
 | [K14](k14-false-statements.md) | The documents made statements that were false or out of date | fixed | none; the documents were read against the code and this journal | None measured |
 | [K20](k20-runs-of-losses-cost-air.md) | Where frames are lost in runs, traffic exceeds three times the message bytes | **open** | expected to fail: `HarshLinksTest.aHundredPhonesKeepWithinThreeTimesTheTalkIfFramesAreLostInRunsOfEight` | None, since nothing was changed |
@@ -104,6 +104,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [M92](m92-sdk-misses-the-state-of-a-gap.md) | After a restart of its node, matrix-js-sdk missed the bans and topics of the gap | fixed | `StockSyncTest.stateThatAClientMayHaveJustReadIsGivenAsStateToo` | Just after a reading or a gap, a stock client is given each change of state twice in one sync, in `state` and in `timeline` |
 | [M93](m93-replay-sets-the-state-back.md) | A repeated timeline set matrix-js-sdk's state back | fixed | `StockSyncTest.whoeverIsBannedIsNotGivenTheirJoinAgainAfterARestart`, `theStateIsGivenOnceMoreAfterATimelineThatMayHaveSetItBack` | After a catch-up in which one piece of state changed twice, a stock client is given the room's state, without first joins, in one more sync; the SDK can show the older state until then |
 | [M100](m100-failed-request-is-closed-in-silence.md) | A request that failed could be closed with no answer and nothing in the log | fixed | `ConnectionTest`; no test forces the race | None measured |
+| [M101](m101-repeated-join-is-not-signed.md) | A repeated join, or levels that are put back unchanged, were confirmed and not signed | **partly fixed** | `MembershipTest.butALaterJoinOnAPhoneThatIsCutOffOverridesALeaveElsewhere`, `aRepeatedJoinOrUnchangedLevelsMakeNoNewEvent` | None measured |
 | [N1](n1-thin-line-never-catches-up.md) | On a thin internet line, a gateway that was behind never caught up | fixed | `UnevenLinksTest.aGatewayCatchesUpOverASlowLine` | A stalled stream is given up after 4.5 s and four round trips, which is 12.5 s at a round trip of 2 s, and the former 6.5 s up to 0.5 s; after 24.5 s if no pong has come yet. Frames on streams have at most 4,000 bytes, not 16,000 |
 | [N2 (T4)](n2-t4-long-round-trip-never-connects.md) | At a round trip of 2.6 s, or of 2 s with TLS 1.2, the home server was never reached | fixed | `HomeDiallerTest.aSlowAttemptSucceedsAfterTheNextHasBegunAndEndsIt`, `HomeListenerTest.aHandshakeMayTakeLongerThanTheLongestRoundTrip`, `BluetoothTest.aDialThatConnectsLateStillHasTimeForItsGreeting`, `UnevenLinksTest.aGatewayCatchesUpOverASlowLine` | Up to six attempts at once for each address, where there was one; "no answer" is logged after 30 s, not 5 s; a caller that has begun a handshake may hold it for 20 s, not 5 s, with the same bound of 500 at once |
 | [N4](n4-takeover-leaves-locks.md) | A standby could take over and then never write | fixed | `LeaseTest.norIfTheLeaseRunsOutInTheMiddleOfItsClaim` | None measured |
@@ -129,7 +130,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [N54](n54-snapshot-passes-for-a-restart.md) | A data folder that was put back without being copied passed for a plain restart | fixed | `RecoveryTest.aBanFromASnapshotThatWasRolledBackKeepsWhatSheHadSeen` | After any restart, as after a reboot, a ban, kick or demotion is refused while events from before the start keep coming, for 150 s at most |
 | [N55](n55-false-listeners-keep-phones-apart.md) | Strangers who pose as listeners keep phones that depend on connections apart | **partly fixed** | `HostileNeighboursTest.norDoSix`, `norDoTwentyWhereMostPhonesOnlyRead`, `norDoThoseWhoComeBackUnderNewNamesBeforeTheyAreFoundOut`; expected to fail: `norDoSixWhoHoldBadges` | One question and answer on each connection that has long brought nothing; a phone that is cut off on a very poor channel may take true neighbours for strangers, and then dials by lot for half an hour; no change of format |
 | [N56](n56-phones-never-learn-the-time.md) | A fast phone put its room ahead though it had neighbours with right clocks | fixed | `RoamingOrderTest.aFastPhoneAmongSilentPhonesThatNobodyHasToldTheTimeIsPutRight`, `aFastPhoneThatHasLongAskedInVainAsksAgainWhenItMeetsSomebodyNew`, `phonesThatMisledAnOfflineGatewayAreOverruledOnceItHasBeenOnline`, `soAreTheyAndThatGatewayByAnotherThatHasBeenOnline`, `aPhoneAsksAnOfflineGatewayOnceAMinuteAndStopsWhenItHasBeenOnline` | About 40 bytes for each user that an unconfirmed phone polls when it is asked for the time; such a phone asks three more times for each new neighbour; each phone polls one gateway after its time is confirmed, about 40 bytes, which the lab's prepared phones do not, so its figures leave that out; a node whose time is provisional repeats that poll once a minute at each gateway whose time is too; protocol: a poll's answer has a third standing, which earlier builds take for a malformed frame, so all nodes must be upgraded together |
-| [N57](n57-new-phones-cost-more-air.md) | A quiet hall of phones that have just started takes more than three times the message bytes | **open** | expected to fail: `OpenBugsTest.aQuietHallOfPhonesThatHaveJustStartedSendsAtMostThreeTimesTheMessageBytes` | None, since nothing was changed |
+| [N57](n57-new-phones-cost-more-air.md) | A quiet hall of phones that have just started takes more than three times the message bytes | fixed | `OpenBugsTest.aQuietHallOfPhonesThatHaveJustStartedSendsAtMostThreeTimesTheMessageBytes` | None, since nothing was changed |
 | [N70](n70-salvage-leaves-out-intact-messages.md) | A salvage left out confirmed messages that the damage had not hit | fixed | `SalvageTest.aPageThatMisdescribesItselfLosesNoRow`, `aConfirmedCommitOutlivesTheEndOfTheLog`, `aConfirmedCommitOutlivesTheHeaderOfAnyOfItsFrames` and `aLogWithoutItsFileGivesWhatItHolds` | A salvage searches every byte of every page, and not only the rows that a page lists |
 | [N71](n71-backup-of-a-damaged-store.md) | `backup` and `restore` accepted a damaged store | fixed | `BackupTest.aStoreWithADamagedRowIsNotBackedUp` | Both read every event once more. An earlier backup with such damage is now refused: unzip it, and give `restore` its `store` folder to get the events |
 | [N72](n72-damaged-name-in-a-backup.md) | A backup with a damaged name in its directory was restored without that key | fixed | `BackupTest.damageToTheDirectoryOfABackupIsReportedOrHarmless` | `restore` inflates the file twice |
@@ -163,7 +164,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [P5 (Y7)](p5-y7-full-neighbour-is-relied-on.md) | A gateway or home server with a full disk is still relied on, so phones that could reach each other do not | fixed | `FailingNeighbourTest` | Protocol: a new item, `Storage`; one more ping on Wi-Fi when a digest is due and the peer has been silent for 30 s |
 | [P7](p7-stock-client-lacks-a-message-while-marked.md) | After a restart, a stock client lacks a message for as long as one of its own is unsent | fixed | `StockGapTest.anUnsentMessageHidesNoLateOneAfterARestart`, and the real clients' test of [H9](h9-bot-misses-a-late-message.md) | None beyond that of H9 |
 | [P8](p8-restored-message-loses-its-mark.md) | A host said "left this device" or "reached home" of an event that no other node could show | fixed | `BackupIT.aRestoredMessageThatNeverLeftItsNodeIsStillSaidNotToHave`, `BrowserKeyTest.anEventThatCameFromAnotherNodeAndStillWaitsIsNotSaidToHaveLeft` | A restore into a running node writes a second file, `restored-unsent.events` |
-| [P9](p9-wifi-mesh-chatters.md) | On Wi-Fi with no multicast and no gateway, 100 phones chatter when silent, and miss the 1 s promise | **partly fixed** | `NeighbourhoodTest.aCrowdThatIsOneGroupHardlyChangesItsPeers`; expected to fail: `HarshLinksTest.aHundredPhonesOnWifiWithoutMulticastGetLongerMessagesInTime` | Protocol: an announcement's padding now holds numbers; two groups that heard each other's announcements but could not connect may take some minutes to join |
+| [P9](p9-wifi-mesh-chatters.md) | On Wi-Fi with no multicast and no gateway, 100 phones chatter when silent, and miss the 1 s promise | **fixed in the simulator; not run again on processes** | `NeighbourhoodTest.aCrowdThatIsOneGroupHardlyChangesItsPeers`, `HarshLinksTest.aHundredPhonesOnWifiWithoutMulticastGetLongerMessagesInTime` | Protocol: an announcement's padding now holds numbers; two groups that heard each other's announcements but could not connect may take some minutes to join |
 | [P10](p10-traffic-under-light-talk.md) | At one message a second or fewer, traffic on Wi-Fi exceeds three times the message bytes | **open** | `SparseTalkTest.aHundredPhonesOnWifiKeepWithinThreeTimesTheTalkAtTwoMessagesASecond`; expected to fail: `SparseTalkTest.aHundredPhonesOnWifiKeepWithinThreeTimesTheTalkAtOneMessageInFiveSeconds` | None measured |
 | [P20](p20-move-takes-over-six-seconds.md) | A page could take 6.5 s to leave a dead host, and 6 s is promised | fixed | `roaming.test.ts`: "a gateway that loses power … is left within 6 s" | A visible page probes its host every 2 s, and not every 3 s |
 | [P21](p21-waiting-event-called-home.md) | The home server said "reached home" of a browser's event that it could not show | fixed | `CustodyTest.anUploadHasNotReachedHomeWhileItWaitsThereForItsNeeds` | None measured |
@@ -218,6 +219,8 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [R100](r100-digest-misses-deletions-and-revocations.md) | Two nodes gave the same state digest for different states | fixed | `VenueTest.theDigestTellsWhetherARevocationHasArrived`, `theDigestTellsWhetherTheTopicHasBeenDeleted` | The digest of a room with a deleted setting or a revoked member differs from that of an older build |
 | [R101](r101-stream-serves-a-tour-behind-the-backlog.md) | On a thin uplink, a new phone that joined a room late waited over a minute for its newest talk | fixed | `HeldUpTalkTest.aNewPhoneThatJoinsLateGetsTheNewestTalkAheadOfTheBacklog` | None measured |
 | [R102](r102-second-stream-to-the-home-server.md) | A busy node could open a second stream to the home server, and keep both | fixed | `HomeDiallerTest.aCallWhileAStreamIsOpenDoesNothing` | None measured |
+| [R103](r103-late-deletion-is-withdrawn.md) | A message showed again if its author deleted it just after her kick | **partly fixed** | `KeepTest.norDoesOneThatTheCutKeepsUnlessAFinderMayHaveDeletedIt`, `HostileKeepTest.aKickedUserGetsNoVoiceThroughTheReasonOfADeletion` | None measured |
+| [R104](r104-invitee-cannot-read-a-racing-message.md) | An invitee cannot read a private message whose writer had not seen the invitation | **open** | none | None measured |
 | [T1](t1-longer-delay-stops-wifi.md) | When the delay of connections rose and stayed, messages took up to half an hour on an empty channel | fixed | `UnevenLinksTest.wifiWithoutMulticastGoesOnWhenItsDelayRisesAndStays`, `SharedChannelTest.delayThatIsNoQueueHoldsTheRateDownOnlyForAWhile` | A real queue that stands for 30 to 60 s although a node holds back is taken for the path, and that node then holds back less |
 | [T2](t2-slow-wifi-never-connects.md) | On guest Wi-Fi with a long round trip, some phones never connect to their gateway | fixed | `NeighbourhoodTest.onASlowLinkEveryPhoneFindsItsGatewayAndFindsItAgainAfterARestart`, `NeighbourhoodTest.onASlowLinkPhonesThatOnlyAnnounceThemselvesJoinUp`, `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown` | Protocol: a spare flag in an answer now says that it declines a proposal; on a slow link a dead peer is noticed up to 30 s later, and a phone without a gateway keeps two peers instead of four |
 | [T3](t3-burst-cuts-off-a-side-room.md) | Twenty busy seconds cut a side room off for fifteen minutes | fixed | `BusyVenueTest.aSideRoomIsNotCutOffWhenThePhoneInItsDoorwayTurnsToItsFeeder` | More connections while broadcasts are swamped |
@@ -303,8 +306,8 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y82](y82-delay-holds-carried-rooms.md) | In a crowd, a longer path or jitter stopped the rooms that it only carries | fixed | `CrowdedFeedTest.aSlightlyLongerPathDoesNotHoldTheBacklogForGood`, `CrowdedFeedTest.aMuchLongerPathDoesNotHoldTheBacklogForGood` | A true queue that is short, and steady for 30 s, now lets those rooms have their share on trial |
 | [Y83](y83-child-and-feeder-compare-differently.md) | A pocketed phone sent digests to a feeder that compared only by room | fixed | `CrowdedFeedTest.aPocketedPhoneThatSightsFewOfTheCrowdComparesByRoomWhenItsFeederDoes` | A false feeder can make its child compare by room outside a crowd too, as it could with a false stand. That ends when it has brought nothing for a minute and the child has another peer |
 | [Y84](y84-attack-too-long-to-send.md) | The lab's attacker could not send a frame as long as an honest one | fixed | `TransmitterTest` | None |
-| [Y85](y85-jitter-is-forgotten.md) | Under heavy jitter, a crowd gets the rooms that it only carries in fits and starts | **open** | expected to fail: `CrowdedFeedTest.jitterDoesNotHoldTheBacklogAgainAndAgain` | None |
-| [Y90](y90-carried-room-waits-for-its-turn.md) | Under heavy talk, one missed event of a room that a phone only carries can stay missing for minutes | **partly fixed** | `BusyVenueTest.soItDoesWhateverTheSeed`; expected to fail: `soDoesACrowdOfTwentySix` | In a crowd of 16 to 24 under heavy talk, a phone sends its feeder four sketches of carried rooms in a round, instead of one |
+| [Y85](y85-jitter-is-forgotten.md) | Under heavy jitter, a crowd gets the rooms that it only carries in fits and starts | fixed | `CrowdedFeedTest.jitterDoesNotHoldTheBacklogAgainAndAgain` | None |
+| [Y90](y90-carried-room-waits-for-its-turn.md) | Under heavy talk, one missed event of a room that a phone only carries can stay missing for minutes | fixed | `BusyVenueTest.soItDoesWhateverTheSeed`, `soDoesACrowdOfTwentySix` | In a crowd of 16 to 24 under heavy talk, a phone sends its feeder four sketches of carried rooms in a round, instead of one |
 | [Y91](y91-overrun-relays-take-no-office.md) | Phones that drop a frame now and then take no office, even where nobody else can relay | **partly fixed** | `OverrunRowTest.soItDoesThoughEachDropsAFrameNowAndThen`, `soItDoesThoughEachDropsAFrameEverySecond`; expected to fail: `soItDoesThoughEachAlsoHearsFourWhoCannotRelay` | A node that is short of processor time notices that 2 s later; four or five very slow phones in one cell take up to 30% longer to catch up |
 | [Y92](y92-crowd-without-gateway-keeps-to-connections.md) | After heavy talk, a crowd that has lost its gateway sends its own talk over connections, and fills the channel | fixed | `BusyVenueTest.soDoesOneThatHasLostItsGateway` | Such a crowd returns to the broadcasts for lighter talk, and its hubs may then broadcast some of the backlog |
 | [Y93](y93-summit-on-connections-ends-unfinished.md) | In `summit-links` one phone is still catching up on the announcements when the scenario ends | **partly fixed** | `SummitRadiosIT.connectionsAloneKeepThemAndEndWithTheSameViews`, `SharedChannelTest.aQueueThatOthersKeepFillingIsNotTakenForThePath`, `onALongPathItStillYieldsHalfWithinAMinute`, `aRateThatAnOverflowHasCutSoonRecoversOnALongPath`, `CrowdedFeedTest.whatTalkNeedsKeepsToTheRateOfACongestedChannel`, `answersDoNotRushIntoAChannelThatHasJustDrained`, `endlessAnswersToOnePeerDoNotStopWhatAnotherWants` | Answers to requests share the rate with what peers want, and rooms that a phone only carries get less of a full channel. Both come later. On lossy connections, answers keep to the rate for a minute after the channel was full, and a longer path is learnt later if a queue comes and goes on top of it |

@@ -20,7 +20,7 @@
 | One guest delays everyone's news | The admission was out of date: syncs have taken turns by user since e1245bf (`StampedeTest.oneUsersManySyncsTakeOneTurn`). One sync's work is now bounded too: [M3](m3-push-rules-hold-the-node.md) |
 | 500 keys with one tag multiply signature checks | Fixed: [M54](m54-keys-with-one-tag.md) |
 | A stolen token outlasts a logout | [Fixed](k10-stolen-token-outlasts-a-logout.md) |
-| A banned or revoked device still reads by radio | A missing feature, and no bug: rooms are not encrypted, so [anyone in range can read them](../../SECURITY.md#rooms-are-signed-but-not-yet-encrypted), with or without a badge |
+| A banned or revoked device still reads by radio | A missing feature, and no bug: rooms are not encrypted, so [anyone in range can read them](../../SECURITY.md#what-is-secret-and-what-is-not), with or without a badge |
 | Unsent messages in a damaged store; damage after a power cut; a stuck holder's lease; half a `createRoom` | [Fixed](k10-stores-and-leases.md) |
 | A standby, or a restored host that is alone, forks a guest's chain | It still does. Both branches are kept, and [K7](k7-p6-order-after-a-lost-disk.md) says when their order holds |
 | 33 removals or demotions lose earlier talk | Fixed: [R21](r21-limits-of-32.md), which also says why the limits on closings and on a room's clock stay |

@@ -1,6 +1,6 @@
 # K12. Several tests had been loosened, and one of them hid that a narrow channel misses the 10 s promise
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** the outside review that made the list of bugs
 - **Test:** `CrowdTest`, `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`, `FuzzTest.whatOnceFailed`; expected to fail: `BasinTest.nineInTenOfEveryRoomsMessagesComeInTimeWhateverTheSeed`
 - **Cost:** none measured
@@ -37,3 +37,5 @@ Tried again once catching up after a rush had a margin, it took the misses from 
 
 Left to try: send fewer tallies to a peer that is about to be sent more, since they are a third of the frames in those seconds; and take phones two connections from a well into its basin before the talk is heavy.
 `BasinTest`'s limits on catching up, 100 s after a rush and 90 s after feeders are lost, are also what was reached, and have no strict form.
+
+**Since the redesign of sync** the test that was expected to fail [passes](../the-manual.md#the-known-issues-measured-again). Which change did that was not traced.

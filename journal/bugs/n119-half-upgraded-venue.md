@@ -16,7 +16,7 @@ When `venue make` had made the change, the gateway refused the whole of `venue.e
 - *Put `replaced` into an opaque event beside a change of the older form.* The old build would then go on showing talk, but under other levels than the new one, with other bans and deletions, and would not say that it is behind. The changes that are already signed would still stop it.
 - *Raise the version, so that the builds refuse each other.* That stops all talk between them, and no longer only that of one room.
 
-[Operations](../../docs/operations.md#a-release) and the protocol now say that all nodes must be upgraded together.
+[Operations](../../docs/operations.md#upgrading) and the protocol now say that all nodes must be upgraded together.
 
 **Since version 3 of the rules** no node falls silent without a word. The old builds cannot be changed, so the frame's version was raised, and the upgraded node names whoever it refuses. For later changes there is the `RULES` act (`RulesVersion`). A node that holds a higher one from a staff badge asks for an upgrade, and a revocation of that badge takes it back.
 

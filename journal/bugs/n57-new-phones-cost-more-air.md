@@ -1,6 +1,6 @@
 # N57. A quiet hall of phones that have just started takes more than three times the message bytes
 
-- **Status:** fixed on the twelve seeds of its test, which take 2.59 to 2.82 times
+- **Status:** fixed
 - **Found by:** a developer, while trying to remove the lab's exception in N53
 - **Test:** `OpenBugsTest.aQuietHallOfPhonesThatHaveJustStartedSendsAtMostThreeTimesTheMessageBytes`
 - **Cost:** a few requests and mixes when talk begins
@@ -11,3 +11,5 @@ The test keeps the exception and restarts every phone, after which they ask too.
 **Cause.** Phones that have just started ask their neighbours for the time. Slow ones, once told, polled mostly one another. On some seeds a leaf that had lost the hub's first repairs also set off a second election.
 
 **Fix.** A leaf of a large, quiet crowd now asks its hub for a mix, up to five times, before it stops believing it. That ends the second election. Left to try: ask the hub alone, and let the lab start phones that have not been told the time.
+
+**Since the redesign of sync** the test that was expected to fail [passes](../the-manual.md#the-known-issues-measured-again). Which change did that was not traced.

@@ -1,6 +1,6 @@
 # P9. On Wi-Fi with no multicast and no gateway, 100 phones chatter when silent, and miss the 1 s promise
 
-- **Status:** partly fixed
+- **Status:** fixed in the simulator; not run again on processes
 - **Found by:** the outside review that made the list of bugs
 - **Test:** `NeighbourhoodTest.aCrowdThatIsOneGroupHardlyChangesItsPeers`; expected to fail: `HarshLinksTest.aHundredPhonesOnWifiWithoutMulticastGetLongerMessagesInTime`, which once passed on three seeds by its draw, and so runs six
 - **Cost:** protocol: an announcement's padding now holds numbers; two groups that heard each other's announcements but could not connect may take some minutes to join

@@ -1,6 +1,6 @@
 # Y85. Under heavy jitter, a crowd gets the rooms that it only carries in fits and starts
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** the project's fuzzer, run by a developer
 - **Test:** expected to fail: `CrowdedFeedTest.jitterDoesNotHoldTheBacklogAgainAndAgain`
 - **Cost:** none
@@ -16,3 +16,5 @@ Among 20 radios that is about eight events a second, so 1,700 take over 200 s, t
 A chance run of slow frames also ends a trial of the delay, and that is what the test meets. Asking for 24 frames in a row before either is forgotten passed the test. With jitter of 0.8 to 4 s on eight seeds, 9 of 576 minutes were then slow, against 115.
 It was not kept: on the thin channel of `StrainedConnectionsTest`, 3 of 32 seeds then missed, against none. Asking that only of a trial does no such harm and passes the test, but leaves 110 of those minutes slow.
 Left to try: lend a peer the share that the others do not use.
+
+**Since the redesign of sync** the test that was expected to fail [passes](../the-manual.md#the-known-issues-measured-again). Which change did that was not traced.

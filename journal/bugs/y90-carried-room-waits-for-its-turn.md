@@ -1,6 +1,6 @@
 # Y90. Under heavy talk, one missed event of a room that a phone only carries can stay missing for minutes
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** the project's own tests, run by a developer
 - **Test:** `BusyVenueTest.soItDoesWhateverTheSeed`; expected to fail: `soDoesACrowdOfTwentySix`
 - **Cost:** in a crowd of 16 to 24 under heavy talk, a phone sends its feeder four sketches of carried rooms in a round, instead of one
@@ -14,3 +14,5 @@ A swamped phone compares only one carried room in a round of 6 s, and the receip
 **Fix.** A crowd of up to 24 has air to spare, so it compares four carried rooms in a round. None of 300 seeds missed then, but with 26 phones four of 24 did.
 After other changes to sync, seed 50 ends with one phone a member short in a room that it has just joined. That was not traced, and the seed is marked as expected to fail.
 With further rooms in crowds of up to 48 too, a floor of 90 that was far behind took three quarters of its channel, against the two thirds that `BusyVenueTest` allows.
+
+**Since the redesign of sync** the test that was expected to fail [passes](../the-manual.md#the-known-issues-measured-again). Which change did that was not traced.

@@ -1,0 +1,171 @@
+# The journal
+
+Each entry is one decision: the problem, every option with its figures, what was chosen, and what failed. An entry is true of the code as it was then, and uses the names of that time. [The manual](../README.md#the-manual) describes the present, and nobody needs the journal to use or change Harbor.
+Read it before you try an idea again. An option that was built and not kept is a patch beside its entry.
+
+[The bugs](bugs/README.md) have their own index.
+
+## The rules of a room
+
+- [What the research means for Harbor](research.md)
+- [The event format](event-format.md)
+- [Bans and order](bans-and-order.md)
+- [Talk leaves the chain, and `KEEP`](talk-and-keep.md)
+- [How a server restores talk](restoring-talk.md)
+- [What a moderator is offered to restore](restoring-by-hand.md)
+- [An organiser's rights come from her join](official-joins.md)
+- [Limits on one badge](limits.md)
+- [Bounded cost](bounded-cost.md)
+- [Time: what is shown, and what is ordered by](time.md)
+- [End-to-end encryption without a server](private-talk.md)
+- [Erasure](erasure.md)
+
+## Spreading talk
+
+- [Electing relays on a real floor](relay-election.md)
+- [Repairing losses on a broadcast link](repair.md)
+- [Moving a backlog](parcels.md)
+- [Broadcasting a rush once](broadcasting-a-rush.md)
+- [One shared tree](shared-tree.md)
+- [One queue for each radio](one-queue.md)
+- [Small frames, and a wire that can grow](small-frames.md)
+
+## Catching up
+
+- [One pull for single rooms](the-pull.md), with [`the-pull-stalls.patch`](the-pull-stalls.patch)
+- [One reconciler](one-reconciler.md)
+- [A room opens at its newest talk](windows.md)
+- [Proving a window whole](proving-a-window.md)
+- [A page through strangers, and a liar among them](pages-through-strangers.md)
+- [Holding back the pull](holding-back-the-pull.md)
+- [Stopping the flood](stopping-the-flood.md), with [`stopping-the-flood-pace.patch`](stopping-the-flood-pace.patch), [`stopping-the-flood-tree.patch`](stopping-the-flood-tree.patch), [`stopping-the-flood.patch`](stopping-the-flood.patch)
+- [Nothing on a phone grows with the venue](a-flat-phone.md)
+- [When a ban waits for catch-up](ban-wait.md)
+- [Knowing that a node is behind the home server](behind-the-home-server.md)
+- [The Summit's stragglers](summit-stragglers.md)
+- [The tail of `rejoin`](rejoin-tail.md), with [`rejoin-tail.patch`](rejoin-tail.patch)
+
+## Carrying for others
+
+- [Bounded carrying](bounded-carrying.md)
+- [Ferries](ferries.md)
+- [The home server's receipts](home-receipts.md)
+
+## Links
+
+- [Links and roles](links.md)
+- [Whom a phone connects to over Bluetooth](bluetooth-neighbours.md), with [`bluetooth-neighbours-far-replacements.patch`](bluetooth-neighbours-far-replacements.patch)
+- [Bluetooth on Linux, and a test for it without a radio](bluez.md)
+- [Sealed frames](sealed-frames.md)
+- [Forty gateways without the internet](many-gateways.md)
+
+## The store
+
+- [The store](store.md)
+- [Tables as logs, and indexes in memory](indexes-in-memory.md)
+- [Starting with three days on the disk](starting.md)
+- [Migrating a store](migrations.md)
+- [Backup and restore](backup.md)
+- [PostgreSQL's settings: translate or refuse](postgres-settings.md)
+
+## Servers
+
+- [Pushing syncs to the app](push.md)
+- [Answering stock clients off the node's thread](plain-syncs.md)
+- [Thousands of browsers on one host](many-guests.md)
+- [3,000 clients at 100 events a second](client-load.md)
+- [Several active home servers](several-homes.md)
+- [PostgreSQL, and a standby home server](standby.md)
+- [Watching a venue](monitoring.md)
+- [How one page learns of every hall](venue-on-one-page.md)
+
+## Clients
+
+- [The client API](client-api.md)
+- [Do what Matrix says, or refuse](conformance.md)
+- [Stock clients: late messages, and messages that have not left](stock-clients.md)
+- [Hosted devices](hosted-devices.md)
+- [A browser as a device](browser-devices.md)
+- [Search](search.md)
+- [Pictures and files](files.md)
+- [Web Push](web-push.md)
+
+## The web app
+
+- [The app round the conversation](app-shell.md)
+- [The app's timeline](app-timeline.md)
+- [The app's outbox](app-outbox.md)
+- [What a page says after it has lost its host](browser-after-a-lost-host.md)
+- [Making the app say only what is so](app-says-what-is-so.md)
+- [What staff can do in the app](staff-powers.md)
+
+## Android
+
+- [The Android shell](android-shell.md)
+- [The store and the key on Android](android-store.md)
+- [Bluetooth on Android, without a radio to try it on](android-radio.md)
+- [Letting a phone sleep](android-sleep.md)
+- [Building the APK, and knowing that it fits API 26](apk.md)
+
+## For organisers
+
+- [Making a venue from two files](badges.md)
+- [Real exports, 30,000 badges and 1,500 rooms](venue-make-at-scale.md)
+- [The venue's folder must not undo what was done in the app](venue-folder-and-the-app.md)
+- [Where the programme is kept](programme.md)
+- [The desk](desk.md)
+- [Reports](reports.md)
+- [A demo that makes its point in a minute](demo.md)
+
+## The lab and the tests
+
+- [The lab's processes mode](lab.md)
+- [The simulator](simulator.md)
+- [The simulator on all cores](parallel-simulator.md)
+- [A quicker simulator: halls side by side](simulator-halls.md)
+- [Floors](floors.md)
+- [Running the link code in the lab](link-code-in-the-lab.md)
+- [The lab learns the congress](congress-scenarios.md)
+- [Checking rooms](checking-rooms.md)
+- [Fuzzing whole venues](fuzzing.md)
+- [Fuzzing a venue with a past](fuzzing-the-third-day.md)
+- [Browser tests](browser-tests.md)
+- [One audit on real processes](one-audit.md)
+- [The whole suite, side by side](test-suite.md)
+
+## Attacks and reviews
+
+- [Attacks on the air](attacks.md)
+- [Attacking KEEP, links and official joins](attacking-keep.md)
+- [Testing version 3 of the rules](testing-the-rules.md)
+- [Memory held for hostile frames](memory-held-for-hostile-frames.md)
+- [A review of the app and its hosts](app-review.md)
+- [A review of the tests that changed with the new rules](review-of-changed-tests.md)
+- [What the new forms showed in sync](new-draws.md)
+- [The manual, and a walk through it](the-manual.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [What real processes cost](processes.md)
+- [Real machines](real-machines.md)
+- [The Summit on real machines](summit-machines.md)
+- [The sweeps](sweeps.md)
+- [What the fixes cost in all](cost-of-the-fixes.md)
+- [The scenarios after the fixes](scenarios-after-the-fixes.md)
+- [A venue of 30,000 on rented machines](congress-machines.md)
+
+## Earlier designs of sync
+
+- [The first design on every scenario](first-design.md)
+- [Who relays](relay.md)
+- [Chatter, the long split and the keynote](scale.md)
+- [Many cells that overlap](summit.md)
+- [The Summits with the first design of sync](summit-first-design.md)
+- [Finding a difference](reconciliation.md)
+- [Finding out what is missing, and catching up](catch-up.md)
+- [A new phone after three days](newcomer.md)
+- [When air is short](overload.md)
+- [Members first, where a copy for everyone does not fit](members-first.md)
+- [Pacing connections that share a channel](connection-pacing.md)
+- [A backlog on a thin channel, with pockets](thin-channel-with-pockets.md)
