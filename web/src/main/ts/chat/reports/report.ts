@@ -1,4 +1,4 @@
-/** A report is a sealed room with the staff, and all of it is in that room's messages: docs/reports.md. */
+/** A report is a sealed room with the staff, and all of it is in that room's messages: docs/client-api.md. */
 import type { Message } from "../model/messages";
 
 export const REPORT_ROOM = "Report to the staff";

@@ -1,4 +1,4 @@
-/** Has a home server tell this browser of messages while no page is open: see docs/push.md. */
+/** Has a home server tell this browser of messages while no page is open: see docs/client-api.md. */
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { effect, signal } from "@preact/signals";
 import { HARBOR } from "../../common/api";

@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Tells locked phones of what reaches a home server: see docs/push.md. */
+/** Tells locked phones of what reaches a home server: see docs/client-api.md. */
 public final class WebPush implements AutoCloseable {
   private static final String PATH = "/_matrix/client/unstable/chat.harbor/push";
   private static final int SETTINGS_BYTES_MAX = 16_384;

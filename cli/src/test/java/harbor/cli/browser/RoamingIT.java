@@ -74,7 +74,7 @@ class RoamingIT extends BrowserTest {
     assertThat(textsIn(ana)).hasText(all);
   }
 
-  /** With -Dharbor.kills=200 it takes 20 minutes: see docs/browser-tests.md. */
+  /** With -Dharbor.kills=200 it takes 20 minutes: see docs/app.md. */
   @Test
   @Timeout(value = 2, unit = TimeUnit.HOURS)
   void twoTabsLoseDoubleAndReorderNothingWhileGatewaysAreKilledAtRandom() throws Exception {

@@ -2,6 +2,7 @@ package harbor.cli.role;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.cli.DocumentLinks;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,6 +34,11 @@ class ReleaseIT {
     String swap =
         "[ $1 = curl ] && exec \"$@\"; shift; CACHE_DIRECTORY=$PWD/cache exec opt/harbor \"$@\"";
     return new Shell(folder, List.of("sh", "-c", swap, "sh"));
+  }
+
+  @Test
+  void itsPagesHaveNoDeadLink() throws Exception {
+    assertThat(DocumentLinks.deadIn(installed)).isEmpty();
   }
 
   @Test

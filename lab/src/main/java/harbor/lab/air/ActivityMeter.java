@@ -6,7 +6,7 @@ import harbor.sync.link.Link;
 import java.util.EnumMap;
 import java.util.Map;
 
-/** Counts what one station's radios do, from time zero on. See docs/battery.md. */
+/** Counts what one station's radios do, from time zero on. See docs/lab.md. */
 final class ActivityMeter {
   /** How long the Android app holds its wake lock after an input. */
   private static final long WAKE_LOCK_MICROS = 600 * Micros.MILLISECOND;

@@ -16,7 +16,7 @@ import java.util.Optional;
 
 /**
  * What a run would cost the phones' batteries if it went on for ten hours. It is a model, not a
- * measurement: docs/battery.md gives the source of each figure, and says which are guesses.
+ * measurement: docs/lab.md gives the source of each figure, and says which are guesses.
  */
 public final class Battery {
   private static final double CAPACITY_MILLIAMP_HOURS = 3_000;

@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * A message as its author signed it, for a report: docs/reports.md.
+ * A message as its author signed it, for a report: docs/client-api.md.
  *
  * @param versions the message and some of its edits. Each is the event, its device's enrolment and
  *     its key, in base64url with full stops between. The key is empty unless this node has it

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** Matrix's media API, and the same files still encrypted, for the app. See docs/files.md. */
+/** Matrix's media API, and the same files still encrypted, for the app. See docs/client-api.md. */
 final class MediaApi {
   /**
    * In a message's content: its sender uploads the file afterwards, so that the preview is quick.

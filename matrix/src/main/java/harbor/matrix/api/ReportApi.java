@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
-/** Reports to the staff. Each is a sealed room with the organisers: docs/reports.md. */
+/** Reports to the staff. Each is a sealed room with the organisers: docs/client-api.md. */
 final class ReportApi {
   private static final String ROOM_NAME = "Report to the staff";
   private static final String EVIDENCE = "harbor:evidence/";
