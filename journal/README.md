@@ -44,6 +44,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Knowing that a node is behind the home server](behind-the-home-server.md)
 - [The Summit's stragglers](summit-stragglers.md)
 - [The tail of `rejoin`](rejoin-tail.md), with [`rejoin-tail.patch`](rejoin-tail.patch)
+- [Joins that never arrived](lost-orphans.md)
 
 ## Carrying for others
 

@@ -159,6 +159,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [N119](n119-half-upgraded-venue.md) | In a half-upgraded venue, a change of levels stops the talk from upgraded nodes to the others | fixed | `RulesVersionTest` | None |
 | [N120](n120-desk-off-the-wifi-is-level.md) | `venue revoke --history` trusted a server for two minutes after its Wi-Fi had gone | fixed | `VenueCommandTest.norByOneThatHasHeardNobodySinceTheCommandBegan`, `aRevocationSaysWhyAndNamesTheGatewaysThatAreNotHeard`, `HeardFileTest`; `RetirementTest.aKeepRestoresOnlyWhatALossAloneWithdrew` | The command takes 30 to 95 s, and keeps what the badge writes meanwhile. It can refuse a sound server whose neighbours are silent for a minute. A running node rewrites 8 bytes every 5 s |
 | [N121](n121-restore-that-waits-gives-no-warning.md) | `export` and `backup` gave no warning while a restore waited to be taken in | fixed | `ExportTest.soDoesOneThatHasYetToTakeInARestore` | None |
+| [N122](n122-window-stalls-after-a-lost-disk.md) | After a lost disk, a phone's window can stand still for a minute | **open** | none | |
 | [P2](p2-kick-drops-earlier-messages.md) | A kick or a demotion dropped what its target had said earlier across a split | fixed | `KeepTest.whatAGatewayHadBeforeTheActStaysAndWhatCameAfterwardsDoesNot`, and `KicksTest` | A change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user |
 | [P4](p4-order-across-hosts.md) | A guest who changed hosts had two messages reversed if any clock in the first hall was fast | **no fix exists** | `RoamingOrderTest`, `VenueMakeTest.theClockOfTheMachineThatMakesARoomDoesNotOrderWhatIsSaidInIt`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead`, `aSlowGatewayKeepsItsCorrectionThroughAPowerCutThatIsLongerThanItsError` | Format and protocol: an event's advance may be negative, and sync has five new items, so all nodes must be upgraded together; about 25 bytes after each start and on each new stream, 40 for each user that a gateway polls, and 40 for each room that is ahead, between hosts, every ten minutes; a host judges a room as soon as an event in it comes from the future; after a reboot, a node that nobody tells the time holds its sends for the full 9.5 s |
 | [P5 (Y7)](p5-y7-full-neighbour-is-relied-on.md) | A gateway or home server with a full disk is still relied on, so phones that could reach each other do not | fixed | `FailingNeighbourTest` | Protocol: a new item, `Storage`; one more ping on Wi-Fi when a digest is due and the peer has been silent for 30 s |
