@@ -35,10 +35,8 @@ def text(x, y, words, more=""):
     return f'<text x="{x:.0f}" y="{y:.0f}" {more}>{escape(words)}</text>'
 
 
-def panel(sweep, column, series):
-    spreads = {name: {point: found for point in sweep.points
-                      if (found := spread([row for row in rows if row["point"] == point], column))}
-               for name, rows in series.items()}
+def panel(sweep, title, spreads):
+    """spreads: for each series and point, the best, median and worst."""
     across = Axis(sweep.points, sweep.logarithmic)
     up = Axis.over([value for each in spreads.values() for three in each.values() for value in three if math.isfinite(value)])
 
@@ -51,7 +49,7 @@ def panel(sweep, column, series):
     def path(points, which):
         return " ".join(f"{x(point):.0f},{y(three[which]):.1f}" for point, three in points)
 
-    yield text(LEFT, TOP - 14, COLUMNS[column].title, 'font-weight="bold"')
+    yield text(LEFT, TOP - 14, title, 'font-weight="bold"')
     yield text((LEFT + WIDTH - RIGHT) / 2, HEIGHT - 10, sweep.axis, 'text-anchor="middle" fill="#666"')
     for tick in up.ticks:
         yield f'<path d="M{LEFT} {y(tick):.0f}H{WIDTH - RIGHT}" stroke="#e2e2e2"/>'
@@ -73,15 +71,22 @@ def panel(sweep, column, series):
 
 def draw(sweep, series):
     """series: the sweep's rows, for "baseline" and "current"."""
-    width, height = ACROSS * WIDTH, HEAD + HEIGHT * math.ceil(len(sweep.panels) / ACROSS)
+    def spreads(column):
+        return {name: {point: found for point in sweep.points if (found := spread([row for row in rows if row["point"] == point], column))}
+                for name, rows in series.items()}
+
+    legend = [text(ACROSS * WIDTH - RIGHT, 42, "Line: the median seed. Band: best to worst. ×: a seed never got there.", 'text-anchor="end" fill="#666"')]
+    for i, (name, rows) in enumerate(series.items()):
+        legend.append(f'<path d="M{12 + 170 * i} 38h24" stroke="{COLOURS[name]}" stroke-width="2" stroke-dasharray="{DASHES[name]}"/>')
+        legend.append(text(42 + 170 * i, 42, f"{name}, {rows[0]['commit']}"))
+    return sheet(sweep.title, legend, [panel(sweep, COLUMNS[column].title, spreads(column)) for column in sweep.panels])
+
+
+def sheet(title, legend, panels):
+    width, height = ACROSS * WIDTH, HEAD + HEIGHT * math.ceil(len(panels) / ACROSS)
     shapes = [f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {width} {height}" font-family="sans-serif" font-size="11" fill="#222">',
               f'<rect width="{width}" height="{height}" fill="#fff"/>',
-              text(12, 22, sweep.title, 'font-size="15" font-weight="bold"'),
-              text(width - RIGHT, 42, "Line: the median seed. Band: best to worst. ×: a seed never got there.", 'text-anchor="end" fill="#666"')]
-    for i, (name, rows) in enumerate(series.items()):
-        shapes.append(f'<path d="M{12 + 170 * i} 38h24" stroke="{COLOURS[name]}" stroke-width="2" stroke-dasharray="{DASHES[name]}"/>')
-        shapes.append(text(42 + 170 * i, 42, f"{name}, {rows[0]['commit']}"))
-    for i, column in enumerate(sweep.panels):
-        shapes.append(f'<g transform="translate({i % ACROSS * WIDTH} {HEAD + i // ACROSS * HEIGHT})">')
-        shapes += [*panel(sweep, column, series), "</g>"]
+              text(12, 22, title, 'font-size="15" font-weight="bold"'), *legend]
+    for i, each in enumerate(panels):
+        shapes += [f'<g transform="translate({i % ACROSS * WIDTH} {HEAD + i // ACROSS * HEIGHT})">', *each, "</g>"]
     return "\n".join(shapes) + "\n</svg>\n"

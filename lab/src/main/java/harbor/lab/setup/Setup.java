@@ -116,6 +116,10 @@ public final class Setup {
     return List.copyOf(events);
   }
 
+  public int eventCount() {
+    return events.size();
+  }
+
   /**
    * Adds to a store what the set-up did from one time to before another, and commits it. The rooms
    * and their first members come before any finite time.

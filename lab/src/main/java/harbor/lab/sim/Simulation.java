@@ -15,9 +15,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -42,10 +40,7 @@ public final class Simulation {
 
   private final Agenda agenda = new Agenda(-WARM_UP_MICROS);
   private final Engine engine;
-
-  /** What nodes start on, by {@link NodeSpec#holdsUntil}. */
-  private final Map<Double, MemoryStore> prepared = new HashMap<>();
-
+  private final StartingDisks startingDisks;
   private final List<SlowDisk> disks = new ArrayList<>();
   private final SplittableRandom random;
   private final SimulatedMachine.World world;
@@ -56,26 +51,13 @@ public final class Simulation {
     engine = engines.apply(agenda);
     auditor = audited ? new Auditor(agenda) : null;
     Notary notary = new CachingNotary();
-    Setup setup = prepareDisks(scenario, notary);
+    MemoryStore whole = new MemoryStore();
+    Setup setup = new Setup(scenario, ZERO_MILLIS, whole, notary);
+    startingDisks = new StartingDisks(scenario, setup, whole);
     random = new SplittableRandom(scenario.seed());
     world = new SimulatedMachine.World(setup, engine, notary);
     air = new Air(scenario, engine, random.split());
     air.shortenFlights(engine.lagMicros());
-  }
-
-  private Setup prepareDisks(Scenario scenario, Notary notary) {
-    MemoryStore whole = new MemoryStore();
-    Setup setup = new Setup(scenario, ZERO_MILLIS, whole, notary);
-    prepared.put(0.0, whole);
-    MemoryStore part = new MemoryStore();
-    double from = Double.NEGATIVE_INFINITY;
-    for (double until : scenario.offTimes()) {
-      setup.replay(from, until, part);
-      prepared.put(until, part.copy());
-      from = until;
-    }
-    prepared.values().forEach(MemoryStore::freeze);
-    return setup;
   }
 
   /**
@@ -134,8 +116,7 @@ public final class Simulation {
   }
 
   private Machine machine(NodeSpec node) {
-    MemoryStore start = prepared.get(node.holdsUntil());
-    SlowDisk disk = new SlowDisk(start == null ? new MemoryStore() : start.copy());
+    SlowDisk disk = new SlowDisk(startingDisks.of(node));
     disks.add(disk);
     long seed = random.nextLong();
     Audit audit = auditor == null ? Audit.NONE : auditor.watch(node.id(), disk);
