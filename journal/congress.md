@@ -55,5 +55,8 @@ The smaller scenarios, at `b97dbb5b` with the switch on. [The table of scenarios
 | `congress-wing` | 80, 143 | 2.9 | 19 | 11 windows stay open; two rooms are late; never caught up |
 
 We compared the nine differing views of `late-arrival` and of the 300 people. None lacks a message. Each counts one to three members too few, minutes after the last join.
-The cause was not found. Two guesses are untested: that a missed join, which no later talk needs, never puts its room in doubt; and that the join waits for its author's enrolment.
-The quickest way to see it is `scripts/plot-growth 7101 300 750`. Mend this first, then make the switch the only way, and tune the pull on that.
+Nor does any of the congress's 221 lack a message. In the two small cases a join waited for an enrolment that its relay lacked. `0650f163` mends that, and their views are then equal.
+The congress, `overnight` and `small-rooms` were not run again here. `small-rooms` has another fault, not diagnosed: its views lack messages that were sent while the gateway was down.
+At `8f2f827a`, `congress-wing` ended with unequal views on this seed with the switch off, too.
+
+The next step is to make the switch the only way, and to tune the pull on that.
