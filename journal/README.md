@@ -155,6 +155,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [What the fixes cost in all](cost-of-the-fixes.md)
 - [The scenarios after the fixes](scenarios-after-the-fixes.md)
 - [A venue of 30,000 on rented machines](congress-machines.md)
+- [The congress, and what a phone starts with](congress.md)
 
 ## Earlier designs of sync
 
