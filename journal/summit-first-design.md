@@ -1,6 +1,6 @@
 # The Summits with the first design of sync
 
-These runs were made before the present [relay election](relay-election.md) and [connection pacing](connection-pacing.md). They say nothing of today's code, for which see [performance](../docs/performance.md#the-summits).
+These runs were made before the present [relay election](relay-election.md) and [connection pacing](connection-pacing.md). They say nothing of today's code, for which see [performance](../docs/performance.md).
 
 ## The simulator
 
