@@ -13,7 +13,7 @@ Each had its own model of the browser, the guest and the stock client, so every 
 
 About half of the old program's 30 checks asked something that `faults` did not. They are now in `rough_judge.py` and `doors.py`, each with a forgery, and the whole part takes 600 lines. The rest had a counterpart in `judge.py` that is at least as strict at the end of a run.
 
-**What did not carry over.**
+**What did not carry over at first.** [All five are back](#the-audit-of-the-newer-features).
 
 - The old program held every reading against the next sync, and the next plain sync. Now a client's screen is compared at the end, and a stock client must have each message within 45 s.
 - It checked at every sync that a stock client's mark stays until the message has left. Now that is checked only while the host is alone.
@@ -62,3 +62,31 @@ No limit, timing or rate has changed, and no fault was taken out.
 | Badges enrol in version 3, with their labels, and a browser brings a new host both its last act and its last talk in each room | The app does | The same. Nothing more is excused |
 | "Same state" leaves out one entry: the membership that a reader who follows the announcements with no join is shown as their own. In `rough`, such a follower counts as a member. Two forgeries go with it: the same entry in another room, and for another user | That entry is no event, and so differs by reader. In seed 7301 it was the only difference, in all 17 views | The digest and every event of the state are still compared. A client's join of the announcements now signs nothing |
 | A client reads up to a phone's gap, and again whenever that changes. A restarted node is read across it. What a message needs may be absent only if it lies before the window that a phone, and no server, has declared. Two forgeries go with it | In seed 7303 four wiped phones had windows, and the model took their 503 for an empty room | The end views must still be whole. What is excused is counted |
+| "All settle" asks for equal counts of the servers alone. A phone with fewer events must show the home server's events and summary in each room that its user is in. "Same history" and "same state" excuse a phone's view of another room only if every page and the summary say `catching_up`. Four forgeries go with it, and a second reader checked it | A phone keeps only its own rooms, so seed 7304 failed three checks by design | **Weaker** for rooms that a phone's user is not in, which are counted: 46 views in seed 8108 |
+| A message's place is the first that any client was told, and not the one in the final history | In seed 8102 a reply's target lay over 12 s before a phone's window. A venue ban withdrew it later, so the judge had no place for it | The same rule |
+| `rough` has the five lost checks, and an encrypted room | See below | Stricter. Its seeds draw differently than before |
+
+## The audit of the newer features
+
+[The verdicts](../audit/verdicts.md) have the runs.
+
+**A phone that lacks a room.** One option was to stop reading rooms that a phone's user is not in. That would have hidden the one true fault in seed 7304: an empty history that was called whole. So the audit still reads every room on every node, and the node must either be right or say that it may not be.
+
+**The five lost checks** went into `rough`, so that the workload of `faults` stays as it was. None found a fault in seed 8103, their one run so far.
+
+| Check | Cases | Unlike the old one |
+| --- | --- | --- |
+| A reading is in the next sync, and the next plain sync | 108 and 62 | It makes a reading of its own every two seconds |
+| A mark stays until the message has left | 1,170 | It asks the host as soon as a message is shown unmarked |
+| `RLIMIT_FSIZE` of 0 | one node | |
+| All agree with the home server gone | one meeting of 15 nodes | The halls walk together, as no radio joins them |
+| Guests sign in by password throughout | five guests | |
+
+**Attacks on the new powers** found nothing in 61 checks. The controls mattered more than the attacks. At first the check decrypted frames from the wrong byte, so its "unsealed" frames were noise, and "unsealed frames are refused" passed for no reason. Only the control that a badge opens the frames showed that.
+Reading the code gave one thing that SECURITY.md did not say: a report's invitations are in the clear, so an organiser who is left out can tell that it is about her.
+
+**A wrong guess.** Three of four runs stopped when a node closed a join's connection with no answer. That looked like a race in the HTTP server, and its code was read for one in vain. Printing the request's path gave the cause at once.
+Runs that start together have the same process numbers in their namespaces, and share `/tmp/hsperfdata_root`. The JVM warned of that on standard output, the rig took the warning for part of a room's id, and the request was no HTTP. `harbor venue` now runs without those counters.
+
+**The stalled window** ([N122](bugs/n122-window-stalls-after-a-lost-disk.md)) was left failing. The model of a stock client reads a room back to its start before it syncs again, which a real one does not, so changing the model would have given a pass. But the wait for earlier talk is real.
+Three rooms' gaps closed 66, 66 and 67 s after they had opened, which points to a timer of a minute, and not to the load. No confirmed message was lost in that run.

@@ -17,3 +17,5 @@ The log has the failure's class and 20 frames of its stack, but not its message,
 **Every deliberate close is counted.** A connection is still closed without a line in the log where that is meant: when it is idle or too slow, when the server needs its place or its memory, and when a home server has lost its turn.
 A line for each would let a stranger fill the log, so each is counted by its `CloseReason`, in `harbor_client_connections_closed_total`. The count is taken when the connection ends, so none is counted twice.
 If the unanswered join comes again, those counters will say whether the node meant it. `idle` is the likeliest: a request can cross the close of a connection that was kept alive.
+
+**It came again, and was no fault of the server's.** [A warning of the JVM had got into a room's id](../one-audit.md#the-audit-of-the-newer-features), when two audits started together. That may explain the first two cases too.
