@@ -89,9 +89,33 @@ Both the code and the gateways' links had changed, so we cannot say which helped
 | They return | 0.79 (1.4) | 0.56 (1.3) | 3.3 (5.6) | 8.2 (12) | 0.55 (0.55) |
 | After all three | 0.07 (0.29) | 0.16 (0.21) | 0.11 (0.30) | 0.15 (0.28) | 0.09 (0.12) |
 
+## The third run failed its check
+
+It had the code of `8dd5bf61`, a new seed, and other machines. All 41 servers had one history with all 22,635 messages, every browser got everything, and no send was refused.
+But after 45 s of quiet, **four of the 300 phones each still differed from the servers in one room, and one phone's reader lacked a message.** Phones opened 30 gaps, and were late in every stage. It was not run again.
+The code, the seed and the machines had all changed since the second run, so a regression is not ruled out. What came after `8dd5bf61`, such as the mend for lost orphans, has not run on these machines.
+
+| Stage | Home to home | Gateway to gateway | Home to gateway | Gateway to phone | Phone to gateway |
+| --- | --- | --- | --- | --- | --- |
+| Warm-up | 0.11 (0.21) | 0.50 (17) | 0.29 (11) | 38 (88) | 0.67 (1.6) |
+| Calm | 0.08 (0.12) | 0.43 (0.61) | 0.15 (0.49) | 21 (67) | 1.1 (1.1) |
+| Keynote | 0.09 (0.13) | 0.83 (3.0) | 0.63 (2.9) | 235 (384) | 2.5 (2.5) |
+| Before the power cut | 0.07 (0.15) | 0.57 (2.7) | 0.25 (2.6) | 345 (376) | 0.46 (0.52) |
+| Power cut | 1.3 (2.9) | 1.0 (7.2) | 1.2 (6.0) | 319 (348) | 0.58 (0.67) |
+| The server returns | 0.12 (1.1) | 0.35 (1.2) | 0.17 (1.1) | 144 (314) | 0.29 (0.90) |
+| After the power cut | 0.06 (1.1) | 0.23 (1.0) | 0.14 (1.1) | 102 (284) | 0.32 (0.32) |
+| Gateway destroyed | 0.10 (1.1) | 0.68 (4.3) | 0.28 (4.9) | 240 (264) | 2.3 (2.3) |
+| After the gateway | 0.07 (0.26) | 0.13 (1.1) | 0.13 (0.67) | 49 (233) | 0.40 (0.41) |
+| Internet cut | 0.11 (1.1) | 0.48 (1.2) | 59 (67) | 43 (202) | 0.63 (4.5) |
+| The internet returns | 1.1 (2.7) | 1.8 (3.0) | 1.8 (18) | 58 (156) | 1.1 (1.3) |
+| After the internet | 0.08 (0.26) | 0.40 (1.2) | 0.15 (0.47) | 50 (115) | 0.38 (0.82) |
+| All three | 2.5 (4.8) | 0.86 (3.7) | 30 (36) | 43 (110) | 1.8 (5.1) |
+| They return | 0.72 (2.1) | 0.82 (3.2) | 2.1 (14) | 34 (54) | 1.2 (1.5) |
+| After all three | 0.08 (0.29) | 0.49 (1.1) | 0.17 (0.69) | 18 (54) | 0.59 (0.63) |
+
 ## What it found
 
-None of these loses a message. Only the last is mended.
+No message was lost from the venue. Only the last is mended.
 
 - **Phones lag when a crowd joins their room.** With 250 joins a second the p99 was 23 s in the first two runs, while browsers at gateways had under 1 s. Each phone takes every join and its enrolment, and the two that we watched ended with 57,000 of the venue's 102,581 events. Their gateway was over 90% busy, and their machines 60% to 90%, so a part of this may be the rig's.
   Our guess is that a room with a rush has its talk named and not pushed (`PeerSendQueue`), so that talk waits behind the joins. To try: push talk ahead of strangers' joins, and fetch those only in spare air.
