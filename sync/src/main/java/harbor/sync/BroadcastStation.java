@@ -90,6 +90,11 @@ final class BroadcastStation extends Station implements Cell.Freight {
   }
 
   @Override
+  boolean isMissingRush() {
+    return cell.isMissingRush();
+  }
+
+  @Override
   boolean isOthersHub(Neighbour neighbour) {
     return cell.isOthersHub(neighbour);
   }

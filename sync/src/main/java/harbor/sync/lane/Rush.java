@@ -19,6 +19,7 @@ public final class Rush {
   private final Timers timers;
   private final Fading talk;
   private long seenAt = Timers.LONG_AGO;
+  private long heavyAt = Timers.LONG_AGO;
   private long suppliedAt = Timers.LONG_AGO;
   private List<Neighbour> suppliers = List.of();
 
@@ -32,6 +33,7 @@ public final class Rush {
   public void noteTalk() {
     talk.add(1);
     if (isAtItsHeight()) seenAt = timers.now();
+    if (isHeavy()) heavyAt = timers.now();
   }
 
   public boolean isAtItsHeight() {
@@ -45,6 +47,10 @@ public final class Rush {
 
   public boolean wasSeenWithin(long millis) {
     return timers.since(seenAt) <= millis;
+  }
+
+  public boolean wasHeavyWithin(long millis) {
+    return timers.since(heavyAt) <= millis;
   }
 
   /** Sets the hubs that this node cannot do without. A leaf has one. */
