@@ -144,6 +144,11 @@ final class Ports implements Attachments {
   }
 
   @Override
+  public boolean isRushed() {
+    return any(Link.Medium.BLUETOOTH, Ports::hasRushedCell);
+  }
+
+  @Override
   public boolean hearsBroadcasts() {
     Station air = broadcastOn(Link.Medium.BLUETOOTH);
     return air != null && air.lane.hasListeners();
@@ -218,6 +223,11 @@ final class Ports implements Attachments {
   private boolean any(Link.Medium medium, Predicate<Port> test) {
     for (Port port : all()) if (port.link.medium() == medium && test.test(port)) return true;
     return false;
+  }
+
+  private static boolean hasRushedCell(Port port) {
+    Cell cell = port.cell();
+    return cell != null && cell.isRushed();
   }
 
   private static boolean isHub(Port port) {

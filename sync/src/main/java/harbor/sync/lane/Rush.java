@@ -15,9 +15,12 @@ public final class Rush {
   /** Time for the hubs to work off what has piled up. */
   public static final long WAKE_MILLIS = 20_000;
 
+  private static final long AFTERMATH_MAX_MILLIS = 120_000;
+
   private final Lane lane;
   private final Timers timers;
   private final Fading talk;
+  private final Fading burst;
   private long seenAt = Timers.LONG_AGO;
   private long heavyAt = Timers.LONG_AGO;
   private long suppliedAt = Timers.LONG_AGO;
@@ -27,11 +30,13 @@ public final class Rush {
     this.lane = lane;
     this.timers = timers;
     this.talk = new Fading(timers, 5_000);
+    this.burst = new Fading(timers, 1_000);
   }
 
   /** New talk has come over the lane, and its signature was good. */
   public void noteTalk() {
     talk.add(1);
+    burst.add(1);
     if (isAtItsHeight()) seenAt = timers.now();
     if (isHeavy()) heavyAt = timers.now();
   }
@@ -51,6 +56,13 @@ public final class Rush {
 
   public boolean wasHeavyWithin(long millis) {
     return timers.since(heavyAt) <= millis;
+  }
+
+  /** Whether a rush is beginning or on, or the parcels of a heavy one are still coming. */
+  public boolean isBeingWorkedOff() {
+    return burst.perSecond() > 2 * EVENTS_PER_SECOND
+        || wasSeenWithin(WAKE_MILLIS)
+        || (wasHeavyWithin(AFTERMATH_MAX_MILLIS) && timers.since(suppliedAt) < WAKE_MILLIS);
   }
 
   /** Sets the hubs that this node cannot do without. A leaf has one. */

@@ -43,6 +43,11 @@ public interface Attachments {
     return false;
   }
 
+  /** Whether the Bluetooth hubs are working off a crowd's rush. */
+  default boolean isRushed() {
+    return false;
+  }
+
   /** Whether anyone has lately been heard on the Bluetooth broadcasts. */
   default boolean hearsBroadcasts() {
     return false;
