@@ -17,6 +17,7 @@ final class BroadcastSender extends Sender {
   private static final long STAMP_GAP_BUSY_MILLIS = 100;
   private static final long STAMP_GAP_IDLE_MILLIS = 20_000;
   private static final double HELD_BACK_MIN = 2;
+  private static final int HUBS_COUNTED = 48;
   private static final byte[] ASLEEP = Frame.encode(new Item.Asleep());
 
   final QueueGauge queue;
@@ -53,6 +54,22 @@ final class BroadcastSender extends Sender {
     // A full channel has shown what it carries, which may be far less than the first guess.
     if (isCongested()) pacer.expect(congestion.peakLoad() / 1_000);
     return frame.items();
+  }
+
+  @Override
+  void pong(int serial, Neighbour from) {
+    pacer.reserve(shareOfRush());
+    super.pong(serial, from);
+  }
+
+  /**
+   * All other traffic of a rush is for want of its parcels, and grows as they yield. So the hubs
+   * that send them keep half of what the channel was heard to carry, between them.
+   */
+  private double shareOfRush() {
+    if (!hub || !hasBacklog() || !lane.rush.wasHeavyWithin(Rush.AFTERMATH_MAX_MILLIS)) return 0;
+    int others = lane.crowd.latest(HUBS_COUNTED, Neighbour::isParcellingRush).size();
+    return others == 0 ? 0 : congestion.peakLoad() / 1_000 / 2 / (1 + others);
   }
 
   /** A sleeper says so in every frame that has room, so one frame of its own undoes a forgery. */

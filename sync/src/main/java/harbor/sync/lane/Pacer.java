@@ -73,6 +73,7 @@ final class Pacer {
   private double rate;
 
   private double capacity;
+  private double reserved;
 
   /** What a slow radio adds to {@link #SLACK_MILLIS}. */
   private double radioMillis;
@@ -189,6 +190,11 @@ final class Pacer {
   /** Probing for more builds a queue, which is worth it only for one who has much waiting. */
   void setBacklog(long bytes) {
     mayProbe = bytes > rate * 3_000 || rate < usualRate * 0.95;
+  }
+
+  /** No delay slows it below so many bytes a millisecond, since it is for others to yield. */
+  void reserve(double bytesPerMilli) {
+    reserved = bytesPerMilli;
   }
 
   /** The radio is known to send no more bytes a millisecond than this. */
@@ -326,7 +332,7 @@ final class Pacer {
   }
 
   private void slowTo(double slower) {
-    rate = Math.max(Math.min(1, usualRate / 10), Math.min(rate, slower));
+    rate = Math.max(Math.min(1, usualRate / 10), Math.min(rate, Math.max(slower, reserved)));
   }
 
   private boolean isLate(double sample) {

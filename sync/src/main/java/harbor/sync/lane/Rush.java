@@ -15,7 +15,7 @@ public final class Rush {
   /** Time for the hubs to work off what has piled up. */
   public static final long WAKE_MILLIS = 20_000;
 
-  private static final long AFTERMATH_MAX_MILLIS = 120_000;
+  static final long AFTERMATH_MAX_MILLIS = 120_000;
 
   private final Lane lane;
   private final Timers timers;
