@@ -3,6 +3,7 @@ package harbor.sync.relay;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Item.Office;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Rush;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.List;
@@ -323,7 +324,20 @@ final class Speaker {
     return office().isHub()
         && neighbour.silentMillis() <= patience * beacons * pace
         && timers.since(presentAt) <= patience * 8 * pace
-        && !ignoresTalk(patience);
+        && !ignoresTalk(patience)
+        && !isOnlyAnAuthor();
+  }
+
+  /**
+   * A far hub that was heard once has a good rate by a guess, and may have resigned unheard. In a
+   * rush everyone posts, which would bring it back as the best of hubs.
+   */
+  private boolean isOnlyAnAuthor() {
+    return !hasRepaired
+        && !wasEstablished
+        && neighbour.lane.rush.wasHeavyWithin(Rush.WAKE_MILLIS)
+        && timers.since(presentAt) > BEACONS_UNTIL_GONE * Beacon.paceMillis(true)
+        && HubTable.isQuickCrowd(neighbour.lane);
   }
 
   /**
