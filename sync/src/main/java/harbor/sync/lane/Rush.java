@@ -65,6 +65,11 @@ public final class Rush {
         || (wasHeavyWithin(AFTERMATH_MAX_MILLIS) && timers.since(suppliedAt) < WAKE_MILLIS);
   }
 
+  /** Whether this leaf's parent is parcelling a heavy rush, and has no air to list it as well. */
+  public boolean isBringingAll() {
+    return wasHeavyWithin(WAKE_MILLIS) && (isHeavy() || isSupplied());
+  }
+
   /** Sets the hubs that this node cannot do without. A leaf has one. */
   public void relyOn(List<Neighbour> hubs) {
     suppliers = hubs;

@@ -259,6 +259,7 @@ final class Interest {
         && (lane.isBroadcast()
             ? lane.isBusy() || lane.isCongested() || lane.rush.wasSeenWithin(Rush.WAKE_MILLIS)
             : lane.channel.isCongested())) return;
+    if (lane.rush.isBringingAll()) return;
     round =
         starter.start(
             source, reachOver(lane), !compared || prompted || (misses > 0 && misses < MISSES_MAX));
