@@ -67,7 +67,7 @@ final class BroadcastSender extends Sender {
    * that send them keep half of what the channel was heard to carry, between them.
    */
   private double shareOfRush() {
-    if (!hub || !hasBacklog() || !lane.rush.wasHeavyWithin(Rush.AFTERMATH_MAX_MILLIS)) return 0;
+    if (!hub || !hasBacklog() || !lane.rush.mayFillTheChannel()) return 0;
     int others = lane.crowd.latest(HUBS_COUNTED, Neighbour::isParcellingRush).size();
     return others == 0 ? 0 : congestion.peakLoad() / 1_000 / 2 / (1 + others);
   }

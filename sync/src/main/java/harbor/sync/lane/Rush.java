@@ -15,7 +15,7 @@ public final class Rush {
   /** Time for the hubs to work off what has piled up. */
   public static final long WAKE_MILLIS = 20_000;
 
-  static final long AFTERMATH_MAX_MILLIS = 120_000;
+  private static final long AFTERMATH_MAX_MILLIS = 120_000;
 
   private final Lane lane;
   private final Timers timers;
@@ -62,12 +62,16 @@ public final class Rush {
   public boolean isBeingWorkedOff() {
     return burst.perSecond() > 2 * EVENTS_PER_SECOND
         || wasSeenWithin(WAKE_MILLIS)
-        || (wasHeavyWithin(AFTERMATH_MAX_MILLIS) && timers.since(suppliedAt) < WAKE_MILLIS);
+        || (mayFillTheChannel() && timers.since(suppliedAt) < WAKE_MILLIS);
   }
 
   /** Whether this leaf's parent is parcelling a heavy rush, and has no air to list it as well. */
   public boolean isBringingAll() {
     return wasHeavyWithin(WAKE_MILLIS) && (isHeavy() || isSupplied());
+  }
+
+  boolean mayFillTheChannel() {
+    return wasHeavyWithin(AFTERMATH_MAX_MILLIS);
   }
 
   /** Sets the hubs that this node cannot do without. A leaf has one. */

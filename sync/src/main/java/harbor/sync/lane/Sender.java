@@ -131,7 +131,7 @@ abstract class Sender {
     if (!lane.isOpen()) return;
     byte[] frame = new WireWriter().bytes(header(named)).bytes(items).toBytes();
     List<byte[]> parts = Fragments.split(frame, lane.link.mtu());
-    pacer.limitTo(lane.link.bytesPerSecondMax() / 1_000.0);
+    pacer.limitTo(lane.radioBytesPerSecond() / 1_000.0);
     sent(parts.stream().mapToInt(part -> part.length + FRAMING_BYTES).sum());
     framesSent++;
     sentAt = timers.now();
