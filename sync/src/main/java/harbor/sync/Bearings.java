@@ -147,7 +147,7 @@ final class Bearings implements Routes {
 
   private boolean isUsable(Station air) {
     Port connections = ports.connectionsOn(air.lane.link.medium());
-    if (air.isIgnored() || air.isMissingRush()) return false;
+    if (air.isIgnored()) return false;
     // Only a hub's beacon tells a node that has just started how slow the broadcasts are.
     boolean isKnown = air.hub() != null || air.isResponsible();
     if (connections == null || (isKnown && !air.lane.isSlow())) return true;

@@ -8,7 +8,6 @@ import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
-import harbor.sync.link.Attachments;
 import harbor.sync.reconcile.AntiEntropy;
 import harbor.sync.relay.Cell;
 import java.util.Optional;
@@ -25,14 +24,15 @@ final class BroadcastStation extends Station implements Cell.Freight {
       Fetcher fetcher,
       Custodian custodian,
       AntiEntropy antiEntropy,
-      Attachments attachments) {
+      Ports ports) {
     super(lane, local, fetcher, custodian, antiEntropy);
-    sleepers = new SleeperDigests(lane, local, attachments, antiEntropy);
+    sleepers = new SleeperDigests(lane, local, ports, antiEntropy);
     cell =
         new Cell(
             lane,
             local,
-            attachments,
+            ports,
+            ports::bluetoothPeers,
             listener,
             unsettled -> local.canStore() && mayBeHeard() ? summary(unsettled) : Optional.empty(),
             this);
@@ -87,11 +87,6 @@ final class BroadcastStation extends Station implements Cell.Freight {
   @Override
   boolean leavesCatchUpToConnections() {
     return cell.leavesCatchUpToConnections();
-  }
-
-  @Override
-  boolean isMissingRush() {
-    return cell.isMissingRush();
   }
 
   @Override

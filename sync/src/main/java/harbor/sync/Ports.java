@@ -143,6 +143,15 @@ final class Ports implements Attachments {
     return any(Link.Medium.BLUETOOTH, port -> port.mesh.awaitsItsTurn());
   }
 
+  List<Neighbour> bluetoothPeers() {
+    List<Neighbour> peers = new ArrayList<>();
+    Port port = connectionsOn(Link.Medium.BLUETOOTH);
+    if (port == null) return peers;
+    for (Station station : port.stations.values())
+      if (station.lane.crowd.lastHeard() != null) peers.add(station.lane.crowd.lastHeard());
+    return peers;
+  }
+
   @Override
   public boolean isRushed() {
     return any(Link.Medium.BLUETOOTH, Ports::hasRushedCell);

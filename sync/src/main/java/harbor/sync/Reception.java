@@ -117,7 +117,6 @@ final class Reception {
       }
       if (item instanceof Item.Presence presence && station.isOfAnotherPartition(presence))
         gatherer.antiEntropy.heardHub(from);
-      if (item instanceof Item.Presence && station.isMissingRush()) gatherer.pull.compareAll();
       if (item instanceof Item.Presence presence) bearings.heard(presence, from);
       if (callsForEnrolment(item) && local.holdings.enrolments(from.device).isEmpty())
         from.askWhoItIs();

@@ -81,11 +81,6 @@ abstract class Station {
     return false;
   }
 
-  /** Whether a rush on this lane is passing this node by, so that it must ask a peer for it. */
-  boolean isMissingRush() {
-    return false;
-  }
-
   /** Whether the lane is only kept ready, and nothing need be said on it. */
   boolean isIdle() {
     return false;

@@ -3,6 +3,7 @@ package harbor.sync.lane;
 import harbor.sync.time.Fading;
 import harbor.sync.time.Timers;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * More talk on a broadcast lane than its hubs can repeat as it comes. Each hub then parcels all of
@@ -21,6 +22,7 @@ public final class Rush {
   private final Timers timers;
   private final Fading talk;
   private final Fading burst;
+  private @Nullable Neighbour standIn;
   private long seenAt = Timers.LONG_AGO;
   private long heavyAt = Timers.LONG_AGO;
   private long suppliedAt = Timers.LONG_AGO;
@@ -74,6 +76,11 @@ public final class Rush {
     return wasHeavyWithin(AFTERMATH_MAX_MILLIS);
   }
 
+  /** Sets a connection's peer, who is asked by name in place of a parent that is heard badly. */
+  public void setStandIn(@Nullable Neighbour peer) {
+    standIn = peer;
+  }
+
   /** Sets the hubs that this node cannot do without. A leaf has one. */
   public void relyOn(List<Neighbour> hubs) {
     suppliers = hubs;
@@ -99,6 +106,7 @@ public final class Rush {
    * After a rush a leaf's parent has all of it, and is heard better than whoever named an event.
    */
   public Neighbour inPlaceOf(Neighbour source) {
+    if (standIn != null && standIn.lane.isOpen()) return standIn;
     return lane.isSpeaker() || suppliers.isEmpty() || timers.since(suppliedAt) > WAKE_MILLIS
         ? source
         : suppliers.get(0);

@@ -1,0 +1,60 @@
+package harbor.sync.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.sync.Bench;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Which hub a leaf relies on in a heavy rush. */
+class SupplierTest {
+  private final Hubs hubs = new Hubs();
+  private final Speaker first = hubs.beacon(1);
+
+  @BeforeEach
+  void joinACrowd() {
+    hubs.hearLargeCrowd();
+  }
+
+  @Test
+  void aHubThatWasHeardOnceDoesNotComeBackByPosting() {
+    hubs.idle(40);
+    hubs.hearLargeCrowd();
+    rush();
+    hubs.bench.hear(hubs.lane, Bench.device(1));
+
+    assertThat(hubs.table.alive()).isEmpty();
+  }
+
+  @Test
+  void aLeafMovesToABetterHubOnlyAfterTheRush() {
+    hubs.rounds(10, 1, 3).noteRepair();
+    hubs.beacon(2).noteRepair();
+    for (int round = 0; round < 10; round++) {
+      rush();
+      hubs.round(1, 3);
+      hubs.round(2, 1);
+    }
+    assertThat(hubs.table.parent()).isSameAs(first);
+
+    for (int round = 0; round < 6; round++) {
+      hubs.round(1, 3);
+      hubs.round(2, 1);
+    }
+    assertThat(hubs.table.parent()).isSameAs(hubs.beacon(2));
+  }
+
+  @Test
+  void aParentThatIsHeardFarWorseThanUsualIsNoSupply() {
+    hubs.rounds(10, 1, 1).noteRepair();
+    assertThat(hubs.table.isWellSupplied()).isTrue();
+
+    hubs.rounds(10, 1, 4);
+    assertThat(hubs.table.parent()).isSameAs(first);
+    assertThat(hubs.table.isWellSupplied()).isFalse();
+  }
+
+  private void rush() {
+    for (int event = 0; event < 400; event++) hubs.lane.rush.noteTalk();
+  }
+}
