@@ -49,7 +49,7 @@ class SupplierTest {
     hubs.rounds(10, 1, 1).noteRepair();
     assertThat(hubs.table.isWellSupplied()).isTrue();
 
-    hubs.rounds(10, 1, 4);
+    hubs.rounds(10, 1, 5);
     assertThat(hubs.table.parent()).isSameAs(first);
     assertThat(hubs.table.isWellSupplied()).isFalse();
   }
