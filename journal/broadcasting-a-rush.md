@@ -81,7 +81,7 @@ Three faults showed later.
 - **Sounding while 500 phones switched on** measured the full channel and not the links. One leaf of `keynote` took office for that, and two hubs carried the rush at 3.6×. Sounding now waits until the crowd has stopped growing, and that seed takes 2.0×.
   The first guess, that a leaf had judged by too few frames, changed nothing on that seed. The guard against it stays, since by arithmetic one leaf in a thousand would.
 - **A hub that had resigned unheard** stayed in a neighbour's table for a minute, and seemed to lead to the rest of the floor. So that neighbour stopped completing the parcels of its only true supplier, and a hall took 48 s. Only a hub that has sent repairs now counts, and that seed took 16 s.
-- **A collapse, which is not mended.** In two of about 25 runs the channel stayed full for as long as the run lasted, a minute after the rush, at 8 and 14×. In the one that was traced, the hubs found the channel congested 6 s into the rush, and 25 phones then took office.
+- **A collapse,** whose causes [were found later](why-a-rush-collapsed.md). In two of about 25 runs the channel stayed full for as long as the run lasted, a minute after the rush, at 8 and 14×. In the one that was traced, the hubs found the channel congested 6 s into the rush, and 25 phones then took office.
   The hubs cut their parcels to a third, so authors got no receipts and repeated their talk at 25 kB/s, while connections named and pushed it too. That kept the channel full. The parcels should be the last to yield.
 
 ## Not reached
