@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -207,6 +208,23 @@ final class Archive implements History.Observer {
   void abandon() {
     store.rollback();
     group = new Group();
+    renewHistory();
+  }
+
+  /** Call it first in a group. No event that stays may need one of these. */
+  void evict(List<EventId> ids) {
+    Set<EventId> rooms = new LinkedHashSet<>();
+    for (EventId id : ids) {
+      Placed placed = store.events().placed(id);
+      if (placed != null && opened.contains(placed.room())) rooms.add(placed.room());
+      group.evicted.add(Objects.requireNonNull(store.events().held(id)));
+    }
+    store.events().remove(ids);
+    renewHistory();
+    group.resets.addAll(rooms);
+  }
+
+  private void renewHistory() {
     history = new History(venue, store.events(), notary, this);
     windowNotes.restore(history);
     for (EventId id : opened) history.room(id);

@@ -142,6 +142,12 @@ public final class Backfill implements Paging, Duty {
     return at != null && !hasLapsed(at);
   }
 
+  /** Those that a user has lately had on the screen. */
+  Set<EventId> roomsShown() {
+    openAt.values().removeIf(this::hasLapsed);
+    return openAt.keySet();
+  }
+
   private boolean hasLapsed(long since) {
     return clock.steadyMillis() - since > INTEREST_MILLIS;
   }

@@ -132,9 +132,11 @@ final class CatchUpState {
     this.time = time;
     this.homeCount = homeCount;
     this.storeAge =
-        recovery.isRestored() ? StoreAge.OLD : StoreAge.of(marks, sync.heldCount(), time.ranOn());
+        recovery.isRestored()
+            ? StoreAge.OLD
+            : StoreAge.of(marks, sync.everHeldCount(), time.ranOn());
     this.startedOld = storeAge != StoreAge.UNKNOWN && !startedEmpty;
-    storeAge.mark(marks, sync.heldCount());
+    storeAge.mark(marks, sync.everHeldCount());
   }
 
   /** An empty store is a lost one only then. Otherwise the device is new, and forgot nothing. */
@@ -208,7 +210,7 @@ final class CatchUpState {
     if (!lostDisk || clock.steadyMillis() - startedAt >= DOUBT_MILLIS)
       caughtUpOnce = caughtUpOnce || (!isHolding() && progress.hasCompared() && !isBehind());
     if (caughtUpOnce) storeAge = StoreAge.UNKNOWN;
-    storeAge.mark(marks, sync.heldCount());
+    storeAge.mark(marks, sync.everHeldCount());
     try {
       marks.flush();
     } catch (StorageException full) {

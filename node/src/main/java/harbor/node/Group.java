@@ -23,6 +23,7 @@ final class Group {
   final List<Arrival> doubtedStubs = new ArrayList<>();
 
   final List<Event> refused = new ArrayList<>();
+  final List<Event> evicted = new ArrayList<>();
   final List<Placed> placed = new ArrayList<>();
   final List<Change> changes = new ArrayList<>();
   final List<EventId> resets = new ArrayList<>();

@@ -103,6 +103,7 @@ public final class HeldAtHome implements Duty {
 
   /** Once the group is durable. */
   void note(Group group) {
+    for (Event each : group.evicted) pending.remove(each.id());
     for (Arrival each : group.stored) oldReceipts.note(each.event());
     if (archive.isHome) readUpTo = archive.store.events().latestArrival();
     if (archive.isHome || !keepsTrack) return;

@@ -1,5 +1,6 @@
 package harbor.node;
 
+import harbor.node.carry.CarryingSpace;
 import harbor.node.siblings.Siblings;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
@@ -68,6 +69,7 @@ public final class Replica {
   private final ClockInquiry inquiry;
   private final Deliveries deliveries;
   private final HeldAtHome heldAtHome;
+  private final @Nullable Carrying carrying;
   private final RulesVersion rulesVersion;
   private final Eraser eraser;
   private final Ending ending;
@@ -101,6 +103,7 @@ public final class Replica {
     recovery = new Recovery(store, clock);
     homeCount = new HomeCount(store, sync);
     cargoNote = new CargoNote(store, sync);
+    carrying = archive.isHost ? null : new Carrying(archive, device.user(), sync, clock);
     inquiry = new ClockInquiry(archive, device, clock, recovery.isRestored(), sync);
     readiness =
         new Readiness(sync, device, clock, recovery, marks, archive.time, inquiry, homeCount);
@@ -126,6 +129,7 @@ public final class Replica {
     if (archive.isHost) duties.add(new LinkReleaser(archive, readiness, sync, clock, signer));
     if (archive.isHost) duties.add(new TalkRestorer(archive, readiness, sync, clock, signer));
     duties.add(heldAtHome);
+    if (carrying != null) duties.add(carrying);
   }
 
   /** Says, before it starts, that the device has run before: an empty store is then a lost one. */
@@ -200,6 +204,11 @@ public final class Replica {
   /** Bounds the memory of what waits to be sent, in sum over all peers. */
   public void limitQueuesTo(long bytes) {
     sync.limitQueuesTo(bytes);
+  }
+
+  /** Bounds what a phone holds for other people. Call it before the node starts. */
+  public void limitCarryingTo(CarryingSpace space) {
+    if (carrying != null) carrying.limitTo(space);
   }
 
   public void listen(Listener listener) {
@@ -370,10 +379,13 @@ public final class Replica {
     Group group = archive.group();
     List<Arrival> arrivals = sync.takeArrivals();
     List<Receipted> receipts = new ArrayList<>(sync.takeReceipts());
-    receipts.addAll(sync.takeServerReceipts());
+    List<Receipted> byServers = sync.takeServerReceipts();
+    receipts.addAll(byServers);
     receipts.forEach(heldAtHome::take);
     deliveries.remember(receipts);
+    if (carrying != null) byServers.forEach(carrying::take);
     if (canStore()) {
+      if (carrying != null) carrying.evictIfDue();
       // Before all else, so that a salvage can tell from the first row whose store this is.
       if (!enrolled) archive.add(new Arrival(device.enrolment(), null, false, false, 0));
       group.answers.add(() -> enrolled = true);
@@ -402,6 +414,7 @@ public final class Replica {
   }
 
   private void announce(Group group, long tookMillis) {
+    sync.evicted(group.evicted);
     // First, since an orphan's enrolment may be later in the same group.
     group.orphans.forEach(sync::orphaned);
     sync.stored(group.stored);
@@ -414,6 +427,7 @@ public final class Replica {
     for (Placed placed : group.placed) sync.placed(placed);
     group.deliveries.forEach(this::track);
     heldAtHome.note(group);
+    if (carrying != null) carrying.note(group);
     inquiry.note(group);
     readiness.note(group);
     readers.run(beforeAnswers);
@@ -428,6 +442,7 @@ public final class Replica {
         && group.deliveries.isEmpty()
         && group.gaps.isEmpty()
         && group.followers.isEmpty()
+        && group.resets.isEmpty()
         && !group.changesWhatIsVoid()) return;
     readers.forEachListener(listener -> tell(listener, group));
   }

@@ -4,7 +4,7 @@ import harbor.node.time.OrderMarks;
 
 /**
  * Whether the store that a node starts with lacks something that the node has shown. The order
- * marks count the events in it, and stay behind when it is put back from a copy.
+ * marks count its events, evicted ones included, and stay behind when it is put back from a copy.
  *
  * <p>Nothing can show that a store is current: a snapshot or an image of the disk takes the marks
  * back with it.

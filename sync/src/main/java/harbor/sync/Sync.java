@@ -14,6 +14,7 @@ import harbor.sync.custody.Recall;
 import harbor.sync.custody.ReceiptRouter;
 import harbor.sync.custody.Receipted;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Range;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Holdings;
 import harbor.sync.held.Local;
@@ -75,7 +76,7 @@ public final class Sync {
             ports::ways,
             () ->
                 local.held.hasHeardOfDelivery() || (appetites.isPartial() && air.reachesNetwork()));
-    receipts = new ReceiptRouter(local, awaited, ports::hasStream);
+    receipts = new ReceiptRouter(local, gatherer.fetcher, awaited, ports::hasStream);
     porter =
         new Porter(local, gatherer.fetcher, appetites, air, receipts, ports::ways, pull::isBehind);
     custodian = new Custodian(local, gatherer.fetcher, appetites, air, awaited);
@@ -343,6 +344,10 @@ public final class Sync {
     return !pull.wasPulled(arrival.event()) && porter.isCargo(arrival);
   }
 
+  public boolean isCargo(Event held) {
+    return local.held.isCargo(held);
+  }
+
   /** For a start: all that is held from this clock on may be at no server. */
   public void carryFrom(long clock) {
     if (!local.isServer) local.held.carryFrom(clock);
@@ -360,6 +365,41 @@ public final class Sync {
    */
   public void awaitHomeReceipt(EventId id, boolean isOverdue) {
     awaited.add(id, true, isOverdue);
+  }
+
+  /** As {@link #awaitHomeReceipt}, for a carrier, whom a gateway's receipt relieves too. */
+  public void awaitServersReceipt(EventId id) {
+    awaited.add(id, false, false);
+  }
+
+  /** For the node, which decides what it pledges to keep. */
+  public Custodian custodian() {
+    return custodian;
+  }
+
+  /** The hints of the events that no server is known to have. */
+  public List<Integer> cargo() {
+    return local.held.cargo(Range.ALL);
+  }
+
+  /** Tell of these before the events that the same commit has {@link #stored}. */
+  public void evicted(List<Event> events) {
+    if (events.isEmpty()) return;
+    local.held.remove(events, local.holdings);
+    for (Event event : events) {
+      local.rooms.remove(event);
+      awaited.remove(event.id());
+    }
+  }
+
+  /** For a start on a store from which events have been evicted. */
+  public void noteEviction(long events, boolean ofCargo) {
+    local.held.noteEviction(events, ofCargo);
+  }
+
+  /** Whether it has gone without events of other rooms, such as their deletions. */
+  public boolean hasMissedOtherRooms() {
+    return appetites.hasMissed();
   }
 
   public void hasLeft(EventId id) {
@@ -433,6 +473,11 @@ public final class Sync {
 
   public int heldCount() {
     return local.held.size();
+  }
+
+  /** With those that were evicted. */
+  public long everHeldCount() {
+    return local.held.size() + local.held.evictedCount();
   }
 
   private List<Lane> lanes() {

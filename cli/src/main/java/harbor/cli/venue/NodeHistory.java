@@ -2,6 +2,7 @@ package harbor.cli.venue;
 
 import harbor.node.HeldAtHome;
 import harbor.node.Replica;
+import harbor.node.carry.EvictionNote;
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.Scratch;
 import harbor.node.folder.Snapshot;
@@ -63,6 +64,10 @@ public final class NodeHistory implements Closeable {
 
   public boolean wasRecovering() {
     return Replica.wasRecovering(store);
+  }
+
+  boolean hasEvicted() {
+    return EvictionNote.isAnyNotedIn(store);
   }
 
   public int waitingCount() {

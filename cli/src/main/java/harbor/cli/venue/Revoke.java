@@ -233,6 +233,7 @@ final class Revoke extends Chore {
 
   /** Why the node may lack some of what the user wrote; null if nothing suggests that. */
   private static @Nullable String doubtAbout(NodeHistory node, LagFile.Lag lag, UserId user) {
+    if (node.hasEvicted()) return "is a phone that has dropped other people's talk";
     return switch (lag) {
       case BEHIND -> "is still catching up, or cannot store";
       case ALONE -> "is in touch with no other node";

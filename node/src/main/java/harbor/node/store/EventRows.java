@@ -30,6 +30,11 @@ final class EventRows implements RowFormat<EventRows.Arrived> {
   }
 
   @Override
+  public boolean isLog() {
+    return true;
+  }
+
+  @Override
   public List<String> columns() {
     return List.of("id", "clock", "bytes", "room", "time", "links", "arrival", "follows");
   }

@@ -26,4 +26,9 @@ interface RowFormat<R> {
   default boolean isWorthCaching(R record) {
     return true;
   }
+
+  /** Whether a vacant row is never filled again, so that its room must be given back. */
+  default boolean isLog() {
+    return false;
+  }
 }

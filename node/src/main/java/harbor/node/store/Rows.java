@@ -26,6 +26,7 @@ final class Rows<R> {
   private final int width;
   private final String insert;
   private final String update;
+  private final String delete;
   private final String selectRange;
   private final List<String> selectSome = new ArrayList<>();
 
@@ -50,6 +51,7 @@ final class Rows<R> {
     update =
         ("UPDATE " + format.table() + " SET " + String.join(" = ?, ", format.columns()))
             + " = ?, checksum = ? WHERE position = ?";
+    delete = "DELETE FROM " + format.table() + " WHERE position = ?";
     String select = "SELECT " + columns + " FROM " + format.table() + " WHERE position ";
     selectRange = select + "BETWEEN ? AND ?";
     for (int count : POSITIONS_PER_QUERY) selectSome.add(select + "IN " + marks(count));
@@ -71,13 +73,19 @@ final class Rows<R> {
   void flush() {
     List<@Nullable Object[]> added = new ArrayList<>();
     List<@Nullable Object[]> changed = new ArrayList<>();
+    List<@Nullable Object[]> deleted = new ArrayList<>();
     for (int position : unwritten.keySet()) {
-      (position > writtenLength ? added : changed)
+      // SQLite merges pages only after a DELETE, so a row that merely shrank would free nothing.
+      boolean frees =
+          position <= writtenLength && unwritten.get(position) == null && format.isLog();
+      if (frees) deleted.add(new Object[] {position});
+      (position > writtenLength || frees ? added : changed)
           .add(Checksum.seal(position, valuesOf(unwritten.get(position))));
     }
     if (group.updateEach(update, changed) != changed.size()) throw lostRow();
+    if (group.updateEach(delete, deleted) != deleted.size()) throw lostRow();
     group.updateEach(insert, added);
-    writtenLength += added.size();
+    writtenLength += added.size() - deleted.size();
     unwritten.clear();
   }
 

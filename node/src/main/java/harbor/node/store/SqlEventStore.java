@@ -62,6 +62,14 @@ final class SqlEventStore implements EventStore {
     log.get().replace(event);
   }
 
+  @Override
+  public void remove(List<EventId> ids) {
+    for (EventId id : ids) {
+      waiting.get().drop(id);
+      log.get().remove(id);
+    }
+  }
+
   /** Makes a placed event wait again, under no particular key. */
   void unplace(Event event) {
     log.get().remove(event.id());

@@ -39,7 +39,7 @@ class StoreModelTest {
   private static final List<Function<Store, Object>> QUESTIONS = Questions.about(EVENTS, NAMES);
 
   @TempDir Path folder;
-  private final Store model = new MemoryStore();
+  private final MemoryStore model = new MemoryStore();
   private Store store;
 
   @BeforeEach
@@ -82,6 +82,30 @@ class StoreModelTest {
     onBoth(Store::commit);
     restart();
     assertAgreement();
+    store.verify();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void soItDoesWhileEventsAreEvictedAndComeBack(int seed) {
+    Random random = new Random(seed);
+    for (int step = 1; step <= STEPS; step++) {
+      onBoth(randomWrite(random));
+      if (step == STEPS / 3) {
+        store.commit();
+        model.freeze();
+      }
+      if (step % 500 != 0) continue;
+      onBoth(Store::commit);
+      List<EventId> some =
+          EVENTS.stream().map(Placed::id).filter(id -> random.nextInt(3) == 0).toList();
+      onBoth(both -> both.events().remove(some));
+      assertAgreement();
+      if (random.nextBoolean()) continue;
+      onBoth(Store::rollback);
+      assertAgreement();
+    }
+    onBoth(Store::commit);
     store.verify();
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harbor.node.Ending;
 import harbor.node.Replica;
 import harbor.node.Request;
+import harbor.node.carry.CarryingSpace;
 import harbor.node.link.bluetooth.Radio;
 import harbor.node.store.Delivery;
 import harbor.node.store.MemoryStore;
@@ -19,6 +20,8 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.Notary;
 import harbor.room.event.RoomEvent;
+import harbor.sync.frame.Frame;
+import harbor.sync.frame.Item;
 import harbor.sync.link.Link;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
@@ -41,11 +44,18 @@ final class Peer implements Clock {
       super.put(key, value);
       written.put(key, value);
     }
+
+    boolean callTheStoreOld() {
+      return get(HELD_COUNT) == Long.MAX_VALUE;
+    }
   }
 
   final Device device;
   final Air.Radio radio;
   MemoryStore disk = new MemoryStore();
+
+  /** From its next start on. */
+  CarryingSpace space = CarryingSpace.USUAL;
 
   /** How far its wall clock is ahead. */
   long skewMillis;
@@ -128,6 +138,7 @@ final class Peer implements Clock {
     replica =
         new Replica(
             device, disk, marks, Notary.PLAIN, this, new Random(conference.random.nextLong()));
+    replica.limitCarryingTo(space);
     if (hasRunBefore) replica.hasRunBefore();
     if (takesOver) replica.takesOver();
     tell(each -> links.forEach(each::attach));
@@ -153,6 +164,11 @@ final class Peer implements Clock {
 
   void publish(Event event) {
     tell(each -> each.publish(event, refusal -> assertThat(refusal).isNull()));
+  }
+
+  void overhear(Device speaker, Item item) {
+    Frame frame = new Frame(Frame.tagOf(speaker.venue()), speaker.id(), false, List.of(item));
+    tell(each -> each.heard(radio, Link.EVERYONE, frame.encode()));
   }
 
   RoomEvent post(String text) {
@@ -184,6 +200,10 @@ final class Peer implements Clock {
 
   Delivery deliveryOf(Event event) {
     return requireNonNull(replica().own(event.id())).delivery();
+  }
+
+  boolean takesItsStoreForOld() {
+    return marks.callTheStoreOld();
   }
 
   boolean holds(Event event) {

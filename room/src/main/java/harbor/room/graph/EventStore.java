@@ -37,6 +37,12 @@ public interface EventStore extends ArrivalOrder {
   /** Holds an event's stub in its place, or the event in its stub's. Nothing else changes. */
   void replace(Event event);
 
+  /**
+   * Stops holding these. No placed event that stays may need one of them, and a history over the
+   * store is stale afterwards. Their arrival numbers may be forgotten.
+   */
+  void remove(List<EventId> ids);
+
   /** Whether it is waiting or placed. */
   boolean holds(EventId id);
 

@@ -26,7 +26,7 @@ final class HintTable {
     frozen = original.frozen;
   }
 
-  /** What it holds now can no longer be removed. */
+  /** Copies share what it holds now, until they remove some of that. */
   void freeze() {
     frozen = new HintTable(this);
     slots = new Placed[SLOTS_MIN];
@@ -62,6 +62,11 @@ final class HintTable {
   }
 
   void remove(Placed placed) {
+    HintTable shared = frozen;
+    if (shared != null && shared.get(placed.id()) != null) {
+      frozen = null;
+      shared.forEach(this::add);
+    }
     size--;
     int gap = slotOf(placed.id());
     slots[gap] = null;

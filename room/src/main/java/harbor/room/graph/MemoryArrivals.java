@@ -2,8 +2,10 @@ package harbor.room.graph;
 
 import harbor.room.event.EventId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 
 /** Keeps no number but the latest, to save memory, and finds the others by counting back. */
 final class MemoryArrivals {
@@ -11,6 +13,10 @@ final class MemoryArrivals {
   private List<Placed> frozen = List.of();
 
   private final List<Placed> recent = new ArrayList<>();
+
+  /** The indexes of those that are no longer held, and still count for the numbers. */
+  private final BitSet gone = new BitSet(0);
+
   private long latest = ArrivalOrder.START;
 
   MemoryArrivals() {}
@@ -18,6 +24,7 @@ final class MemoryArrivals {
   MemoryArrivals(MemoryArrivals original) {
     frozen = original.frozen;
     recent.addAll(original.recent);
+    gone.or(original.gone);
     latest = original.latest;
   }
 
@@ -37,6 +44,18 @@ final class MemoryArrivals {
     latest -= ArrivalOrder.step(recent.remove(recent.size() - 1).id());
   }
 
+  /** Returns what {@link #restore} takes. */
+  BitSet remove(Set<EventId> ids) {
+    BitSet removed = new BitSet();
+    for (int i = 0; i < size(); i++) removed.set(i, !gone.get(i) && ids.contains(get(i).id()));
+    gone.or(removed);
+    return removed;
+  }
+
+  void restore(BitSet removed) {
+    gone.andNot(removed);
+  }
+
   long latest() {
     return latest;
   }
@@ -49,7 +68,7 @@ final class MemoryArrivals {
 
   long of(EventId id) {
     long at = latest;
-    for (int i = size() - 1; i >= 0 && !get(i).id().equals(id); i--)
+    for (int i = size() - 1; i >= 0 && (gone.get(i) || !get(i).id().equals(id)); i--)
       at -= ArrivalOrder.step(get(i).id());
     return at;
   }
@@ -58,7 +77,7 @@ final class MemoryArrivals {
     List<EventId> ids = new ArrayList<>();
     long at = latest;
     for (int i = size() - 1; i >= 0 && at > number; i--) {
-      if (get(i).room().equals(room)) ids.add(get(i).id());
+      if (!gone.get(i) && get(i).room().equals(room)) ids.add(get(i).id());
       at -= ArrivalOrder.step(get(i).id());
     }
     Collections.reverse(ids);
@@ -69,7 +88,8 @@ final class MemoryArrivals {
     int first = size();
     for (long at = latest; first > 0 && at > number; ) at -= ArrivalOrder.step(get(--first).id());
     List<Placed> found = new ArrayList<>();
-    for (int i = first; i < size() && found.size() < limit; i++) found.add(get(i));
+    for (int i = first; i < size() && found.size() < limit; i++)
+      if (!gone.get(i)) found.add(get(i));
     return found;
   }
 

@@ -9,8 +9,10 @@ import harbor.room.graph.WaitingEvents.Waiter;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -142,22 +144,48 @@ public final class MemoryEventStore implements EventStore {
     Waiter waiter = waiting.remove(event.id());
     if (waiter == null) count(event.event());
     else undoLog.add(store -> store.waiting.add(waiter));
+    file(event);
+    arrivals.add(event);
+    undoLog.add(store -> store.unplace(event));
+  }
+
+  private void file(Placed event) {
     placed.add(event);
     rooms.computeIfAbsent(event.room(), unused -> new RoomIndex()).add(event);
     bySubject.add(event);
     for (SortedEvents<EventId> index : related) index.add(event);
     landmarks.add(event);
-    arrivals.add(event);
-    undoLog.add(store -> store.unplace(event));
+  }
+
+  @Override
+  public void remove(List<EventId> ids) {
+    for (EventId id : ids) {
+      Event event = held(id);
+      if (event == null) continue;
+      heldBytes -= event.bytes().length;
+      undoLog.add(store -> store.heldBytes += event.bytes().length);
+      Waiter waiter = waiting.remove(id);
+      if (waiter != null) undoLog.add(store -> store.waiting.add(waiter));
+      Placed filed = placed.get(id);
+      if (filed == null) continue;
+      unfile(filed);
+      undoLog.add(store -> store.file(filed));
+    }
+    BitSet removed = arrivals.remove(new HashSet<>(ids));
+    undoLog.add(store -> store.arrivals.restore(removed));
   }
 
   private void unplace(Placed event) {
+    unfile(event);
+    arrivals.removeLatest();
+  }
+
+  private void unfile(Placed event) {
     placed.remove(event);
     index(event.room()).remove(event);
     bySubject.remove(event);
     for (SortedEvents<EventId> index : related) index.remove(event);
     landmarks.remove(event);
-    arrivals.removeLatest();
   }
 
   @Override

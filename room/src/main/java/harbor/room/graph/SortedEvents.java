@@ -37,7 +37,7 @@ final class SortedEvents<G extends Comparable<G>> {
     this.frozen = original.frozen;
   }
 
-  /** What it holds now can no longer be removed. */
+  /** Copies share what it holds now, until they remove some of that. */
   void freeze() {
     frozen = new SortedEvents<>(this);
     events = new ArrayList<>();
@@ -50,7 +50,17 @@ final class SortedEvents<G extends Comparable<G>> {
   void remove(Placed placed) {
     G group = groupOf.apply(placed);
     settle();
-    if (group != null) events.remove(countBefore(group, placed.key()));
+    if (group == null) return;
+    int at = countBefore(group, placed.key());
+    if (at < events.size() && events.get(at).id().equals(placed.id())) {
+      events.remove(at);
+      return;
+    }
+    SortedEvents<G> shared = Objects.requireNonNull(frozen);
+    unsorted.addAll(events);
+    events = new ArrayList<>(shared.events);
+    frozen = shared.frozen;
+    remove(placed);
   }
 
   /** What is frozen is copied first, since others share it. */

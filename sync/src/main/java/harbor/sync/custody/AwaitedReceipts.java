@@ -95,6 +95,10 @@ public final class AwaitedReceipts {
     round.within(ROUND_MILLIS);
   }
 
+  public void remove(EventId id) {
+    waits.remove(id);
+  }
+
   public int size() {
     return waits.size();
   }

@@ -17,11 +17,16 @@ import harbor.sync.time.Latest;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
-/** Gives receipts: only for an event that is durable here together with all that it needs. */
+/**
+ * Gives receipts: only for an event that is durable here with all that it needs, and that will stay
+ * until a server has it.
+ */
 public final class Custodian {
   private static final int PENDING_MAX = 1_024;
   private static final int AWAITED_MAX = 1_024;
@@ -45,6 +50,9 @@ public final class Custodian {
   private final Appetites.Air air;
   private final Map<Integer, Long> pressedAt = new Latest<>(64);
 
+  private final Set<EventId> unpledged = new LinkedHashSet<>();
+  private Predicate<EventId> isPledged = id -> true;
+
   public Custodian(
       Local local,
       Fetcher fetcher,
@@ -57,6 +65,25 @@ public final class Custodian {
     this.air = air;
     this.local = local;
     this.seals = new Seals(local.device);
+  }
+
+  /** It is asked just before a receipt is given, and may make the pledge then. */
+  public void giveReceiptsOnlyFor(Predicate<EventId> pledged) {
+    isPledged = pledged;
+  }
+
+  public boolean hasUnpledged() {
+    return !unpledged.isEmpty();
+  }
+
+  /**
+   * The claimed events that lack nothing but a pledge. Tell of each that gets one as {@link
+   * #placed}.
+   */
+  public List<EventId> takeUnpledged() {
+    List<EventId> taken = List.copyOf(unpledged);
+    unpledged.clear();
+    return taken;
   }
 
   public void claimed(int hint, Neighbour claimant) {
@@ -123,6 +150,10 @@ public final class Custodian {
   }
 
   private void answer(Neighbour claimant, EventId id) {
+    if (local.canStore() && !isPledged.test(id)) {
+      unpledged.add(id);
+      return;
+    }
     pending.remove(id.hint());
     if (!local.canStore()) return;
     if (!local.isServer) carry(id);

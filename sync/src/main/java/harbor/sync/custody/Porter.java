@@ -226,6 +226,7 @@ public final class Porter {
   private boolean mayFetchOn(Lane lane) {
     return !isFarFromServers()
         || (!isPulling.getAsBoolean()
+            && !local.held.isFullOfCargo()
             && !lane.channel.wasLatelyFull()
             && fetched.count() * air.copies(lane) < COPIES_PER_ROUND);
   }

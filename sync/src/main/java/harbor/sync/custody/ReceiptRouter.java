@@ -6,6 +6,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
+import harbor.sync.fetch.Fetcher;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.SignedIds;
 import harbor.sync.held.LatestHints;
@@ -33,6 +34,7 @@ public final class ReceiptRouter {
   private static final int SERVER_ROUTES_MAX = 16_384;
   private static final int PHONE_ROUTES_MAX = 8_192;
   private static final long TIDY_MILLIS = 300_000;
+  private static final int STUCK_FROM = 6;
   private static final int UNCHECKED_MAX = 32;
   private static final int QUEUED_FRAMES_MAX = 128;
 
@@ -62,6 +64,7 @@ public final class ReceiptRouter {
     @Nullable Lane source;
     @Nullable Lane asker;
     boolean askerNeedsHome;
+    int unanswered;
     @Nullable Checked receipt;
     @Nullable Neighbour answered;
     long passedOnAt = Timers.LONG_AGO;
@@ -75,6 +78,7 @@ public final class ReceiptRouter {
   }
 
   private final Local local;
+  private final Fetcher fetcher;
   private final AwaitedReceipts awaited;
   private final BooleanSupplier hasStream;
   private final ReceiptSigner signer;
@@ -86,7 +90,9 @@ public final class ReceiptRouter {
   /** Those whose signer's enrolment has been asked for. */
   private final Map<SignedIds, Neighbour> unchecked = new Latest<>(UNCHECKED_MAX);
 
-  public ReceiptRouter(Local local, AwaitedReceipts awaited, BooleanSupplier hasStream) {
+  public ReceiptRouter(
+      Local local, Fetcher fetcher, AwaitedReceipts awaited, BooleanSupplier hasStream) {
+    this.fetcher = fetcher;
     this.local = local;
     this.hasStream = hasStream;
     this.awaited = awaited;
@@ -188,6 +194,10 @@ public final class ReceiptRouter {
   public void heard(Item.Awaited question, Neighbour from) {
     for (int hint : answer(question.hints(), question.needsHome(), from)) {
       Route route = routeOf(hint);
+      // No server has it, and a false word of delivery may have ended its carrier's offers.
+      boolean isStuck = !question.needsHome() && from.isApart() && ++route.unanswered >= STUCK_FROM;
+      if (isStuck && local.canStore() && !local.held.hasHint(hint) && !local.spurned.contains(hint))
+        fetcher.wantIfReal(hint, from, true, 0);
       route.asker = from.lane;
       route.askerNeedsHome = question.needsHome();
       if (isHome || local.timers.since(route.passedOnAt) < PASS_ON_GAP_MILLIS) continue;

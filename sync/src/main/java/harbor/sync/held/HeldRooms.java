@@ -148,6 +148,14 @@ public final class HeldRooms {
     else if (reading != null) reading.unpaged.put(event.id(), positionOf(event));
   }
 
+  /** For an event that has been evicted. Its room is read again when it is next asked for. */
+  public void remove(Event event) {
+    ready.remove(topicOf(event));
+    readings.remove(topicOf(event));
+    if (event.kind() == Kind.CREATE) idsByRoom = null;
+    if (!event.isTalk()) names.clear();
+  }
+
   /** Starts afresh, after events have ceased to count. */
   public void clear() {
     names.clear();

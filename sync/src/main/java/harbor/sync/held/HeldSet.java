@@ -9,6 +9,7 @@ import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -62,6 +63,8 @@ public final class HeldSet extends RoomHints {
   private long deliveryAt = Timers.LONG_AGO;
   private final Fading caughtUp;
   private long stepCount;
+  private long cargoEvictedAt = Timers.LONG_AGO;
+  private long evictedCount;
 
   /** Entry k is the sum of all before block k, and is right up to {@code blocksSummed}. */
   private long[] blockSums = new long[1];
@@ -124,6 +127,50 @@ public final class HeldSet extends RoomHints {
         || timers.since(recent.element().atMillis()) > RECENT_MILLIS) {
       recent.remove();
     }
+  }
+
+  /** For listed events that have been evicted. */
+  public void remove(List<Event> events, Holdings holdings) {
+    Set<Long> gone = new HashSet<>();
+    for (Event event : events) {
+      int hint = event.id().hint();
+      gone.add(event.id().middle() + hint);
+      if (!isShared(hint) || holdings.withHint(hint).isEmpty()) hintSet.remove(hint);
+    }
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      if (gone.contains(middles[i] + hints[i])) {
+        if (stages[i] == CARGO) cargoEvictedAt = timers.now();
+        continue;
+      }
+      positions[kept] = positions[i];
+      hints[kept] = hints[i];
+      middles[kept] = middles[i];
+      stages[kept++] = stages[i];
+    }
+    evictedCount += size - kept;
+    size = kept;
+    recent.removeIf(added -> !hasHint(added.hint()));
+    cargoFrom = 0;
+    oldestCargoClock = findOldestCargoClock();
+    deliveredTo = 0;
+    blocksSummed = 0;
+    forgetSums();
+  }
+
+  /** In an earlier run. */
+  public void noteEviction(long events, boolean ofCargo) {
+    if (ofCargo) cargoEvictedAt = timers.now();
+    evictedCount = events;
+  }
+
+  /** Such a node must not mend its whole store, or all that it has evicted would come back. */
+  public boolean hasEvicted() {
+    return evictedCount > 0;
+  }
+
+  public long evictedCount() {
+    return evictedCount;
   }
 
   /** For an event that was {@link #addUnlisted left out} until now. */
@@ -257,6 +304,10 @@ public final class HeldSet extends RoomHints {
     return Stage.DELIVERED;
   }
 
+  public boolean isCargo(Event event) {
+    return raise(event, Stage.HELD) == Stage.CARGO;
+  }
+
   /** Returns whether it had been neither cargo nor delivered. */
   public boolean takeAsCargo(Event event) {
     return raise(event, Stage.HELD) == Stage.HELD && raise(event, Stage.CARGO) == Stage.CARGO;
@@ -321,6 +372,14 @@ public final class HeldSet extends RoomHints {
     int i = Math.max(firstUndelivered(), indexOf(range));
     while (i < end && stages[i] == DELIVERED) i++;
     return Math.min(i, end) - indexOf(range);
+  }
+
+  /**
+   * Whether it has had to evict cargo since any was delivered, so that more would only push out
+   * other.
+   */
+  public boolean isFullOfCargo() {
+    return cargoEvictedAt > deliveryAt;
   }
 
   public boolean hasHeardOfDelivery() {

@@ -38,6 +38,21 @@ public final class HintSet {
     }
   }
 
+  void remove(int hint) {
+    hasZero &= hint != 0;
+    if (hint == 0 || !contains(hint)) return;
+    int mask = slots.length - 1;
+    int gap = slotOf(hint);
+    slots[gap] = 0;
+    size--;
+    // The gap would end the search for those that were pushed past it.
+    for (int slot = (gap + 1) & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
+      int pushed = slots[slot];
+      slots[slot] = 0;
+      slots[slotOf(pushed)] = pushed;
+    }
+  }
+
   private int slotOf(int hint) {
     int mask = slots.length - 1;
     int slot = (int) Scramble.of(hint) & mask;

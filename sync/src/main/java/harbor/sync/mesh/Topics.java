@@ -57,6 +57,7 @@ final class Topics {
   private final Map<Integer, Long> caughtUpAt = new Latest<>(ROOMS_MAX);
   private final ArrayDeque<Passed> passed = new ArrayDeque<>();
   private final Set<Integer> own = new LinkedHashSet<>();
+  private List<EventId> usersRooms = List.of();
   private int ownEdition = -1;
 
   private long rushAt = Timers.LONG_AGO;
@@ -130,7 +131,10 @@ final class Topics {
   Set<Integer> own() {
     if (ownEdition != local.ownRoomsEdition()) {
       ownEdition = local.ownRoomsEdition();
-      for (EventId room : local.holdings.roomsOf(local.self().user())) own.add(room.hint());
+      List<EventId> before = usersRooms;
+      usersRooms = local.holdings.roomsOf(local.self().user());
+      for (EventId room : before) if (!usersRooms.contains(room)) own.remove(room.hint());
+      for (EventId room : usersRooms) own.add(room.hint());
       if (local.hasInbox()) own.add(inboxOf(local.self().user()));
     }
     return own;

@@ -16,8 +16,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Something that this node wants for as long as it runs, such as a room: when it is next compared,
- * and with whom. Rounds that find nothing come ever more rarely.
+ * Something that this node wants, such as a room: when it is next compared, and with whom. Rounds
+ * that find nothing come ever more rarely.
  */
 final class Interest {
   private static final long GAP_MIN_MILLIS = 8_000;

@@ -99,6 +99,14 @@ final class Introductions {
     kept.put(room, new Kept(new Interest(means, topic, null, sweep)));
   }
 
+  /** Returns the rooms that are no longer this node's own. */
+  List<EventId> dropAllBut(List<EventId> rooms) {
+    List<EventId> dropped = new ArrayList<>(kept.keySet());
+    dropped.removeAll(new HashSet<>(rooms));
+    dropped.forEach(kept::remove);
+    return dropped;
+  }
+
   boolean keepsWhole(int topic) {
     Kept names = keptOf(NameTopics.twinOf(topic));
     return names != null && names.doubtedAt != Timers.LONG_AGO && names.interest.isWhole();

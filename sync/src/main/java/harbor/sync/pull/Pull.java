@@ -294,7 +294,10 @@ public final class Pull {
   private void noteRooms() {
     roomsChanged = false;
     boolean isInDoubt = mayLackRooms();
-    for (EventId room : local.holdings.roomsOf(local.self().user())) {
+    List<EventId> rooms = local.holdings.roomsOf(local.self().user());
+    for (EventId room : introductions.dropAllBut(rooms))
+      interests.remove(topics.remove(room.hint()));
+    for (EventId room : rooms) {
       if (topics.containsKey(room.hint()) || room.hint() == Question.STORE) continue;
       Interest interest = keep(room.hint(), room);
       if (isInDoubt) interest.doubt();

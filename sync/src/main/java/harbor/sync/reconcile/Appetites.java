@@ -74,11 +74,11 @@ public final class Appetites {
 
   /** Whether it lacks events on purpose, so that digests do not vouch for its own rooms. */
   public boolean isPartial() {
-    return partial || air.isFed();
+    return partial || local.held.hasEvicted() || air.isFed();
   }
 
   public boolean hasMissed() {
-    return hasMissed;
+    return hasMissed || local.held.hasEvicted();
   }
 
   /** To be level with one who lacks events on purpose vouches for no room. */
@@ -119,9 +119,9 @@ public final class Appetites {
         hasMissed && !local.isServer && air.copies(lane) >= CROWD_FROM
             ? 0
             : COPIES_MAX / air.copies(lane);
-    int spare = air.isSwamped(lane) ? 0 : alone + shared;
+    int spare = air.isSwamped(lane) || local.held.hasEvicted() ? 0 : alone + shared;
     int left = local.isServer ? spare : Math.max(0, spare - (int) taken.count());
-    return new Item.Appetite(left, local.isServer, hasMissed);
+    return new Item.Appetite(left, local.isServer, hasMissed());
   }
 
   /** Whether some on the lane may compare only the newest of so many events. */
@@ -154,6 +154,7 @@ public final class Appetites {
   /** Counts can be near and stores far apart. Whether what phones lack is still little enough. */
   boolean admits(Neighbour neighbour, int lacking, int surplus) {
     long count = (local.isServer ? 0L : lacking) + (neighbour.saysServer() ? 0 : surplus);
+    if (lacking > 0 && local.held.hasEvicted()) return false;
     return count <= limit(neighbour) + Math.min((int) taken.count(), Item.Appetite.EVENTS_MAX);
   }
 

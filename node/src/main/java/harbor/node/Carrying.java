@@ -1,0 +1,221 @@
+package harbor.node;
+
+import harbor.node.carry.CarriedEvents;
+import harbor.node.carry.CarryingSpace;
+import harbor.node.carry.EvictionNote;
+import harbor.node.carry.LogTail;
+import harbor.node.carry.Past;
+import harbor.node.carry.Pledges;
+import harbor.node.carry.Survey;
+import harbor.node.time.Clock;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import harbor.sync.Sync;
+import harbor.sync.custody.Receipted;
+import harbor.sync.lane.Arrival;
+import harbor.sync.time.Timers;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds what a phone holds for other people. What it has {@link Pledges pledged} stays until a
+ * server has signed for it, and the rest is a cache. Servers keep everything, and have no such
+ * duty.
+ */
+final class Carrying implements Duty {
+  private static final long PAGE_GAP_MILLIS = 20;
+
+  /** While pledges are rationed, it looks so often whether receipts have made room. */
+  private static final long RECOUNT_MILLIS = 60_000;
+
+  private final Archive archive;
+  private final UserId self;
+  private final Sync sync;
+  private final Clock clock;
+  private final Set<UserId> active = new HashSet<>();
+  private CarryingSpace space = CarryingSpace.USUAL;
+  private Pledges pledges;
+  private LogTail tail;
+  private EvictionNote note;
+  private @Nullable Survey survey;
+
+  /** Whether the present group has a choice of the survey's. */
+  private boolean hasChosen;
+
+  private int placedSincePage;
+  private long pageDueAt = Timers.LONG_AGO;
+  private long recountAt = Timers.NEVER;
+
+  Carrying(Archive archive, UserId self, Sync sync, Clock clock) {
+    this.archive = archive;
+    this.self = self;
+    this.sync = sync;
+    this.clock = clock;
+    load();
+    sync.custodian().giveReceiptsOnlyFor(this::pledgeAtOnce);
+  }
+
+  /** Returns false if the pledge needs a commit first. */
+  private boolean pledgeAtOnce(EventId id) {
+    Placed placed = archive.history().placed(id);
+    if (placed == null) return false;
+    if (pledges.ids().contains(id) || !needsPledge(placed, ownRooms())) return true;
+    return pledges.areFree()
+        && (tail.includes(id) || note.isInherited(id))
+        && pledges.add(placed, Set.of());
+  }
+
+  private static boolean needsPledge(Placed placed, Set<EventId> ownRooms) {
+    return placed.event() instanceof RoomEvent && !ownRooms.contains(placed.room());
+  }
+
+  private void load() {
+    survey = null;
+    pledges = new Pledges(archive.store, new Past(archive.store.events(), archive::history), space);
+    tail = new LogTail(archive.store, clock);
+    note = new EvictionNote(archive.store, clock.wallMillis());
+    List<Placed> newest = tail.read();
+    if (pledges.areFree() && !newest.isEmpty()) {
+      Set<EventId> rooms = ownRooms();
+      for (Placed each : newest) if (needsPledge(each, rooms)) pledges.inherit(each.id());
+    }
+    if (!pledges.areFree()) recountAt = clock.steadyMillis();
+    if (note.evictedCount() == 0) return;
+    pledges.ids().forEach(sync::awaitServersReceipt);
+    sync.noteEviction(note.evictedCount(), space.isHalfFilledBy(sync.cargo().size()));
+  }
+
+  @Override
+  public void reload() {
+    // An eviction is a large write, and may be what failed.
+    if (survey != null || hasChosen) pageDueAt = clock.steadyMillis() + RECOUNT_MILLIS;
+    load();
+  }
+
+  void limitTo(CarryingSpace other) {
+    space = other;
+    load();
+  }
+
+  void take(Receipted serversReceipt) {
+    if (!pledges.ids().contains(serversReceipt.id())) return;
+    EventId open = pledges.release(serversReceipt.id(), sync::isCargo);
+    if (open != null && note.evictedCount() > 0) sync.awaitServersReceipt(open);
+    if (!pledges.areFree()) recountAt = Math.min(recountAt, clock.steadyMillis() + RECOUNT_MILLIS);
+  }
+
+  /** Call it first in a group, since an eviction replaces the history. */
+  void evictIfDue() {
+    long now = clock.steadyMillis();
+    hasChosen = false;
+    if (now < pageDueAt || (survey == null && now < surveyDueAt())) return;
+    Set<EventId> rooms = roomsInUse();
+    if (survey == null || !survey.isFor(rooms))
+      survey =
+          new Survey(
+              archive.store,
+              self,
+              rooms,
+              note.inheritedUpTo(),
+              note.beginSurvey(clock.wallMillis(), sync.hasMissedOtherRooms()),
+              event -> ReceiptEvents.namedBy(event, archive.history()));
+    pageDueAt = now + PAGE_GAP_MILLIS;
+    boolean isRead = survey.readOn(archive.history(), placedSincePage);
+    placedSincePage = 0;
+    if (!isRead) return;
+    CarriedEvents.Choice choice =
+        survey.choose(archive.history(), space, pledges, sync.cargo(), active);
+    hasChosen = true;
+    evict(choice.evicted());
+    tail.empty();
+    if (!choice.isLast()) return;
+    pledges.ids().forEach(sync::awaitServersReceipt);
+    note.endSurvey(Math.min(space.bytes(), choice.pledgedSize() + choice.cachedSize()));
+    survey = null;
+    recountAt = Timers.NEVER;
+    active.clear();
+  }
+
+  private void evict(List<EventId> ids) {
+    if (ids.isEmpty()) return;
+    archive.evict(ids);
+    note.noteEviction(ids.size());
+  }
+
+  /** Only a membership is for good, so a receipt in any of the others takes a pledge. */
+  private Set<EventId> roomsInUse() {
+    Set<EventId> rooms = ownRooms();
+    for (Placed placed : archive.store.events().about(self)) rooms.add(placed.room());
+    rooms.addAll(archive.history().windows().keySet());
+    rooms.addAll(archive.history().doubtsOfLinks().keySet());
+    rooms.addAll(archive.backfill.roomsShown());
+    rooms.addAll(archive.followers.followedBy(self));
+    rooms.remove(EventId.VENUE);
+    return rooms;
+  }
+
+  private Set<EventId> ownRooms() {
+    Set<EventId> rooms = new HashSet<>(archive.history().roomsConcerning(self));
+    rooms.remove(EventId.VENUE);
+    return rooms;
+  }
+
+  @Override
+  public void write(boolean maySign) {
+    Group group = archive.group();
+    List<EventId> claimed = sync.custodian().takeUnpledged();
+    if (group.changesWhatIsVoid()) survey = null;
+    if (survey != null) placedSincePage += group.placed.size();
+    // Nothing else is worth a commit of its own.
+    if (claimed.isEmpty() && group.stored.isEmpty() && group.placed.isEmpty() && !hasChosen) return;
+    Set<EventId> rooms = ownRooms();
+    for (EventId id : claimed) pledge(id, rooms);
+    count(group.stored, rooms);
+    tail.add(group.placed, space);
+    pledges.flush();
+    note.flush(space);
+  }
+
+  /** Once the group is durable. */
+  void note(Group group) {
+    if (survey != null) survey.noteErased(group.erased);
+  }
+
+  private void pledge(EventId id, Set<EventId> ownRooms) {
+    Placed placed = archive.history().placed(id);
+    if (placed != null && pledges.add(placed, ownRooms))
+      archive.group().answers.add(() -> sync.custodian().placed(id));
+  }
+
+  private void count(List<Arrival> stored, Set<EventId> ownRooms) {
+    Set<Integer> hints = new HashSet<>();
+    for (EventId room : ownRooms) hints.add(room.hint());
+    for (Arrival arrival : stored) {
+      Event event = arrival.event();
+      boolean isOwn = event instanceof RoomEvent signed && hints.contains(signed.roomHint());
+      note.add(isOwn ? 0 : CarryingSpace.sizeOf(event));
+      if (isOwn) continue;
+      active.add(event.id().author());
+      // A backup or a damaged store has brought it, without its pledge.
+      if (arrival.from() == null && event.kind().isTalk()) pledges.inherit(event.id());
+    }
+  }
+
+  private long surveyDueAt() {
+    if (note.isOver(space)) return clock.steadyMillis();
+    if (!sync.hasMissedOtherRooms()) return recountAt;
+    return Math.min(recountAt, clock.steadyMillis() + note.millisUntilTurn(clock.wallMillis()));
+  }
+
+  @Override
+  public long dueAt() {
+    return sync.custodian().hasUnpledged()
+        ? clock.steadyMillis()
+        : Math.max(pageDueAt, survey != null ? pageDueAt : surveyDueAt());
+  }
+}

@@ -1,0 +1,186 @@
+package harbor.node.carry;
+
+import harbor.node.store.Store;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import harbor.sync.custody.ReceiptRouter;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events of other people's rooms for which this phone has given receipts. Each stays, with all
+ * that it needs, until a server has signed for it.
+ *
+ * <p>Pledges are free while the last {@link Survey} found room. After that, what each adds is
+ * charged to its author's quota. Changes are part of the store's transaction, once they are {@link
+ * #flush flushed}: after a rollback, make a new one.
+ */
+public final class Pledges {
+  /** One note for each first byte of an id. It has a line for each pledge: {@code id charge}. */
+  private static final String PAGE_NOTE = "pledges.";
+
+  private static final int PAGES = 256;
+  private static final int CHAIN_STEPS_MAX = 64;
+  private static final String SIZE_NOTE = "pledges.size";
+
+  private final Store store;
+  private final Past past;
+  private final CarryingSpace space;
+  private final NavigableMap<EventId, Integer> charges = new TreeMap<>();
+  private final Map<UserId, Integer> chargesByBadge = new HashMap<>();
+  private final Set<Integer> changedPages = new TreeSet<>();
+  private long charged;
+  private long surveyedSize;
+
+  /** What costs a new pledge nothing, since it stays anyway. Empty while pledges are free. */
+  private Set<EventId> pinned = new HashSet<>();
+
+  public Pledges(Store store, Past past, CarryingSpace space) {
+    this.past = past;
+    this.store = store;
+    this.space = space;
+    String size = store.note(SIZE_NOTE);
+    surveyedSize = size == null ? 0 : Long.parseLong(size);
+    for (int page = 0; page < PAGES; page++) {
+      String note = store.note(PAGE_NOTE + page);
+      if (note == null) continue;
+      for (String line : note.split("\n", -1)) {
+        String[] words = line.split(" ", -1);
+        put(EventId.parse(words[0]), Integer.parseInt(words[1]));
+      }
+    }
+    changedPages.clear();
+  }
+
+  public Set<EventId> ids() {
+    return charges.keySet();
+  }
+
+  public boolean areFree() {
+    return surveyedSize <= space.pledgedFreely();
+  }
+
+  /**
+   * Returns whether there was room.
+   *
+   * @param ownRooms those whose events stay anyway
+   */
+  public boolean add(Placed placed, Set<EventId> ownRooms) {
+    if (charges.containsKey(placed.id())) return true;
+    int charge = areFree() ? 0 : pin(placed, ownRooms);
+    if (charge < 0) return false;
+    put(placed.id(), charge + removeCoveredBy(placed));
+    return true;
+  }
+
+  /** It needs those, so they stay for as long as it does. Returns what they had been charged. */
+  private int removeCoveredBy(Placed placed) {
+    int charge = 0;
+    for (EventId covered : ReceiptRouter.coveredBy(placed))
+      if (covered.author().equals(placed.id().author())) charge += remove(covered);
+    return charge;
+  }
+
+  /** For an event that may have had a receipt of which there is no record. It is never refused. */
+  public void inherit(EventId id) {
+    Placed placed = store.events().placed(id);
+    if (!charges.containsKey(id)) put(id, placed == null ? 0 : removeCoveredBy(placed));
+  }
+
+  /**
+   * A server has signed for the event, or for a later one of its chain. But one that has waited in
+   * vain for a link signs without it, so the pledge passes to the nearest event of the chain that
+   * may still be undelivered.
+   *
+   * @return that event, if there is one
+   */
+  public @Nullable EventId release(EventId id, Predicate<Event> isCargo) {
+    if (!charges.containsKey(id)) return null;
+    int charge = remove(id);
+    Placed placed = store.events().placed(id);
+    for (int left = CHAIN_STEPS_MAX; placed != null && left > 0; left--) {
+      if (isCargo.test(placed.event())) {
+        put(placed.id(), charge + remove(placed.id()));
+        return placed.id();
+      }
+      placed = placed.event().isTalk() ? past.previousOf(placed) : null;
+    }
+    return null;
+  }
+
+  /** Returns what it had been charged. */
+  int remove(EventId id) {
+    Integer charge = charges.remove(id);
+    if (charge == null) return 0;
+    count(id, -charge);
+    return charge;
+  }
+
+  void surveyed(long size, List<EventId> ids) {
+    if (size != surveyedSize) store.putNote(SIZE_NOTE, Long.toString(size));
+    surveyedSize = size;
+    pinned = areFree() ? new HashSet<>() : new HashSet<>(ids);
+  }
+
+  public void flush() {
+    for (int page : changedPages) {
+      EventId first = new EventId((long) page << 56, 0, 0);
+      EventId last = new EventId(first.high() | -1L >>> 8, -1, -1);
+      StringJoiner lines = new StringJoiner("\n");
+      charges.subMap(first, true, last, true).forEach((id, charge) -> lines.add(id + " " + charge));
+      store.putNote(PAGE_NOTE + page, lines.length() == 0 ? null : lines.toString());
+    }
+    changedPages.clear();
+  }
+
+  /** Returns the size that the event's past adds to what is pinned, or -1 if that is too much. */
+  private int pin(Placed tip, Set<EventId> ownRooms) {
+    if (surveyedSize > space.pledgedMax()) return -1;
+    long room =
+        Math.min(
+            space.quota() - chargesByBadge.getOrDefault(tip.id().author(), 0),
+            space.reserve() - charged);
+    Set<EventId> added = new HashSet<>();
+    Set<UserId> authors = new HashSet<>();
+    int size = 0;
+    for (Deque<EventId> open = new ArrayDeque<>(List.of(tip.id())); !open.isEmpty(); ) {
+      EventId id = open.remove();
+      Placed placed = pinned.contains(id) || !added.add(id) ? null : store.events().placed(id);
+      if (placed == null || ownRooms.contains(placed.room())) continue;
+      size += CarryingSpace.sizeOf(placed.event());
+      if (size > room) return -1;
+      open.addAll(Past.earlyOf(placed));
+      open.addAll(past.lateOf(placed));
+      if (authors.add(id.author()))
+        store.events().enrolmentsOf(id.author()).forEach(each -> open.add(each.id()));
+    }
+    pinned.addAll(added);
+    return size;
+  }
+
+  private void put(EventId id, int charge) {
+    charges.put(id, charge);
+    count(id, charge);
+  }
+
+  private void count(EventId id, int charge) {
+    changedPages.add(id.hint() >>> 24);
+    if (charge == 0) return;
+    charged += charge;
+    if (chargesByBadge.merge(id.author(), charge, Integer::sum) == 0)
+      chargesByBadge.remove(id.author());
+  }
+}

@@ -1,0 +1,179 @@
+package harbor.node.story;
+
+import static harbor.node.store.Delivery.LEFT_THIS_DEVICE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.node.Listener;
+import harbor.node.carry.CarryingSpace;
+import harbor.node.store.MemoryStore;
+import harbor.room.Action;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.sync.frame.Item;
+import harbor.sync.lane.Arrival;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A stranger has room for about a hundred events, and hears three hundred. */
+class EvictionTest {
+  private static final CarryingSpace SPACE = new CarryingSpace(50_000);
+  private static final long MINUTE = 60_000;
+
+  private final Conference venue = new Conference(3);
+  private final Peer gateway = withLittleSpace(venue.gateway("gateway"));
+  private final Peer stranger = withLittleSpace(venue.bystander("stranger"));
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatIsEvictedIsNotFetchedAgainAndIsNotMissed(boolean besideAServer) {
+    Peer holder = besideAServer ? gateway : venue.member("member");
+    List<Event> talk = talkBeside(holder);
+    assertThat(talk).allMatch(holder::holds);
+    assertThat(stranger.held()).hasSizeBetween(50, 200);
+
+    for (int run = 0; run < 2; run++, stranger.restart()) {
+      List<EventId> fetched = watchArrivals();
+      venue.pass(70 * MINUTE);
+      assertThat(fetched).isEmpty();
+      assertThat(stranger.replica().status().catchingUp()).isFalse();
+    }
+  }
+
+  @Test
+  void aRoomThatWasEvictedComesBackWholeOnceItIsJoined() {
+    talkBeside(gateway);
+
+    stranger.act(new Action.Join());
+
+    venue.within(3 * MINUTE, () -> stranger.timeline().equals(gateway.timeline()));
+    assertThat(stranger.timeline()).hasSize(300);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPledgeOutlastsAllThatAndAFalseWordOfDelivery(boolean throughAnother) {
+    Peer ana = venue.member("ana");
+    Event note = ana.post("My only copy");
+    Set<Peer> corner = venue.air.hall(ana, stranger);
+    venue.within(2 * MINUTE, () -> ana.deliveryOf(note) == LEFT_THIS_DEVICE);
+    corner.clear();
+    Item lie = new Item.Delivered(stranger.held().stream().map(EventId::hint).toList());
+    for (int i = 0; i < 30; i++) {
+      Passerby.chatterTo(stranger, venue);
+      venue.pass(100);
+    }
+    stranger.overhear(ana.device, lie);
+    assertThat(stranger.held()).hasSizeBetween(50, 200);
+
+    Peer next = throughAnother ? venue.bystander("another") : gateway;
+    venue.air.hall(stranger, next);
+    if (throughAnother) venue.air.hall(next, gateway);
+    venue.within((throughAnother ? 60 : 5) * MINUTE, () -> gateway.shows(note));
+  }
+
+  @Test
+  void aRoomThatIsLeftAndJoinedAgainIsWholeThoughMuchWasEvictedMeanwhile() {
+    stranger.act(new Action.Join());
+    Event mine = stranger.post("Mine");
+    stranger.act(new Action.Leave());
+    talkBeside(gateway);
+    stranger.restart();
+    venue.pass(MINUTE);
+
+    stranger.act(new Action.Join());
+
+    venue.within(3 * MINUTE, () -> stranger.timeline().equals(gateway.timeline()));
+    assertThat(stranger.timeline()).hasSize(301).contains(mine);
+  }
+
+  @Test
+  void aRoomThatIsNoLongerFollowedIsEvictedOnceAndIsWholeWhenItIsFollowedAgain() {
+    follow(true);
+    venue.pass(MINUTE);
+    follow(false);
+    talkBeside(gateway);
+    List<EventId> fetched = watchArrivals();
+
+    venue.pass(20 * MINUTE);
+    assertThat(stranger.held()).hasSizeBetween(50, 200);
+    assertThat(fetched).isEmpty();
+
+    follow(true);
+    venue.within(3 * MINUTE, () -> stranger.timeline().equals(gateway.timeline()));
+  }
+
+  @Test
+  void aGatewayThatLosesItsDiskGetsBackAllThatThePhoneStillHolds() {
+    talkBeside(gateway);
+    Set<EventId> left = stranger.held();
+
+    gateway.restartWith(new MemoryStore());
+
+    venue.within(5 * MINUTE, () -> gateway.held().containsAll(left));
+  }
+
+  @ParameterizedTest(name = "an old copy: {0}")
+  @ValueSource(booleans = {false, true})
+  void aStoreFromBeforeAnEvictionIsKnownToBeOldThoughItHoldsMore(boolean isPutBack) {
+    venue.meet(stranger, gateway);
+    MemoryStore copy;
+    int count;
+    do {
+      copy = stranger.disk.copy();
+      count = stranger.held().size();
+      Passerby.chatterTo(stranger, venue);
+      venue.pass(1_000);
+    } while (stranger.held().size() > count);
+
+    stranger.restartWith(isPutBack ? copy : stranger.disk.copy());
+
+    assertThat(stranger.takesItsStoreForOld()).isEqualTo(isPutBack);
+  }
+
+  private void follow(boolean follows) {
+    stranger.tell(
+        replica ->
+            replica.follow(
+                stranger.device.user(),
+                venue.creation.id(),
+                follows,
+                refusal -> assertThat(refusal).isNull()));
+  }
+
+  private List<EventId> watchArrivals() {
+    List<EventId> fetched = new ArrayList<>();
+    stranger
+        .replica()
+        .listen(
+            new Listener() {
+              @Override
+              public void stored(List<Arrival> arrivals, long tookMillis) {
+                arrivals.forEach(each -> fetched.add(each.event().id()));
+              }
+            });
+    return fetched;
+  }
+
+  /** Thirty people come by in turn. */
+  private List<Event> talkBeside(Peer holder) {
+    List<Event> talk = new ArrayList<>();
+    venue.air.hall(holder, stranger);
+    for (int i = 0; i < 30; i++) {
+      List<Event> said = Passerby.chatter(venue);
+      said.forEach(holder::publish);
+      talk.addAll(said);
+    }
+    venue.pass(5 * MINUTE);
+    return talk;
+  }
+
+  private static Peer withLittleSpace(Peer peer) {
+    peer.space = SPACE;
+    peer.restart();
+    return peer;
+  }
+}
