@@ -92,7 +92,8 @@ public final class Replica {
     this.clock = clock;
     archive = new Archive(device, store, marks, notary, clock);
     MissingTexts missingTexts = new MissingTexts(archive, clock, hints -> sync().askFor(hints));
-    Holdings holdings = new StoredHoldings(archive, missingTexts);
+    Departures departures = new Departures(archive, clock, () -> sync().ownRoomsChanged());
+    Holdings holdings = new StoredHoldings(archive, missingTexts, departures);
     sync = new Sync(device, holdings, notary, random, clock.steadyMillis());
     sync.setPower(usualPower(device));
     archive.time.shareThrough(sync);
@@ -116,7 +117,7 @@ public final class Replica {
     eraser = new Eraser(archive, device.id(), missingTexts, clock);
     ending = new Ending(archive, device, clock);
     addDuties();
-    duties.addAll(List.of(eraser, missingTexts, ending));
+    duties.addAll(List.of(eraser, missingTexts, ending, departures));
     for (OwnEvent own : deliveries.load()) track(own);
   }
 

@@ -75,19 +75,27 @@ class EvictionTest {
     venue.within((throughAnother ? 60 : 5) * MINUTE, () -> gateway.shows(note));
   }
 
-  @Test
-  void aRoomThatIsLeftAndJoinedAgainIsWholeThoughMuchWasEvictedMeanwhile() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRoomThatIsLeftIsNoLongerFetchedAndIsWholeWhenItIsJoinedAgain(boolean restarts) {
+    Set<Peer> hall = venue.air.hall(gateway, stranger);
+    talkAt(gateway);
     stranger.act(new Action.Join());
+    venue.pass(3 * MINUTE);
     Event mine = stranger.post("Mine");
     stranger.act(new Action.Leave());
-    talkBeside(gateway);
-    stranger.restart();
-    venue.pass(MINUTE);
+    venue.pass(61 * MINUTE);
+    if (restarts) stranger.restart();
+    hall.clear();
+    talkAt(gateway);
+    venue.air.hall(gateway, stranger);
+    venue.pass(20 * MINUTE);
+    assertThat(stranger.timeline()).hasSize(301);
 
     stranger.act(new Action.Join());
 
     venue.within(3 * MINUTE, () -> stranger.timeline().equals(gateway.timeline()));
-    assertThat(stranger.timeline()).hasSize(301).contains(mine);
+    assertThat(stranger.timeline()).hasSize(601).contains(mine);
   }
 
   @Test
@@ -158,10 +166,14 @@ class EvictionTest {
     return fetched;
   }
 
-  /** Thirty people come by in turn. */
   private List<Event> talkBeside(Peer holder) {
-    List<Event> talk = new ArrayList<>();
     venue.air.hall(holder, stranger);
+    return talkAt(holder);
+  }
+
+  /** Thirty people come by in turn. */
+  private List<Event> talkAt(Peer holder) {
+    List<Event> talk = new ArrayList<>();
     for (int i = 0; i < 30; i++) {
       List<Event> said = Passerby.chatter(venue);
       said.forEach(holder::publish);
