@@ -1,5 +1,8 @@
 package harbor.node;
 
+import harbor.room.event.Kind;
+import harbor.node.store.OwnEvent;
+import harbor.node.store.Delivery;
 import harbor.node.store.StorageException;
 import harbor.room.Change;
 import harbor.room.event.EventId;
@@ -47,12 +50,39 @@ public final class Readers {
     listeners.add(listener);
   }
 
-  void forEachListener(Consumer<Listener> action) {
-    listeners.forEach(action);
+  /** Tells the listeners of a group that is committed. */
+  void announce(Group group, long tookMillis) {
+    if (!group.stored.isEmpty())
+      listeners.forEach(each -> run(() -> each.stored(group.stored, tookMillis)));
+    if (group.stored.stream().anyMatch(each -> each.event().kind() == Kind.REVOCATION))
+      listeners.forEach(each -> run(each::revoked));
+    for (EventId id : group.erased)
+      listeners.forEach(each -> run(() -> each.erased(id)));
+    if (group.placed.isEmpty()
+        && group.deliveries.isEmpty()
+        && group.gaps.isEmpty()
+        && group.followers.isEmpty()
+        && group.resets.isEmpty()
+        && !group.changesWhatIsVoid()) return;
+    listeners.forEach(listener -> tell(listener, group));
+  }
+
+  /** Each call stands alone, so that one bad event does not hide the rest of its group. */
+  private void tell(Listener listener, Group group) {
+    group.placed.forEach(placed -> run(() -> listener.placed(placed)));
+    group.changes.forEach(change -> tell(listener, change));
+    group.resets.forEach(room -> run(() -> listener.reset(room)));
+    group.gaps.forEach(room -> run(() -> listener.gapChanged(room)));
+    group.followers.forEach(user -> run(() -> listener.followed(user)));
+    for (OwnEvent own : group.deliveries) {
+      if (own.delivery() != Delivery.ONLY_ON_THIS_DEVICE)
+        run(() -> listener.delivered(own.id(), own.delivery()));
+    }
+    run(listener::settled);
   }
 
   /** A listener that has missed a change may hold something stale, so it reads the room again. */
-  void tell(Listener listener, Change change) {
+  private void tell(Listener listener, Change change) {
     EventId room = change.placed().room();
     if (!run(() -> listener.changed(change)) && !room.equals(EventId.VENUE))
       run(() -> listener.reset(room));

@@ -433,33 +433,7 @@ public final class Replica {
     readiness.note(group);
     readers.run(beforeAnswers);
     group.answers.forEach(readers::run);
-    if (!group.stored.isEmpty())
-      readers.forEachListener(each -> readers.run(() -> each.stored(group.stored, tookMillis)));
-    if (group.stored.stream().anyMatch(each -> each.event().kind() == Kind.REVOCATION))
-      readers.forEachListener(each -> readers.run(each::revoked));
-    for (EventId id : group.erased)
-      readers.forEachListener(each -> readers.run(() -> each.erased(id)));
-    if (group.placed.isEmpty()
-        && group.deliveries.isEmpty()
-        && group.gaps.isEmpty()
-        && group.followers.isEmpty()
-        && group.resets.isEmpty()
-        && !group.changesWhatIsVoid()) return;
-    readers.forEachListener(listener -> tell(listener, group));
-  }
-
-  /** Each call stands alone, so that one bad event does not hide the rest of its group. */
-  private void tell(Listener listener, Group group) {
-    group.placed.forEach(placed -> readers.run(() -> listener.placed(placed)));
-    group.changes.forEach(change -> readers.tell(listener, change));
-    group.resets.forEach(room -> readers.run(() -> listener.reset(room)));
-    group.gaps.forEach(room -> readers.run(() -> listener.gapChanged(room)));
-    group.followers.forEach(user -> readers.run(() -> listener.followed(user)));
-    for (OwnEvent own : group.deliveries) {
-      if (own.delivery() != Delivery.ONLY_ON_THIS_DEVICE)
-        readers.run(() -> listener.delivered(own.id(), own.delivery()));
-    }
-    readers.run(listener::settled);
+    readers.announce(group, tookMillis);
   }
 
   /** What came from others is simply dropped: it was not acknowledged, and will be found again. */
