@@ -29,6 +29,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [One shared tree](shared-tree.md)
 - [One queue for each radio](one-queue.md)
 - [Small frames, and a wire that can grow](small-frames.md)
+- [Why a rush collapsed](why-a-rush-collapsed.md), with [`backfill-yields.patch`](backfill-yields.patch)
 
 ## Catching up
 
@@ -49,7 +50,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 ## Carrying for others
 
 - [Bounded carrying](bounded-carrying.md)
-- [Ferries](ferries.md)
+- [Ferries](ferries.md), with [`ferries.patch`](ferries.patch)
 - [The home server's receipts](home-receipts.md)
 
 ## Links
