@@ -172,3 +172,38 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Members first, where a copy for everyone does not fit](members-first.md)
 - [Pacing connections that share a channel](connection-pacing.md)
 - [A backlog on a thin channel, with pockets](thin-channel-with-pockets.md)
+
+## Classes that were renamed
+
+Older entries use the earlier names.
+
+| Package | Was, and is |
+| --- | --- |
+| `sync` | Bearings, `GatewayRoute`; BroadcastStation, `BroadcastHandler`; UnicastStation, `UnicastHandler`; Station, `LaneHandler`; Census, `NeighbourCounter`; Gatherer, `EventReceiver`; Intake, `ArrivalQueue`; Outlook, `Reachability`; Reception, `FrameDispatcher` |
+| `sync.coding` | Assembler, `Reassembler`; Beads, `PieceVerifier`; Recorder, `WindowEncoder`; Transcript, `WindowDecoder`; Tape, `CodingWindow`; Names, `NameIndex`; Cells, `CellSet` |
+| `sync.custody` | Claimant, `ReceiptRequester`; Porter, `CargoForwarder`; Recall, `OwnEventQuery`; Reminder, `OwnEventResponder`; Seals, `PairwiseMac` |
+| `sync.fetch` | Deputies, `CatchUpDelegation`; Following, `RepairSession`; Listener, `RepairReceiver`; Need, `MissingEvent`; Order, `RequestedEvent`; Server, `FetchServer` |
+| `sync.frame` | Scramble, `SplitMix`; Finding, `SearchHit`; Fields, `FieldCodec`; Traffic, `TrafficClass` |
+| `sync.held` | Ages, `EventAges`; Local, `SyncContext`; Proofs, `OverdraftProofs`; Rates, `AuthorRates`; Spurned, `RefusedIds` |
+| `sync.lane` | Budgets, `AnswerBudgets`; Distance, `MinRoundTrip`; Doubt, `FalseIdBackoff`; History, `SliceHistory`; Ledger, `HintLog`; Outbox, `ItemQueue`; Overrun, `OverrunDetector`; Rota, `SlotScheduler`; Standing, `PeerSyncState`; Congestion, `CongestionEstimator`; Crowd, `NeighbourTable` |
+| `sync.mesh` | Airing, `AirPlanner`; Ascent, `UpstreamLog`; Feed, `TreeForwarder`; Partner, `MeshPeer`; Tie, `TreePeer`; Usefulness, `NoveltyRate` |
+| `sync.parcel` | Courier, `FecSender`; Parcel, `FecBlock`; Unpacker, `FecReceiver`; Wrapping, `FecPayload` |
+| `sync.pull` | Canvass, `ForwardedQuery`; Errand, `SingleQueryRound`; Fetch, `FetchJob`; Host, `PullContext`; Scout, `SourceDiscovery`; Supply, `RequestPipeline`; Window, `RequestWindow`; Lookup, `QueryEvaluator`; Queries, `PendingQueries`; Introductions, `MemberSync` |
+| `sync.reconcile` | Appetites, `ReconciliationPolicy`; Shortfall, `KnownGaps`; Stalemates, `DifferenceBackoff`; Stocktake, `InitialSyncCheck`; Turn, `SweepSuppression` |
+| `sync.relay` | Cell, `BroadcastRelay`; Border, `BorderRelay`; Speaker, `HubRecord`; Term, `HubTerm`; Unserved, `UncoveredNeighbours`; Unspoken, `UnacknowledgedEvents`; Overflow, `OverflowPolicy`; Forwarding, `ForwardingPolicy` |
+| `sync.time` | Fading, `DecayingCounter`; Latest, `BoundedMap`; Spell, `CatchUpPeriod` |
+| `room.graph` | Recent, `LruCache` |
+| `room.state` | Flips, `VerdictDiff` |
+| `room` | Folding, `TextFolding`; Bodies, `BodyBuilder`; Chains, `ChainTips` |
+| `room.seal` | Grants, `KeyGrants` |
+| `node` | Chore, `UnsignedWrite`; Duty, `BackgroundWriter`; Contact, `ContactTracker`; Filling, `GapFill`; Founding, `RoomCreation`; Leftovers, `UnfilledGaps`; Underway, `UndeliveredCounts`; Ending, `StoreWiper`; Archive, `StoredHistory` |
+| `node.link` | Muzzle, `LeaseFence` |
+| `node.link.bluetooth` | Latest, `PhoneTable`; Matchmaker, `PeerSelector`; Unframer, `Deframer` |
+| `node.link.internet` | Crowd, `ConnectionTable`; Lobby, `HandshakeQueue`; Lookup, `DnsLookup`; Silence, `IdleTimeout`; Turnstile, `HandshakeLimiter` |
+| `node.link.lan` | Earshot, `MulticastReachability`; Seeker, `AddressSelector`; Search, `SubnetScan`; Shortlist, `GatewaySelector` |
+| `node.monitor` | Trail, `TimeSeries`; Roster, `ServerRoster` |
+| `node.postgres` | Term, `PostgresStoreLease` |
+| `node.store` | Tenure, `StoreLease`; Witness, `CommitMarker`; WitnessedDatabase, `CommitMarkingDatabase` |
+| `matrix.feed` | Bookmark, `SyncCursor`; Edition, `EncodedCommit`; Readings, `TimelineReloads`; Restatements, `StateResender`; Waiters, `LongPolls`; Audience, `SubscriberIndex` |
+| `matrix.http` | Outflow, `ResponseStream`; Backlog, `BufferBudget` |
+| `matrix.session` | Reception, `BadgeSignIn`; Attendance, `ActiveUsers` |

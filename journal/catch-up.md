@@ -63,7 +63,7 @@ the recall. Renewing it at every gap was rejected: nobody answers a hub that lac
 ## A damaged answer to recall
 
 In the audit's seed 8104 a phone that was only restarted refused lawful posts until 13 s after its start. That is how long `Recall` believes a name whose event does not come.
-Frames are not recorded, so the source of that name cannot be proved. `RecallTest` shows that damage is enough. It flips each bit of a real exchange on a unicast link, as that phone's was:
+Frames are not recorded, so the source of that name cannot be proved. `OwnEventQueryTest` shows that damage is enough. It flips each bit of a real exchange on a unicast link, as that phone's was:
 
 | One flipped bit in | Before | Now |
 | --- | --- | --- |

@@ -58,7 +58,7 @@ Most late pairs are pockets, or messages of walkers: a break takes 4 s to notice
 
 - `overnight` misses its 25 s for the newest talk, with 28 to 33. `congress-wing` has a Bluetooth p90 of 0.8 s, but one room is 88% in time, and the last latecomer takes 111 s.
 - Stands are not signed. In a crowd with quick connections, a false root can stop the broadcasts, and a busy room must then fit into the tree. That is unmeasured.
-- No scenario has a busy room beside small ones for long, so that plan is tested only by `AiringTest` and two cases of `BusyVenueTest`.
+- No scenario has a busy room beside small ones for long, so that plan is tested only by `AirPlannerTest` and two cases of `BusyVenueTest`.
 
 | What could go next | Lines | What must be true first |
 | --- | --- | --- |

@@ -31,11 +31,11 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K8](k8-neighbours-are-forgotten.md) | Without multicast, a phone that steps out while the gateway is down never finds its neighbours again | fixed | `NeighbourhoodTest.aPhoneThatStepsOutWhileTheGatewayIsDownFindsItsNeighboursAgain` and the three after it; `FuzzTest.whatOnceFailed` (`garbage-stalls-a-refusal`) | Protocol: two new packets, `PROBE` and `HERE`; while no gateway serves and no multicast is heard, a node sends about 8 bytes a second, and slowly scans the subnet that holds its gateway's address |
 | [K9](k9-fuzzer-extras.md) | The fuzzer's extras were in no test, and four known seeds failed with them | **partly fixed** | `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`, `LosslessConnectionTest`, `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`; expected to fail: `ExtrasTest.aFloorWithWalkersAndPocketsFallsQuiet`, `ExtrasTest.aCrowdOnAThinChannelGetsALargeBacklogWithinTenMinutes` | One unsynced write to `keys/order` for each commit that stores an event. An event that a busy peer had no room for is sent to it again after up to a minute, where it was 10 s |
 | [K10](k10-false-time-stamps.md) | A stranger's false time stamps could slow all of a radio's connections to a crawl | fixed | `RateControllerTest` | See [one queue](../one-queue.md) |
-| [K10](k10-forged-beacons.md) | A stranger's trickle of forged frames could keep two groups of phones apart, or unseat a hub | fixed | `BlockadeTest`, `ForgedBeaconTest.soItDoesThoughAStrangerSaysInTheLeafsNameThatTheyAreOne`, `SpeakerTest.aForgedCountThatCreepsAheadDoesNotMakeAHubSeemBadlyHeard` | Up to five more beacons from a leaf through which old events have reached its hub, and a digest in the rare beacons of leaves that hear another hub's leaves; no change of format |
+| [K10](k10-forged-beacons.md) | A stranger's trickle of forged frames could keep two groups of phones apart, or unseat a hub | fixed | `BlockadeTest`, `ForgedBeaconTest.soItDoesThoughAStrangerSaysInTheLeafsNameThatTheyAreOne`, `HubRecordTest.aForgedCountThatCreepsAheadDoesNotMakeAHubSeemBadlyHeard` | Up to five more beacons from a leaf through which old events have reached its hub, and a digest in the rare beacons of leaves that hear another hub's leaves; no change of format |
 | [K10](k10-other-admitted-limits.md) | The documents admitted faults that the code did not mend | fixed | those of the entries below | See the entries below |
 | [K10](k10-stolen-token-outlasts-a-logout.md) | A hosted device's stolen token outlasted a logout | fixed | `HostingTest.aLogoutEndsThePasswordThatItsTokenDrewAndTheSessionsOfThatPassword`, `HostingTest.aStockClientsTokenDrawsNoPasswordAndItsLogoutEndsNothingElse` | Signing out of an app whose key the host keeps also signs out the stock clients whose password it drew; the notes of sessions and passwords gain a field |
-| [K10](k10-stores-and-leases.md) | A stuck holder kept the lease, a damaged store kept its unsent messages, a room could be half made, and damage to the log's end could go unnoticed | fixed | `LeaseTest.aHolderWhoseNodeIsStuckHandsTheLeaseOn`, `SalvageTest`, `BackupIT.messagesThatNeverLeftADamagedStoreAreGotOutOfIt`, `RoomsTest.norIsOneWhoseDiskFillsUpAsItIsMade`, `WitnessTest.theWitnessOfACommitIsOnTheDiskBeforeTheCommitIsConfirmed`, `RoomsTest.norIsOneAmongWhoseEventsTheAllowanceEnds`, `BrowserKeyTest.aRoomWhoseMakingIsInterruptedIsNotLeftWithoutItsName`, `aRoomThatTheAllowanceHasNoRoomForIsNotMadeInPart`, `roaming.test.ts`: "a room whose host fails before its name is signed…" | Each commit to SQLite takes two syncs instead of one; a home server whose thread is busy with one thing for 30 s steps down |
-| [K11](k11-tests-pass-by-their-seed.md) | Some simulated tests passed on their own seed and failed on others | fixed | `WalkingTest.soItDoesOnOtherSeeds`, `HallsTest.soItIsOnOtherSeeds`, `StrangerTest.theLastEventsAreSmearedWhateverTheSeed`, `SpeakerTest.aHubThatHasBeenAwayIsClearAsSoonAsItIsBack`, `WalkingTest.soItDoesWhereBothRoomsBeginWithOneHubInTheDoorway` | In a crowd of up to 45, a room that is served from a doorway elects a hub of its own; no change of format |
+| [K10](k10-stores-and-leases.md) | A stuck holder kept the lease, a damaged store kept its unsent messages, a room could be half made, and damage to the log's end could go unnoticed | fixed | `LeaseTest.aHolderWhoseNodeIsStuckHandsTheLeaseOn`, `SalvageTest`, `BackupIT.messagesThatNeverLeftADamagedStoreAreGotOutOfIt`, `RoomsTest.norIsOneWhoseDiskFillsUpAsItIsMade`, `CommitMarkerTest.theWitnessOfACommitIsOnTheDiskBeforeTheCommitIsConfirmed`, `RoomsTest.norIsOneAmongWhoseEventsTheAllowanceEnds`, `BrowserKeyTest.aRoomWhoseMakingIsInterruptedIsNotLeftWithoutItsName`, `aRoomThatTheAllowanceHasNoRoomForIsNotMadeInPart`, `roaming.test.ts`: "a room whose host fails before its name is signed…" | Each commit to SQLite takes two syncs instead of one; a home server whose thread is busy with one thing for 30 s steps down |
+| [K11](k11-tests-pass-by-their-seed.md) | Some simulated tests passed on their own seed and failed on others | fixed | `WalkingTest.soItDoesOnOtherSeeds`, `HallsTest.soItIsOnOtherSeeds`, `StrangerTest.theLastEventsAreSmearedWhateverTheSeed`, `HubRecordTest.aHubThatHasBeenAwayIsClearAsSoonAsItIsBack`, `WalkingTest.soItDoesWhereBothRoomsBeginWithOneHubInTheDoorway` | In a crowd of up to 45, a room that is served from a doorway elects a hub of its own; no change of format |
 | [K12](k12-membership-promise-was-widened.md) | The model's promise that an accepted act is a member's had been widened to pass a story | fixed | `Promises.isByAMember` in `ConvergenceTest` | None measured |
 | [K12](k12-tests-were-loosened.md) | Several tests had been loosened, and one of them hid that a narrow channel misses the 10 s promise | fixed | `CrowdTest`, `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`, `FuzzTest.whatOnceFailed`, `BasinTest.nineInTenOfEveryRoomsMessagesComeInTimeWhateverTheSeed` | None measured |
 | [K13](k13-tests-on-the-wall-clock.md) | Some tests depended on the wall clock or on chance, and could fail a sound build | **partly fixed** | `OtherHubTest`, `MirrorTest`, `ProcessesIT`; none that is expected to fail, since what is left fails only now and then | None measured |
@@ -53,7 +53,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K30](k30-moving-test-races-two-messages.md) | `MovingIT` could fail by a race between two of its messages | fixed | `MovingIT.aBanWaitsForTheMessagesThatTheModeratorHasSeen` | None |
 | [M1](m1-headers-exhaust-memory.md) | A stranger killed the home server with 42 MiB of empty headers | fixed | `HttpLimitsTest.headersAndTrailersAreBoundedInNumber`, `BoundedBodyTest` | A request may have 64 headers, and 64 of its query parameters are read; a connection is read 8 KiB at a time |
 | [M3](m3-push-rules-hold-the-node.md) | One sync with lawful push rules froze a host for 85 s | fixed | `RequestCostTest.roomsThatAreCostlyToCountTakeATurnOfTheNodeEachAndAreAllCounted` | A sync that counts many rooms takes several turns of the node; with over four rooms, a filtered timeline looks less far back in one sync |
-| [M4](m4-combining-marks.md) | Messages of combining marks made every search freeze the node | fixed | `FoldingTest`, `SearchTest.stepsThatEndEarlyAmongLongMessagesSkipNone` | None measured |
+| [M4](m4-combining-marks.md) | Messages of combining marks made every search freeze the node | fixed | `TextFoldingTest`, `SearchTest.stepsThatEndEarlyAmongLongMessagesSkipNone` | None measured |
 | [M5](m5-refused-requests-leak.md) | Refused requests filled a host's memory | fixed | `RequestCostTest.aRefusedRequestForAnUnknownRoomLeavesNothingBehind`, `RequestCostTest.creationsThatAreNeverStoredAreForgotten` | None measured |
 | [M6](m6-search-answer-too-large.md) | One search's answer could be 157 MB, and killed a phone | fixed | `SearchTest.resultsAndTheirContextsShareOnePageAndNoneIsLost` | A page of long results has fewer of them |
 | [M7](m7-one-address.md) | Behind one NAT the home server turned away a quarter of the venue, and one stranger could lock out all of it | fixed | `HttpLimitsTest.aWholeVenueFitsBehindOneAddressAndSilentConnectionsDoNotShutItOut`, `HostingTest.aStrangerAtTheSameAddressCannotUseUpAnyonesSignIns` | A stranger can keep one more thread busy with signature checks |
@@ -273,7 +273,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [X5](x5-false-counts-mute-guests.md) | One false count every 100 s silenced a restarted gateway's hosted guests for ten minutes | fixed | `BoundedWaitTest.norDoAStrangersFalseCounts` | None measured |
 | [X20](x20-thin-wifi-collapses.md) | Thirty phones that shared 16 kbit/s of Wi-Fi without multicast filled it with upkeep, and messages never arrived | fixed | `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown`, `thoseThirtyPhonesSettleDownAfterTheirGatewayWasAway` | Where a round trip on Wi-Fi takes over 4 s, a small frame may wait for half of one, and a loss is repaired later; for ten minutes after a slow answer, a phone without a gateway keeps two peers instead of four, and finds them more slowly |
 | [X30](x30-small-delay-starves-carried-rooms.md) | A little jitter, or a slightly longer path, starved the rooms that phones only carry for ten minutes or more | **partly open again** | expected to fail: `RateControllerTest.aDelayJustAboveTheAimDoesNotStarveBackfill` | See [one queue](../one-queue.md) |
-| [X31](x31-old-pushes-are-sent-again.md) | Two phones that lost sight of each other on Wi-Fi sent each other events of long ago again | fixed | `PartnerTest.aPushOfLongAgoIsNotSentAgainToAPeerThatHasForgottenItsNumber` | None measured |
+| [X31](x31-old-pushes-are-sent-again.md) | Two phones that lost sight of each other on Wi-Fi sent each other events of long ago again | fixed | `MeshPeerTest.aPushOfLongAgoIsNotSentAgainToAPeerThatHasForgottenItsNumber` | None measured |
 | [X32](x32-slow-phones-all-become-hubs.md) | Phones that were short of processor time all became hubs, and kept each other too busy to recover | fixed | `OverrunTest`, `LinkQueueTest.itTellsOnceThatItHasDroppedFrames` | For 20 s after it has kept dropping broadcasts unread, a node takes no office, gives way to a hub of a greater name, and as a leaf may wait 20 s to send |
 | [X40](x40-made-up-crowd-outlasts-its-forger.md) | A made-up crowd keeps two rooms apart for minutes after its forger has stopped | fixed | `BlockadeTest.twoRoomsThatTouchThroughSilentLeavesAgreeSoonAfterACrowdWasMadeUp`, `soTheyDoIfOnlyThoseTwoLeavesHeardItsForger` | A leaf that forgets true names by mistake sends more beacons until it has heard them again; by reckoning, forged repeats can make a crowd of 300 send three or four times its budget of beacons; no change of format |
 | [X41](x41-two-venues-keep-each-other-catching-up.md) | Two venues on one Wi-Fi whose keys begin alike kept each other catching up | fixed | `OtherVenuesTest` | A new kind of packet on the local network, which older builds ignore. Only beside such a venue: a roll call every few seconds, and a beacon from each talking node every 5 s at most. A forger of addresses can cost a node its multicast to another for about two minutes at a time |
@@ -298,7 +298,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y62](y62-requests-go-to-those-who-have-left.md) | A phone went on asking a neighbour that was out of range for a message that its own hub held | fixed | `LostSourceTest` | While those who named an event are silent, every second request goes to a node that may not hold it |
 | [Y70](y70-slow-clocks-talk-taken-for-catch-up.md) | In a dense crowd, all that a phone with a slow clock said travelled as catch-up | fixed | `CrowdedConnectionTest.talkIsNotOldBecauseItsAuthorsWallClockIsSlow`, `CrowdedConnectionTest.norIsItInARoomWhoseOrderClockIsAhead` | None measured |
 | [Y71](y71-second-gateway-repeats-the-hub.md) | A hall's second gateway broadcast what the first was broadcasting anyway | fixed | `BusyVenueTest.aSecondGatewayInAHallDoesNotDoubleItsBroadcasts`, on four seeds | None measured |
-| [Y72](y72-end-of-a-catch-up-is-late.md) | The last few events of a long catch-up came seconds late, and held up all the others | fixed | `HallsTest.aLongCatchUpIsSharedAmongTheRadiosThatHaveIt`, `soItIsOnOtherSeeds`, `CourierTest`, `LeftoverTest` | For 15 s after a parcel, a hub broadcasts three copies instead of two of a short event that it volunteers outside any parcel |
+| [Y72](y72-end-of-a-catch-up-is-late.md) | The last few events of a long catch-up came seconds late, and held up all the others | fixed | `HallsTest.aLongCatchUpIsSharedAmongTheRadiosThatHaveIt`, `soItIsOnOtherSeeds`, `FecSenderTest`, `LeftoverTest` | For 15 s after a parcel, a hub broadcasts three copies instead of two of a short event that it volunteers outside any parcel |
 | [Y73](y73-small-crowd-misses-the-last-names.md) | In a crowd under ten, a phone that missed the end of the talk did not ask for it | fixed | `RestingStreamTest`, `HallsTest.soItIsOnOtherSeeds` | None measured |
 | [Y74](y74-child-leaves-a-slow-feed.md) | A phone left its feeder in the middle of a slow backlog, and caught up a minute later | fixed | `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`, on two seeds | After a backlog, talk takes the long way round for up to 20 s more |
 | [Y75](y75-free-air-of-one-peer-hides-a-queue.md) | A phone with peers in two places overran the channel in the fuller one | **partly fixed** | `BasinTest` | See [one queue](../one-queue.md) |

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** the outside review that made the list of bugs
-- **Test:** `BlockadeTest`, `ForgedBeaconTest.soItDoesThoughAStrangerSaysInTheLeafsNameThatTheyAreOne`, `SpeakerTest.aForgedCountThatCreepsAheadDoesNotMakeAHubSeemBadlyHeard`
+- **Test:** `BlockadeTest`, `ForgedBeaconTest.soItDoesThoughAStrangerSaysInTheLeafsNameThatTheyAreOne`, `HubRecordTest.aForgedCountThatCreepsAheadDoesNotMakeAHubSeemBadlyHeard`
 - **Cost:** up to five more beacons from a leaf through which old events have reached its hub, and a digest in the rare beacons of leaves that hear another hub's leaves; no change of format
 
 **How it showed.** [SECURITY.md](../../SECURITY.md#forged-beacons) admitted it from a reading of the code. `Blockade` now runs an attack of two frames a second for five minutes on twelve phones, while they talk and three of them restart, lose a disk or pause.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** the outside review that made the list of bugs
-- **Test:** `LeaseTest.aHolderWhoseNodeIsStuckHandsTheLeaseOn`, `SalvageTest`, `BackupIT.messagesThatNeverLeftADamagedStoreAreGotOutOfIt`, `RoomsTest.norIsOneWhoseDiskFillsUpAsItIsMade`, `WitnessTest.theWitnessOfACommitIsOnTheDiskBeforeTheCommitIsConfirmed`, `RoomsTest.norIsOneAmongWhoseEventsTheAllowanceEnds`, `BrowserKeyTest.aRoomWhoseMakingIsInterruptedIsNotLeftWithoutItsName`, `aRoomThatTheAllowanceHasNoRoomForIsNotMadeInPart`, `roaming.test.ts`: "a room whose host fails before its name is signed…"
+- **Test:** `LeaseTest.aHolderWhoseNodeIsStuckHandsTheLeaseOn`, `SalvageTest`, `BackupIT.messagesThatNeverLeftADamagedStoreAreGotOutOfIt`, `RoomsTest.norIsOneWhoseDiskFillsUpAsItIsMade`, `CommitMarkerTest.theWitnessOfACommitIsOnTheDiskBeforeTheCommitIsConfirmed`, `RoomsTest.norIsOneAmongWhoseEventsTheAllowanceEnds`, `BrowserKeyTest.aRoomWhoseMakingIsInterruptedIsNotLeftWithoutItsName`, `aRoomThatTheAllowanceHasNoRoomForIsNotMadeInPart`, `roaming.test.ts`: "a room whose host fails before its name is signed…"
 - **Cost:** each commit to SQLite takes two syncs instead of one; a home server whose thread is busy with one thing for 30 s steps down
 
 **How it showed.** The documents admitted all four. None had a reproduction.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** the outside review that made the list of bugs
-- **Test:** `WalkingTest.soItDoesOnOtherSeeds`, `HallsTest.soItIsOnOtherSeeds`, `StrangerTest.theLastEventsAreSmearedWhateverTheSeed`, `SpeakerTest.aHubThatHasBeenAwayIsClearAsSoonAsItIsBack`; expected to fail: `WalkingTest.soItDoesWhereBothRoomsBeginWithOneHubInTheDoorway`
+- **Test:** `WalkingTest.soItDoesOnOtherSeeds`, `HallsTest.soItIsOnOtherSeeds`, `StrangerTest.theLastEventsAreSmearedWhateverTheSeed`, `HubRecordTest.aHubThatHasBeenAwayIsClearAsSoonAsItIsBack`; expected to fail: `WalkingTest.soItDoesWhereBothRoomsBeginWithOneHubInTheDoorway`
 - **Cost:** in a crowd of up to 45, a room that is served from a doorway elects a hub of its own; no change of format
 - **Known issue:** Where two rooms' only relay stands in the doorway and walks off, and the next does so half a minute later, over a tenth of the messages can take more than 10 s. It happened on 1 of 100 seeds. Nothing is lost.
 
@@ -27,7 +27,7 @@ Deputies take turns, and the hub takes one too. The attacker smears an event of 
 | `smear` | 2 of 8 seeds had no strike | all of 12 have |
 
 On seed 41 one hub in the doorway serves both rooms, and nothing tells it so. It is missed 17 s after it has left, and its successor leaves 4 s after its election. Not counting on a hub that has given notice was tried, and did not help.
-Unanswered claims for receipts now count towards missing a hub, for half of the evidence (`SpeakerTest`). That took the worst p90s of 100 seeds from 17.4 and 10.0 s to 11.6 and 8.9 s, so seed 41 still misses.
+Unanswered claims for receipts now count towards missing a hub, for half of the evidence (`HubRecordTest`). That took the worst p90s of 100 seeds from 17.4 and 10.0 s to 11.6 and 8.9 s, so seed 41 still misses.
 Missing the hub after three events alone did no better. Four in ten messages of that seed's first ten seconds are late too, though the hub is still there.
 Sending events twice, as was tried for [K21](k21-long-rows-miss-ten-seconds.md), did not help seed 41, which now takes 15 s.
 Left to try: have such a hub learn sooner that its leaves do not hear each other.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** the outside review that made the list of bugs
-- **Test:** `FoldingTest`, `SearchTest.stepsThatEndEarlyAmongLongMessagesSkipNone`
+- **Test:** `TextFoldingTest`, `SearchTest.stepsThatEndEarlyAmongLongMessagesSkipNone`
 - **Cost:** none measured
 
 **How it showed.** After 256 messages of accents in the wrong order, any search held the node's thread for 5 s.

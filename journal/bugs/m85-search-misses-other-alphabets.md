@@ -9,4 +9,4 @@
 
 **Cause.** Letters were lowered, which is not case folding. Only the accents of Latin, Greek and Cyrillic were dropped, and only ASCII spaces counted.
 
-**Fix.** Each letter is folded through its capital, `ß` becomes `ss`, strokes and the vowel signs of Arabic and Hebrew are dropped, and any space parts words. `FoldingTest` had used Hebrew signs as marks that are kept, and now uses Thai ones. The tester's script passes.
+**Fix.** Each letter is folded through its capital, `ß` becomes `ss`, strokes and the vowel signs of Arabic and Hebrew are dropped, and any space parts words. `TextFoldingTest` had used Hebrew signs as marks that are kept, and now uses Thai ones. The tester's script passes.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** the project's fuzzer, run by a developer
-- **Test:** `PartnerTest.aPushOfLongAgoIsNotSentAgainToAPeerThatHasForgottenItsNumber`
+- **Test:** `MeshPeerTest.aPushOfLongAgoIsNotSentAgainToAPeerThatHasForgottenItsNumber`
 - **Cost:** none measured
 
 **How it showed.** In seed 70 of `lab fuzz`, a run of losses parted two peers five minutes after the last message. When they met again, 19 kB of events went over the idle channel, which broke the limit on idle traffic.

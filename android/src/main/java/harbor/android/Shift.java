@@ -4,7 +4,7 @@ import android.content.Context;
 import android.os.Handler;
 import android.os.Looper;
 import harbor.android.power.WakeLocks;
-import harbor.node.Ending;
+import harbor.node.StoreWiper;
 import harbor.sync.link.Power;
 import java.io.IOException;
 import java.util.concurrent.Executor;
@@ -47,7 +47,7 @@ final class Shift {
   }
 
   private void fail(Throwable cause) {
-    if (cause instanceof Ending.StoreEmptied) {
+    if (cause instanceof StoreWiper.StoreEmptied) {
       wakeLocks.inputArrived();
       report(new NodeState.Starting());
       return;

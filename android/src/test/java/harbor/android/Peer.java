@@ -5,7 +5,7 @@ import harbor.node.link.internet.HomeListener;
 import harbor.node.store.MemoryStore;
 import harbor.node.store.Space;
 import harbor.node.store.Store;
-import harbor.node.store.Tenure;
+import harbor.node.store.StoreLease;
 import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.identity.PrintedBadge;
@@ -20,8 +20,8 @@ final class Peer implements AutoCloseable {
 
   Peer(PrintedBadge badge) {
     Store store = new MemoryStore();
-    Tenure tenure =
-        new Tenure() {
+    StoreLease storeLease =
+        new StoreLease() {
           @Override
           public Store store() {
             return store;
@@ -39,7 +39,7 @@ final class Peer implements AutoCloseable {
         new Assembly(
             Device.enrol(badge, SigningKey.generate(new SecureRandom())),
             false,
-            tenure,
+            storeLease,
             Clock.SYSTEM);
   }
 

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import harbor.assembly.Assembly;
 import harbor.node.link.internet.HomeListener;
 import harbor.node.store.OnJdbc;
-import harbor.node.store.Tenure;
+import harbor.node.store.StoreLease;
 import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.identity.PrintedBadge;
@@ -150,8 +150,8 @@ class DesugaredIT {
   /** Not desugared, so the two kinds must agree on every byte and signature. */
   private InetSocketAddress startOrdinaryHome() throws Exception {
     Device device = Device.enrol(badge(1, Role.HOME), SigningKey.generate(random));
-    Tenure tenure = closedLater(new OnJdbc(folder.resolve("home.db")));
-    Assembly home = closedLater(new Assembly(device, false, tenure, Clock.SYSTEM));
+    StoreLease storeLease = closedLater(new OnJdbc(folder.resolve("home.db")));
+    Assembly home = closedLater(new Assembly(device, false, storeLease, Clock.SYSTEM));
     HomeListener listener =
         new HomeListener(home.network(), home.inbox(), device, new InetSocketAddress(LOOPBACK, 0));
     home.add(List.of(listener), listener::start);

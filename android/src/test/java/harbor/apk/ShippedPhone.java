@@ -4,7 +4,7 @@ import harbor.assembly.Assembly;
 import harbor.node.folder.OrderFile;
 import harbor.node.link.lan.LocalNetwork;
 import harbor.node.store.OnJdbc;
-import harbor.node.store.Tenure;
+import harbor.node.store.StoreLease;
 import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.identity.PrintedBadge;
@@ -25,7 +25,7 @@ import java.util.function.IntSupplier;
 public final class ShippedPhone implements IntSupplier, AutoCloseable {
   static final String TOKEN = "a token of sufficient length";
 
-  private final Tenure tenure;
+  private final StoreLease storeLease;
   private final Assembly assembly;
   private final int port;
 
@@ -38,9 +38,9 @@ public final class ShippedPhone implements IntSupplier, AutoCloseable {
       throws IOException {
     Device device =
         Device.enrol(PrintedBadge.parse(badge), SigningKey.generate(new SecureRandom()));
-    tenure = new OnJdbc(database);
+    storeLease = new OnJdbc(database);
     OrderFile marks = new OrderFile(database.resolveSibling(database.getFileName() + ".order"));
-    assembly = new Assembly(device, false, tenure, marks, Clock.SYSTEM);
+    assembly = new Assembly(device, false, storeLease, marks, Clock.SYSTEM);
     assembly.joinLocalNetwork(
         new LocalNetwork.Settings(
             Collections.singletonList("lo"), lanPort, peers, Collections.emptyList()));
@@ -58,6 +58,6 @@ public final class ShippedPhone implements IntSupplier, AutoCloseable {
   @Override
   public void close() {
     assembly.close();
-    tenure.close();
+    storeLease.close();
   }
 }

@@ -18,7 +18,7 @@ import harbor.node.link.lan.LocalNetwork;
 import harbor.node.media.Media;
 import harbor.node.monitor.Monitor;
 import harbor.node.siblings.Siblings;
-import harbor.node.store.Tenure;
+import harbor.node.store.StoreLease;
 import harbor.node.time.Clock;
 import harbor.node.time.OrderMarks;
 import harbor.room.event.Device;
@@ -60,7 +60,7 @@ public final class Assembly implements AutoCloseable {
   private static final int CLIENT_LOOPS_MAX = 8;
 
   private final Device device;
-  private final Tenure tenure;
+  private final StoreLease storeLease;
   private final Replica replica;
   private final Node node;
   private final Monitor monitor;
@@ -74,30 +74,31 @@ public final class Assembly implements AutoCloseable {
   private @Nullable Media media;
 
   /** For a node that is never started again: its order marks are kept in memory. */
-  public Assembly(Device device, boolean hasRunBefore, Tenure tenure, Clock clock) {
-    this(device, hasRunBefore, tenure, new OrderMarks(), clock);
+  public Assembly(Device device, boolean hasRunBefore, StoreLease storeLease, Clock clock) {
+    this(device, hasRunBefore, storeLease, new OrderMarks(), clock);
   }
 
   /**
    * @param hasRunBefore whether this device's key may have signed anything yet
    */
   public Assembly(
-      Device device, boolean hasRunBefore, Tenure tenure, OrderMarks marks, Clock clock) {
+      Device device, boolean hasRunBefore, StoreLease storeLease, OrderMarks marks, Clock clock) {
     this.device = device;
-    this.tenure = tenure;
+    this.storeLease = storeLease;
     Notary notary = Replica.usualPower(device) == Power.MAINS ? new PooledNotary() : Notary.PLAIN;
-    this.replica = new Replica(device, tenure.store(), marks, notary, clock, new SecureRandom());
+    this.replica =
+        new Replica(device, storeLease.store(), marks, notary, clock, new SecureRandom());
     replica.limitQueuesTo(Runtime.getRuntime().maxMemory() / 4);
     if (hasRunBefore) replica.hasRunBefore();
-    if (tenure.isUnbroken()) replica.takesOver();
+    if (storeLease.isUnbroken()) replica.takesOver();
     this.node = new Node(replica);
-    this.monitor = new Monitor(node, clock, tenure::space);
+    this.monitor = new Monitor(node, clock, storeLease::space);
     FrameKey frameKey = device.frameKey();
     this.sealed = frameKey == null ? null : new SealedLinks(frameKey, monitor.inbox());
-    this.network = new Network(tenure::holds);
+    this.network = new Network(storeLease::holds);
     Runnable settle =
         () -> {
-          if (!replica.doubtsItsStore()) tenure.settle();
+          if (!replica.doubtsItsStore()) storeLease.settle();
         };
     replica.beforeAnswering(settle);
     node.watch(
@@ -178,7 +179,7 @@ public final class Assembly implements AutoCloseable {
   /** No client is served until it has caught up with them. To be said before {@link #serve}. */
   public void expectSiblings(int count) {
     // A store that a standby takes over is as current as it was a moment ago.
-    if (!tenure.isUnbroken()) replica.siblings().expect(count);
+    if (!storeLease.isUnbroken()) replica.siblings().expect(count);
   }
 
   /**
@@ -223,7 +224,7 @@ public final class Assembly implements AutoCloseable {
           } else {
             Site.addTo(routes);
           }
-          routes.answerOnlyWhile(tenure::holds);
+          routes.answerOnlyWhile(storeLease::holds);
         };
     try {
       EventLoopGroup loops = isServer ? openClientLoops() : network.loop();
@@ -248,7 +249,7 @@ public final class Assembly implements AutoCloseable {
 
   public void start() {
     node.start();
-    tenure.keepOnlyWhile(() -> monitor.silentMillis() < Health.STUCK_MILLIS);
+    storeLease.keepOnlyWhile(() -> monitor.silentMillis() < Health.STUCK_MILLIS);
     starts.forEach(Runnable::run);
   }
 

@@ -7,8 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import harbor.room.event.Cut;
 import harbor.room.event.Event;
 import harbor.room.identity.UserId;
-import harbor.sync.frame.Finding;
 import harbor.sync.frame.Question;
+import harbor.sync.frame.SearchHit;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -174,7 +174,7 @@ class SealedRoomsTest {
     assertThat(people(ana, "zoe")).isEmpty();
 
     Question.Search search = phone.node().ask(replica -> replica.searches().wanted()).join().get(0);
-    List<Finding> found = gateway.node().ask(replica -> replica.searches().find(search)).join();
+    List<SearchHit> found = gateway.node().ask(replica -> replica.searches().find(search)).join();
     List<Event> named =
         gateway.node().ask(replica -> replica.history().introductionOf(new UserId(2))).join();
     named.removeIf(each -> !found.get(0).hints().contains(each.id().hint()));

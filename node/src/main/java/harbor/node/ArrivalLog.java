@@ -5,7 +5,7 @@ import harbor.room.event.EventId;
 import harbor.room.graph.ArrivalOrder;
 import harbor.sync.lane.Arrival;
 import harbor.sync.link.Link;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +32,9 @@ final class ArrivalLog {
 
   private static final Entry ORIGIN = new Entry(ArrivalOrder.START, 0, false, false);
 
-  private final Archive archive;
+  private final StoredHistory storage;
   private final Store store;
-  private final Map<Integer, List<Entry>> cached = new Latest<>(PAGES_CACHED);
+  private final Map<Integer, List<Entry>> cached = new BoundedMap<>(PAGES_CACHED);
   private int pageCount;
 
   /** The first page of this run, until others have borne out the time by which it was written. */
@@ -43,9 +43,9 @@ final class ArrivalLog {
   private long unconfirmedOffset;
   private boolean begun;
 
-  ArrivalLog(Archive archive) {
-    this.archive = archive;
-    this.store = archive.store;
+  ArrivalLog(StoredHistory storage) {
+    this.storage = storage;
+    this.store = storage.store;
     reload();
   }
 
@@ -66,19 +66,19 @@ final class ArrivalLog {
     correctOnceConfirmed();
     long upTo = store.events().latestArrival();
     if (begun && upTo == last().upTo() && !hasWaitingTalk) return;
-    List<Arrival> stored = archive.group().stored;
+    List<Arrival> stored = storage.group().stored;
     boolean fromHome =
-        !archive.isHome
+        !storage.isHome
             && !stored.isEmpty()
             && stored.stream().allMatch(each -> each.cameBy(Link.Medium.INTERNET));
     if (!begun || pageCount == 0 || page(pageCount - 1).size() == PAGE_ENTRIES) beginPage();
     List<Entry> page = page(pageCount - 1);
-    page.add(new Entry(upTo, archive.time.venueMillis(), catchingUp, fromHome));
+    page.add(new Entry(upTo, storage.time.venueMillis(), catchingUp, fromHome));
     save(pageCount - 1, page);
   }
 
   private void beginPage() {
-    if (!begun && !archive.time.agreesWithOthers()) {
+    if (!begun && !storage.time.agreesWithOthers()) {
       firstUnconfirmedPage = pageCount;
       unconfirmedOffset = offset();
     }
@@ -90,9 +90,9 @@ final class ArrivalLog {
   /** A server that started offline with a wrong clock learns its error only afterwards. */
   private void correctOnceConfirmed() {
     Integer first = firstUnconfirmedPage;
-    if (first == null || !archive.time.agreesWithOthers()) return;
+    if (first == null || !storage.time.agreesWithOthers()) return;
     long error = offset() - unconfirmedOffset;
-    archive.group().answers.add(() -> firstUnconfirmedPage = null);
+    storage.group().answers.add(() -> firstUnconfirmedPage = null);
     if (Math.abs(error) <= CLOCK_ERROR_MILLIS) return;
     for (int index = first; index < pageCount; index++) {
       List<Entry> page = page(index);
@@ -103,7 +103,7 @@ final class ArrivalLog {
   }
 
   private long offset() {
-    return archive.time.venueMillis() - archive.time.elapsedMillis();
+    return storage.time.venueMillis() - storage.time.elapsedMillis();
   }
 
   /**

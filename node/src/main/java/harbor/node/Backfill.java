@@ -29,7 +29,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Moves each room's window as sync fetches pages, and tells sync what users are waiting for. */
-public final class Backfill implements Paging, Duty {
+public final class Backfill implements Paging, BackgroundWriter {
   /** A shorter gap is filled in order. */
   private static final int SKIPPED_MIN = 20;
 
@@ -55,7 +55,7 @@ public final class Backfill implements Paging, Duty {
 
   private static final Progress UNKNOWN = new Progress(0, 0);
 
-  private final Archive archive;
+  private final StoredHistory storage;
   private final Clock clock;
   private final WindowNotes notes;
   private final BlindCuts blindCuts;
@@ -63,14 +63,14 @@ public final class Backfill implements Paging, Duty {
   /** What sync has reported since the last commit. */
   private final List<Runnable> reports = new ArrayList<>();
 
-  private final Map<EventId, Filling> fillings = new LinkedHashMap<>();
+  private final Map<EventId, GapFill> fillings = new LinkedHashMap<>();
   private final Set<EventId> behind = new HashSet<>();
   private final Map<EventId, Progress> progress = new HashMap<>();
   private final Map<PageQuery, Long> wantedAt = new LinkedHashMap<>();
   private final Map<EventId, Long> openAt = new HashMap<>();
 
-  Backfill(Archive archive, WindowNotes notes, Clock clock) {
-    this.archive = archive;
+  Backfill(StoredHistory storage, WindowNotes notes, Clock clock) {
+    this.storage = storage;
     this.notes = notes;
     this.clock = clock;
     blindCuts = new BlindCuts(clock, this::want);
@@ -86,7 +86,7 @@ public final class Backfill implements Paging, Duty {
 
   /** A user has the room on the screen. */
   public void shown(EventId room) {
-    if (archive.history().placed(room) != null) openAt.put(room, clock.steadyMillis());
+    if (storage.history().placed(room) != null) openAt.put(room, clock.steadyMillis());
   }
 
   /** A user has come to the room's gap, and waits for the next page of it. */
@@ -97,12 +97,12 @@ public final class Backfill implements Paging, Duty {
 
   /** Refuses the request if it would withdraw talk unseen, and asks for that talk. */
   void check(Request request) throws Refused {
-    blindCuts.check(request, archive.history());
+    blindCuts.check(request, storage.history());
   }
 
   /** A join may be held for a while, and its room need not wait for that. */
   void anticipate(Request request) {
-    if (archive.isHost) return;
+    if (storage.isHost) return;
     if (request.action() instanceof Action.Join)
       want(PageQuery.newest(request.room(), PageQuery.OPENING_MESSAGES));
   }
@@ -118,10 +118,10 @@ public final class Backfill implements Paging, Duty {
     wantedAt.entrySet().removeIf(each -> hasLapsed(each.getValue()) || !isOfUse(each.getKey()));
     Set<PageQuery> wanted = new LinkedHashSet<>(wantedAt.keySet());
     fillings.forEach(
-        (room, filling) -> {
-          EventId talk = filling.obstacle();
+        (room, gapFill) -> {
+          EventId talk = gapFill.obstacle();
           if (talk != null) wanted.add(new PageQuery.Before(room, talk, SCROLL_MESSAGES));
-          int messages = filling.messagesHeldBack();
+          int messages = gapFill.messagesHeldBack();
           PageQuery again = messages == 0 ? null : next(room, messages);
           if (again != null) wanted.add(again);
         });
@@ -154,7 +154,7 @@ public final class Backfill implements Paging, Duty {
 
   @Override
   public @Nullable Page page(PageQuery query) {
-    Page page = archive.history().page(query);
+    Page page = storage.history().page(query);
     if (page == null) return null;
     int later = talkAfter(query);
     return new Page(
@@ -164,10 +164,10 @@ public final class Backfill implements Paging, Duty {
   }
 
   private PageEnd.Holder standingIn(EventId id, OrderKey from) {
-    if (archive.isHost) return PageEnd.Holder.SERVER;
-    UserId user = archive.owner();
+    if (storage.isHost) return PageEnd.Holder.SERVER;
+    UserId user = storage.owner();
     Room room =
-        archive.history().roomsConcerning(user).contains(id) ? archive.history().room(id) : null;
+        storage.history().roomsConcerning(user).contains(id) ? storage.history().room(id) : null;
     Member member = room == null ? null : room.member(user);
     boolean wasThere =
         member != null
@@ -177,11 +177,11 @@ public final class Backfill implements Paging, Duty {
   }
 
   private int talkAfter(PageQuery query) {
-    History history = archive.history();
+    History history = storage.history();
     Placed end = query instanceof PageQuery.Before before ? history.placed(before.event()) : null;
     if (end == null) return 0;
     int count = 0;
-    for (Placed each : archive.store.events().pageAfter(query.room(), end.key(), COUNTED_MAX))
+    for (Placed each : storage.store.events().pageAfter(query.room(), end.key(), COUNTED_MAX))
       if (each.kind().isTalk() && history.verdict(each).isAccepted()) count++;
     return count;
   }
@@ -200,7 +200,7 @@ public final class Backfill implements Paging, Duty {
   }
 
   private @Nullable OrderKey startOf(EventId room) {
-    return archive.history().windows().get(room);
+    return storage.history().windows().get(room);
   }
 
   @Override
@@ -214,13 +214,13 @@ public final class Backfill implements Paging, Duty {
     behind.remove(room);
     if (events == 0 || !hasGap(room)) return;
     behind.add(room);
-    Filling filling = fillings.get(room);
-    if (filling != null && events >= SKIPPED_MIN) filling.doubt();
+    GapFill gapFill = fillings.get(room);
+    if (gapFill != null && events >= SKIPPED_MIN) gapFill.doubt();
     Progress before = progress.getOrDefault(room, UNKNOWN);
     Progress now = new Progress(events, Math.max(events, before.missingAtFirst()));
     progress.put(room, now);
     if (now.step() != before.step() && gap(room) != null)
-      reports.add(() -> archive.group().gaps.add(room));
+      reports.add(() -> storage.group().gaps.add(room));
   }
 
   @Override
@@ -233,10 +233,10 @@ public final class Backfill implements Paging, Duty {
         });
   }
 
-  private Filling fillingOf(EventId room, OrderKey start) {
-    Filling filling = fillings.computeIfAbsent(room, id -> new Filling(archive, clock, id, start));
-    filling.look();
-    return filling;
+  private GapFill fillingOf(EventId room, OrderKey start) {
+    GapFill gapFill = fillings.computeIfAbsent(room, id -> new GapFill(storage, clock, id, start));
+    gapFill.look();
+    return gapFill;
   }
 
   private void take(PageQuery query, PageEnd end, boolean byKeeper) {
@@ -247,10 +247,10 @@ public final class Backfill implements Paging, Duty {
     }
     OrderKey start = startOf(room);
     if (!isInRoom(end.start(), room)) return;
-    if (query instanceof PageQuery.Newest) archive.history().doubtLinksOf(room, end.waiting());
+    if (query instanceof PageQuery.Newest) storage.history().doubtLinksOf(room, end.waiting());
     if (start != null && query instanceof PageQuery.Before before) {
-      Filling filling = fillingOf(room, start);
-      if (byKeeper) filling.searchedBefore(before.event());
+      GapFill gapFill = fillingOf(room, start);
+      if (byKeeper) gapFill.searchedBefore(before.event());
       if (!before.event().equals(start.id())) return;
     }
     boolean widens = start != null && end.start().compareTo(start) < 0;
@@ -259,28 +259,28 @@ public final class Backfill implements Paging, Duty {
       blindCuts.forget(room);
       fillings.remove(room);
     }
-    Filling filling = fillingOf(room, end.start());
+    GapFill gapFill = fillingOf(room, end.start());
     // A member doubts itself for a while after meeting anyone who lacks much, such as this node.
     boolean isBelieved = byKeeper || end.holder() == PageEnd.Holder.MEMBER;
-    if (isBelieved && talkAfter(query) >= end.laterTalk() - IN_FLIGHT_MAX) filling.vouch(end);
-    if (widens) filling.reachFor(end.start());
-    else filling.open();
+    if (isBelieved && talkAfter(query) >= end.laterTalk() - IN_FLIGHT_MAX) gapFill.vouch(end);
+    if (widens) gapFill.reachFor(end.start());
+    else gapFill.open();
   }
 
   /** No honest holder could go on from a made-up place. */
   private boolean isInRoom(OrderKey key, EventId room) {
-    if (archive.history().placed(room) == null) return false;
+    if (storage.history().placed(room) == null) return false;
     if (key.equals(new OrderKey(0, room))) return true;
-    Placed placed = archive.history().placed(key.id());
+    Placed placed = storage.history().placed(key.id());
     if (placed != null) return placed.room().equals(room) && placed.time() == key.time();
-    return archive.store.events().held(key.id()) instanceof RoomEvent event
+    return storage.store.events().held(key.id()) instanceof RoomEvent event
         && event.roomHint() == room.hint()
         && event.clock() + event.advance() == key.time();
   }
 
   /** At least so many messages are missing between the window's start, if any, and the page's. */
   private int skipped(EventId room, @Nullable OrderKey start, PageEnd end) {
-    EventStore events = archive.store.events();
+    EventStore events = storage.store.events();
     Set<Integer> hints = new HashSet<>();
     if (start == null || end.beyondTime() > start.time()) hints.addAll(end.beyond());
     hints.removeIf(hint -> !events.heldWithHint(hint).isEmpty());
@@ -305,23 +305,23 @@ public final class Backfill implements Paging, Duty {
     List<Runnable> due = List.copyOf(reports);
     reports.clear();
     due.forEach(Runnable::run);
-    fillings.values().forEach(Filling::advance);
-    fillings.values().forEach(Filling::endGroup);
+    fillings.values().forEach(GapFill::advance);
+    fillings.values().forEach(GapFill::endGroup);
     for (EventId room : List.copyOf(fillings.keySet())) if (!hasGap(room)) noteClosed(room);
-    if (!archive.group().gaps.isEmpty() || !archive.group().placed.isEmpty())
-      notes.save(archive.history());
+    if (!storage.group().gaps.isEmpty() || !storage.group().placed.isEmpty())
+      notes.save(storage.history());
   }
 
   private void noteClosed(EventId room) {
     fillings.remove(room);
     progress.remove(room);
     blindCuts.forget(room);
-    archive.group().gaps.add(room);
+    storage.group().gaps.add(room);
   }
 
   @Override
   public long dueAt() {
-    boolean isBusy = !reports.isEmpty() || fillings.values().stream().anyMatch(Filling::isBusy);
+    boolean isBusy = !reports.isEmpty() || fillings.values().stream().anyMatch(GapFill::isBusy);
     return isBusy ? clock.steadyMillis() : Timers.NEVER;
   }
 

@@ -27,17 +27,17 @@ final class CargoNote {
   }
 
   /** In the commit that stores the events, so that none is acknowledged and then forgotten. */
-  void write(Archive archive) {
-    if (archive.isHost) return;
+  void write(StoredHistory storage) {
+    if (storage.isHost) return;
     long oldest = sync.oldestCargoClock();
-    for (Arrival arrival : archive.group().stored)
+    for (Arrival arrival : storage.group().stored)
       if (arrival.event().clock() > 0 && sync.isCargo(arrival))
         oldest = Math.min(oldest, arrival.event().clock());
     long from = oldest - oldest % STEP_MILLIS;
     // A note that is too early is safe, and not worth a commit of its own.
-    if (from == noted || (archive.group().stored.isEmpty() && oldest >= noted)) return;
-    archive.store.putNote(NOTE, Long.toString(from));
-    archive.group().answers.add(() -> noted = from);
+    if (from == noted || (storage.group().stored.isEmpty() && oldest >= noted)) return;
+    storage.store.putNote(NOTE, Long.toString(from));
+    storage.group().answers.add(() -> noted = from);
   }
 
   private static long oldestOwnUnderway(Store store) {

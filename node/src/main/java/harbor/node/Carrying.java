@@ -27,13 +27,13 @@ import org.jspecify.annotations.Nullable;
  * server has signed for it, and the rest is a cache. Servers keep everything, and have no such
  * duty.
  */
-final class Carrying implements Duty {
+final class Carrying implements BackgroundWriter {
   private static final long PAGE_GAP_MILLIS = 20;
 
   /** While pledges are rationed, it looks so often whether receipts have made room. */
   private static final long RECOUNT_MILLIS = 60_000;
 
-  private final Archive archive;
+  private final StoredHistory storage;
   private final UserId self;
   private final Sync sync;
   private final Clock clock;
@@ -51,8 +51,8 @@ final class Carrying implements Duty {
   private long pageDueAt = Timers.LONG_AGO;
   private long recountAt = Timers.NEVER;
 
-  Carrying(Archive archive, UserId self, Sync sync, Clock clock) {
-    this.archive = archive;
+  Carrying(StoredHistory storage, UserId self, Sync sync, Clock clock) {
+    this.storage = storage;
     this.self = self;
     this.sync = sync;
     this.clock = clock;
@@ -62,7 +62,7 @@ final class Carrying implements Duty {
 
   /** Returns false if the pledge needs a commit first. */
   private boolean pledgeAtOnce(EventId id) {
-    Placed placed = archive.history().placed(id);
+    Placed placed = storage.history().placed(id);
     if (placed == null) return false;
     if (pledges.ids().contains(id) || !needsPledge(placed, ownRooms())) return true;
     return pledges.areFree()
@@ -76,9 +76,9 @@ final class Carrying implements Duty {
 
   private void load() {
     survey = null;
-    pledges = new Pledges(archive.store, new Past(archive.store.events(), archive::history), space);
-    tail = new LogTail(archive.store, clock);
-    note = new EvictionNote(archive.store, clock.wallMillis());
+    pledges = new Pledges(storage.store, new Past(storage.store.events(), storage::history), space);
+    tail = new LogTail(storage.store, clock);
+    note = new EvictionNote(storage.store, clock.wallMillis());
     List<Placed> newest = tail.read();
     if (pledges.areFree() && !newest.isEmpty()) {
       Set<EventId> rooms = ownRooms();
@@ -118,18 +118,18 @@ final class Carrying implements Duty {
     if (survey == null || !survey.isFor(rooms))
       survey =
           new Survey(
-              archive.store,
+              storage.store,
               self,
               rooms,
               note.inheritedUpTo(),
               note.beginSurvey(clock.wallMillis(), sync.hasMissedOtherRooms()),
-              event -> ReceiptEvents.namedBy(event, archive.history()));
+              event -> ReceiptEvents.namedBy(event, storage.history()));
     pageDueAt = now + PAGE_GAP_MILLIS;
-    boolean isRead = survey.readOn(archive.history(), placedSincePage);
+    boolean isRead = survey.readOn(storage.history(), placedSincePage);
     placedSincePage = 0;
     if (!isRead) return;
     CarriedEvents.Choice choice =
-        survey.choose(archive.history(), space, pledges, sync.cargo(), active);
+        survey.choose(storage.history(), space, pledges, sync.cargo(), active);
     hasChosen = true;
     evict(choice.evicted());
     tail.empty();
@@ -143,31 +143,31 @@ final class Carrying implements Duty {
 
   private void evict(List<EventId> ids) {
     if (ids.isEmpty()) return;
-    archive.evict(ids);
+    storage.evict(ids);
     note.noteEviction(ids.size());
   }
 
   /** Only a membership is for good, so a receipt in any of the others takes a pledge. */
   private Set<EventId> roomsInUse() {
     Set<EventId> rooms = ownRooms();
-    for (Placed placed : archive.store.events().about(self)) rooms.add(placed.room());
-    rooms.addAll(archive.history().windows().keySet());
-    rooms.addAll(archive.history().doubtsOfLinks().keySet());
-    rooms.addAll(archive.backfill.roomsShown());
-    rooms.addAll(archive.followers.followedBy(self));
+    for (Placed placed : storage.store.events().about(self)) rooms.add(placed.room());
+    rooms.addAll(storage.history().windows().keySet());
+    rooms.addAll(storage.history().doubtsOfLinks().keySet());
+    rooms.addAll(storage.backfill.roomsShown());
+    rooms.addAll(storage.followers.followedBy(self));
     rooms.remove(EventId.VENUE);
     return rooms;
   }
 
   private Set<EventId> ownRooms() {
-    Set<EventId> rooms = new HashSet<>(archive.history().roomsConcerning(self));
+    Set<EventId> rooms = new HashSet<>(storage.history().roomsConcerning(self));
     rooms.remove(EventId.VENUE);
     return rooms;
   }
 
   @Override
   public void write(boolean maySign) {
-    Group group = archive.group();
+    Group group = storage.group();
     List<EventId> claimed = sync.custodian().takeUnpledged();
     if (group.changesWhatIsVoid()) survey = null;
     if (survey != null) placedSincePage += group.placed.size();
@@ -187,9 +187,9 @@ final class Carrying implements Duty {
   }
 
   private void pledge(EventId id, Set<EventId> ownRooms) {
-    Placed placed = archive.history().placed(id);
+    Placed placed = storage.history().placed(id);
     if (placed != null && pledges.add(placed, ownRooms))
-      archive.group().answers.add(() -> sync.custodian().placed(id));
+      storage.group().answers.add(() -> sync.custodian().placed(id));
   }
 
   private void count(List<Arrival> stored, Set<EventId> ownRooms) {

@@ -72,7 +72,7 @@ final class CatchUpState {
   private final OrderMarks marks;
   private final Timekeeper time;
   private final HomeCount homeCount;
-  private final Leftovers leftovers = new Leftovers();
+  private final UnfilledGaps unfilledGaps = new UnfilledGaps();
   private final long startedAt;
   private final boolean startedEmpty;
   private final boolean startedOld;
@@ -173,7 +173,7 @@ final class CatchUpState {
     levelOnce = levelOnce || (awake && !isHolding() && progress.isLevel());
     if (recovery.isUnderway() && !levelOnce) sync.recall().persist();
     if (hasFetchedAllItCan())
-      progress.gapsSpokenOfAt().ifPresent(at -> leftovers.note(at, progressAt));
+      progress.gapsSpokenOfAt().ifPresent(at -> unfilledGaps.note(at, progressAt));
     boolean hadGaps = recovery.hasUnfilledGaps();
     recovery.note(group, levelOnce, isBehind() || homeCount.isUnmet(), isRecoveringAlone());
     // Someone holds more than those who gave the proof, and so may know of later own events too.
@@ -271,7 +271,7 @@ final class CatchUpState {
 
   private void waitAnew() {
     progressAt = clock.steadyMillis();
-    leftovers.waitAnew(progressAt);
+    unfilledGaps.waitAnew(progressAt);
   }
 
   /** Whether nothing speaks against its store or its clock, which has run on since the last run. */
@@ -373,7 +373,7 @@ final class CatchUpState {
     if (progressAt < since) return true;
     if (!hasFetchedAllItCan()) return false;
     OptionalLong spokenOfAt = progress.gapsSpokenOfAt();
-    return spokenOfAt.isPresent() && leftovers.areHopelessSince(since, spokenOfAt.getAsLong());
+    return spokenOfAt.isPresent() && unfilledGaps.areHopelessSince(since, spokenOfAt.getAsLong());
   }
 
   private boolean hasFetchedAllItCan() {

@@ -37,7 +37,7 @@ final class ClockInquiry implements RoomTimePoll.Source {
   /** The talk that shows a jump of the clock takes a few round trips to come back. */
   private static final long FETCH_WAIT_MILLIS = 10_000;
 
-  private final Archive archive;
+  private final StoredHistory storage;
   private final Sync sync;
   private final Device self;
   private final Clock clock;
@@ -53,8 +53,9 @@ final class ClockInquiry implements RoomTimePoll.Source {
   /** By room, the last act that can withdraw talk and came in doubt. */
   private final Map<EventId, Placed> doubtfulActs = new HashMap<>();
 
-  ClockInquiry(Archive archive, Device self, Clock clock, boolean startedRestored, Sync sync) {
-    this.archive = archive;
+  ClockInquiry(
+      StoredHistory storage, Device self, Clock clock, boolean startedRestored, Sync sync) {
+    this.storage = storage;
     this.sync = sync;
     this.self = self;
     this.clock = clock;
@@ -77,23 +78,23 @@ final class ClockInquiry implements RoomTimePoll.Source {
       if (lostAt.containsKey(placed.room()) || !showsLoss(placed)) continue;
       lostAt.put(placed.room(), clock.steadyMillis());
       // Others' talk may have come first, and an answer clears no doubt about a later event.
-      toAsk.put(placed.room(), archive.time.lastInDoubtFrom(placed));
+      toAsk.put(placed.room(), storage.time.lastInDoubtFrom(placed));
     }
     for (Placed placed : group.placed) {
-      if (!archive.isHost || !placed.kind().governs() || !archive.time.isInDoubtBy(placed))
+      if (!storage.isHost || !placed.kind().governs() || !storage.time.isInDoubtBy(placed))
         continue;
       doubtfulActs.put(placed.room(), placed);
-      toAsk.put(placed.room(), archive.time.lastInDoubtFrom(placed));
+      toAsk.put(placed.room(), storage.time.lastInDoubtFrom(placed));
     }
     for (Placed placed : group.doubtful)
-      if (archive.isHost || isLost(placed.room())) toAsk.put(placed.room(), placed);
+      if (storage.isHost || isLost(placed.room())) toAsk.put(placed.room(), placed);
     toAsk.forEach(
         (room, placed) -> poll.ask(room, placed.id(), from(placed, group), asksMembers(room)));
   }
 
   private boolean asksMembers(EventId room) {
     Placed act = doubtfulActs.get(room);
-    if (act != null && !archive.time.isInDoubtBy(act)) doubtfulActs.remove(room);
+    if (act != null && !storage.time.isInDoubtBy(act)) doubtfulActs.remove(room);
     return isLost(room) || doubtfulActs.containsKey(room);
   }
 
@@ -103,12 +104,12 @@ final class ClockInquiry implements RoomTimePoll.Source {
   private boolean showsLoss(Placed placed) {
     if (placed.room().equals(EventId.VENUE)) return false;
     Long ownTime = returnedOwn.get(placed.room().hint());
-    if (ownTime != null && !archive.time.isMarked(placed.room(), ownTime)) return true;
+    if (ownTime != null && !storage.time.isMarked(placed.room(), ownTime)) return true;
     // An event that has only just been written sets the clock by itself.
     return startedRestored
         && Math.abs(clock.wallMillis() - placed.event().clock()) > Timekeeper.CLOCK_ERROR_MILLIS
-        && archive.keepsClockOf(placed.room())
-        && archive.store.own(placed.id()) == null;
+        && storage.keepsClockOf(placed.room())
+        && storage.store.own(placed.id()) == null;
   }
 
   private boolean isLost(EventId room) {
@@ -137,21 +138,21 @@ final class ClockInquiry implements RoomTimePoll.Source {
 
   @Override
   public RoomTimePoll.@Nullable Reading read(EventId event) {
-    Placed placed = archive.history().placed(event);
-    if (placed == null || !archive.keepsClockOf(placed.room()) || awaitsClockOf(placed.room()))
+    Placed placed = storage.history().placed(event);
+    if (placed == null || !storage.keepsClockOf(placed.room()) || awaitsClockOf(placed.room()))
       return null;
-    return archive.time.read(placed.room());
+    return storage.time.read(placed.room());
   }
 
   @Override
   public boolean told(EventId event, RoomTimePoll.Reading reading) {
-    Placed placed = archive.history().placed(event);
-    return placed == null || archive.time.told(placed, reading);
+    Placed placed = storage.history().placed(event);
+    return placed == null || storage.time.told(placed, reading);
   }
 
   @Override
   public boolean isMember(UserId user, EventId room) {
-    Room opened = archive.history().room(room);
+    Room opened = storage.history().room(room);
     return opened != null && opened.membership(user) == Membership.JOINED;
   }
 }

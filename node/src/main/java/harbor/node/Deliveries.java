@@ -23,7 +23,7 @@ import java.util.Set;
 
 /** Moves this node's own events forward, as receipts come. */
 final class Deliveries {
-  private final Archive archive;
+  private final StoredHistory storage;
   private final boolean atHome;
 
   /** By the prefix that {@link ReceiptEvents} use. */
@@ -42,17 +42,17 @@ final class Deliveries {
   /**
    * @param atHome this is the home server, whose own events lack only a second holder
    */
-  Deliveries(Archive archive, boolean atHome, OrderMarks marks) {
-    this.archive = archive;
+  Deliveries(StoredHistory storage, boolean atHome, OrderMarks marks) {
+    this.storage = storage;
     this.atHome = atHome;
     leftMarks = new LeftMarks(marks);
   }
 
   /** The own events that had not reached the home server when the last run ended. */
   List<OwnEvent> load() {
-    List<OwnEvent> stored = archive.store.ownUnderway();
-    archive.leftWhileFull.addAll(leftMarks.read(unsentAmong(stored)));
-    return stored.stream().map(archive::withLatestDelivery).collect(toList());
+    List<OwnEvent> stored = storage.store.ownUnderway();
+    storage.leftWhileFull.addAll(leftMarks.read(unsentAmong(stored)));
+    return stored.stream().map(storage::withLatestDelivery).collect(toList());
   }
 
   private static List<EventId> unsentAmong(List<OwnEvent> events) {
@@ -75,8 +75,8 @@ final class Deliveries {
   }
 
   /** The home server's own events are at home, though they may lack a second holder. */
-  Underway underway() {
-    return new Underway(onlyHere.size(), atHome ? 0 : underway.size());
+  UndeliveredCounts underway() {
+    return new UndeliveredCounts(onlyHere.size(), atHome ? 0 : underway.size());
   }
 
   boolean isUnderway(EventId id) {
@@ -86,7 +86,7 @@ final class Deliveries {
   List<Placed> messagesOnlyHere() {
     List<Placed> messages = new ArrayList<>();
     for (EventId id : onlyHere) {
-      Placed placed = archive.history().placed(id);
+      Placed placed = storage.history().placed(id);
       if (placed != null && placed.kind() == Kind.MESSAGE) messages.add(placed);
     }
     return messages;
@@ -112,51 +112,51 @@ final class Deliveries {
 
   private void take(Receipted receipt) {
     EventId id = receipt.id();
-    if (atHome && archive.history().placed(id) == null) {
+    if (atHome && storage.history().placed(id) == null) {
       // A browser brought it without its needs. It is not at home until those are.
       if (onlyHere.contains(id)) receiptedEarly.add(id);
       return;
     }
-    raise(id, archive.deliveryOnceLeft);
+    raise(id, storage.deliveryOnceLeft);
   }
 
   /** It shows only that events have left. */
   private void takeWhileFull(List<Receipted> receipts) {
     if (receipts.isEmpty()) return;
-    Set<EventId> left = new LinkedHashSet<>(archive.leftWhileFull);
+    Set<EventId> left = new LinkedHashSet<>(storage.leftWhileFull);
     List<OwnEvent> raised = new ArrayList<>();
     for (Receipted receipt : receipts) {
-      if (atHome && archive.history().placed(receipt.id()) == null) continue;
-      for (OwnEvent own : raisedBy(receipt.id(), archive.deliveryOnceLeft))
+      if (atHome && storage.history().placed(receipt.id()) == null) continue;
+      for (OwnEvent own : raisedBy(receipt.id(), storage.deliveryOnceLeft))
         if (left.add(own.id())) raised.add(own);
     }
-    if (raised.isEmpty() || !leftMarks.write(unsentAmong(archive.store.ownUnderway()), left))
+    if (raised.isEmpty() || !leftMarks.write(unsentAmong(storage.store.ownUnderway()), left))
       return;
-    archive.group().deliveries.addAll(raised);
-    archive.group().answers.add(() -> archive.leftWhileFull.addAll(left));
+    storage.group().deliveries.addAll(raised);
+    storage.group().answers.add(() -> storage.leftWhileFull.addAll(left));
   }
 
   /** Call it first in a group, once there is room. */
   void storeWhatLeftWhileFull() {
-    if (archive.leftWhileFull.isEmpty()) return;
-    for (EventId id : archive.leftWhileFull) {
-      OwnEvent own = archive.own(id);
-      if (own != null) archive.store.putOwn(own);
+    if (storage.leftWhileFull.isEmpty()) return;
+    for (EventId id : storage.leftWhileFull) {
+      OwnEvent own = storage.own(id);
+      if (own != null) storage.store.putOwn(own);
     }
-    archive.group().answers.add(archive.leftWhileFull::clear);
+    storage.group().answers.add(storage.leftWhileFull::clear);
   }
 
   /** Call it once all of a group's events have been added. */
   void takeEarlyReceipts() {
     if (receiptedEarly.isEmpty()) return;
-    for (Placed placed : archive.group().placed)
+    for (Placed placed : storage.group().placed)
       if (receiptedEarly.contains(placed.id())) raise(placed.id(), Delivery.REACHED_HOME);
   }
 
   void takeIfHomeReceipt(Event event) {
     // The home server's own events lack a second holder, which its own receipt does not prove.
     if (atHome || underway.isEmpty()) return;
-    for (long prefix : ReceiptEvents.namedBy(event, archive.history())) {
+    for (long prefix : ReceiptEvents.namedBy(event, storage.history())) {
       EventId id = underway.get(prefix);
       if (id != null) raise(id, Delivery.REACHED_HOME);
     }
@@ -164,8 +164,8 @@ final class Deliveries {
 
   private void raise(EventId latest, Delivery delivery) {
     Collection<OwnEvent> raised = raisedBy(latest, delivery);
-    for (OwnEvent own : raised) archive.store.putOwn(own);
-    archive.group().deliveries.addAll(raised);
+    for (OwnEvent own : raised) storage.store.putOwn(own);
+    storage.group().deliveries.addAll(raised);
   }
 
   /**
@@ -177,11 +177,11 @@ final class Deliveries {
     Set<EventId> seen = new HashSet<>();
     for (Deque<EventId> open = new ArrayDeque<>(List.of(latest)); !open.isEmpty(); ) {
       EventId id = open.remove();
-      OwnEvent own = archive.own(id);
+      OwnEvent own = storage.own(id);
       if (own != null && own.delivery().compareTo(delivery) >= 0) continue;
       // After a restore, some of the chain has come back from others, and has no record here.
       if (own != null) raised.addFirst(new OwnEvent(id, own.transaction(), delivery));
-      Placed placed = archive.history().placed(id);
+      Placed placed = storage.history().placed(id);
       if (placed == null) continue;
       EventId previous = placed.previous();
       EventId basis = placed.event().isTalk() ? placed.membership() : null;

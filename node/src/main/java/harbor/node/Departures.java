@@ -14,18 +14,18 @@ import java.util.Set;
  * The rooms that a user has left on this phone, and that it therefore stops fetching. A kick or a
  * ban does not count: it may yet be withdrawn, and only the room's later events would show that.
  */
-final class Departures implements Duty {
+final class Departures implements BackgroundWriter {
   /** What was said before the departure may still be on its way. */
   private static final long GRACE_MILLIS = 3_600_000;
 
-  private final Archive archive;
+  private final StoredHistory storage;
   private final Clock clock;
   private final Runnable onChange;
   private Set<EventId> rooms = Set.of();
   private long dueAt;
 
-  Departures(Archive archive, Clock clock, Runnable onChange) {
-    this.archive = archive;
+  Departures(StoredHistory storage, Clock clock, Runnable onChange) {
+    this.storage = storage;
     this.clock = clock;
     this.onChange = onChange;
     review();
@@ -37,9 +37,9 @@ final class Departures implements Duty {
 
   @Override
   public void write(boolean maySign) {
-    Group group = archive.group();
+    Group group = storage.group();
     boolean isDue = dueAt <= clock.steadyMillis();
-    for (Placed each : group.placed) isDue |= archive.owner().equals(each.subject());
+    for (Placed each : group.placed) isDue |= storage.owner().equals(each.subject());
     if (!isDue) return;
     group.answers.add(
         () -> {
@@ -50,14 +50,14 @@ final class Departures implements Duty {
   /** Returns whether the rooms have changed. */
   private boolean review() {
     Map<EventId, Placed> lastByRoom = new HashMap<>();
-    for (Placed each : archive.store.events().about(archive.owner()))
+    for (Placed each : storage.store.events().about(storage.owner()))
       lastByRoom.merge(
           each.room(), each, (one, other) -> one.key().compareTo(other.key()) > 0 ? one : other);
     Set<EventId> before = rooms;
     rooms = new HashSet<>();
     dueAt = Timers.NEVER;
     for (Placed last : lastByRoom.values()) {
-      if (last.kind() != Kind.LEAVE || archive.own(last.id()) == null) continue;
+      if (last.kind() != Kind.LEAVE || storage.own(last.id()) == null) continue;
       long leftMillis = last.event().clock() + GRACE_MILLIS - clock.wallMillis();
       if (leftMillis <= 0) rooms.add(last.room());
       else dueAt = Math.min(dueAt, clock.steadyMillis() + leftMillis);

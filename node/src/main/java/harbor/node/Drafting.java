@@ -27,7 +27,7 @@ record Drafting(
     Request request,
     DraftTerms terms,
     CompletableFuture<Placed> draft,
-    Archive archive,
+    StoredHistory archive,
     Readiness readiness,
     Clock clock)
     implements Write {

@@ -22,22 +22,22 @@ final class EarlyArrivals {
   /** A new server gets each room's whole history newest first, and all of that waits. */
   private static final long AGE_MAX_MILLIS = 3_600_000;
 
-  private final Archive archive;
+  private final StoredHistory storage;
   private final ArrivalLog log;
 
-  EarlyArrivals(Archive archive, ArrivalLog log) {
-    this.archive = archive;
+  EarlyArrivals(StoredHistory storage, ArrivalLog log) {
+    this.storage = storage;
     this.log = log;
   }
 
   /** The recent talk of this commit that waits. */
   List<EventId> ofGroup() {
     List<EventId> waiting = new ArrayList<>();
-    for (Arrival each : archive.group().stored) {
+    for (Arrival each : storage.group().stored) {
       Event event = each.event();
       if (event.isTalk()
-          && archive.time.venueMillis() - event.clock() < AGE_MAX_MILLIS
-          && archive.history().placed(event.id()) == null) waiting.add(event.id());
+          && storage.time.venueMillis() - event.clock() < AGE_MAX_MILLIS
+          && storage.history().placed(event.id()) == null) waiting.add(event.id());
     }
     return waiting;
   }
@@ -47,7 +47,7 @@ final class EarlyArrivals {
     List<String> marks = marksOf(talk.author());
     marks.add(talk + "," + log.markOfLast());
     if (marks.size() > PER_AUTHOR) marks.remove(0);
-    archive.store.putNote(NOTE + talk.author(), String.join(" ", marks));
+    storage.store.putNote(NOTE + talk.author(), String.join(" ", marks));
   }
 
   Map<EventId, ArrivalLog.Entry> of(UserId author) {
@@ -61,7 +61,7 @@ final class EarlyArrivals {
   }
 
   private List<String> marksOf(UserId author) {
-    String note = archive.store.note(NOTE + author);
+    String note = storage.store.note(NOTE + author);
     return new ArrayList<>(note == null ? List.of() : List.of(note.split(" ", -1)));
   }
 }

@@ -5,7 +5,7 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.sync.lane.Arrival;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,9 +19,9 @@ final class EarlyStubs {
   private static final int COUNT_MAX = 2_048;
   private static final long DOUBT_GAP_MILLIS = 5_000;
 
-  private final Map<EventId, Arrival> byId = new Latest<>(COUNT_MAX);
+  private final Map<EventId, Arrival> byId = new BoundedMap<>(COUNT_MAX);
 
-  private final Map<EventId, Long> doubtedAt = new Latest<>(COUNT_MAX);
+  private final Map<EventId, Long> doubtedAt = new BoundedMap<>(COUNT_MAX);
   private final Clock clock;
 
   EarlyStubs(Clock clock) {

@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
  * Replaces what was deleted by its stub, a day after the order was placed here. The day lets the
  * organiser revoke a stolen badge, which brings back all that its thief has deleted.
  */
-public final class Eraser implements Duty {
+public final class Eraser implements BackgroundWriter {
   public static final long USUAL_DELAY_MILLIS = 86_400_000;
 
   private static final int STEPS_PER_COMMIT = 256;
 
-  private final Archive archive;
+  private final StoredHistory storage;
   private final Clock clock;
   private final MissingTexts missing;
   private final PurgeSchedule purges;
@@ -39,13 +39,13 @@ public final class Eraser implements Duty {
   /** What is left to erase for the queue's first entry. */
   private final Deque<EventId> underway = new ArrayDeque<>(0);
 
-  Eraser(Archive archive, DeviceId self, MissingTexts missing, Clock clock) {
+  Eraser(StoredHistory storage, DeviceId self, MissingTexts missing, Clock clock) {
     this.self = self;
-    this.archive = archive;
+    this.storage = storage;
     this.missing = missing;
     this.clock = clock;
-    purges = new PurgeSchedule(archive, clock);
-    queue = new ErasureQueue(archive.store);
+    purges = new PurgeSchedule(storage, clock);
+    queue = new ErasureQueue(storage.store);
     queue.forEachStub(missing::suspect);
   }
 
@@ -55,15 +55,15 @@ public final class Eraser implements Duty {
 
   @Override
   public void reload() {
-    queue = new ErasureQueue(archive.store);
+    queue = new ErasureQueue(storage.store);
     underway.clear();
   }
 
   @Override
   public void write(boolean maySign) {
     // An order's day begins anew when it is placed, since until then nobody could see it.
-    for (Arrival each : archive.group().stored) consider(each.event());
-    for (Placed each : archive.group().placed) {
+    for (Arrival each : storage.group().stored) consider(each.event());
+    for (Placed each : storage.group().placed) {
       consider(each.event());
       if (each.event().isStub()) missing.suspect(each.id());
       if (each.kind().revokes()) queue.forEachStub(missing::suspect);
@@ -71,7 +71,7 @@ public final class Eraser implements Duty {
     for (int steps = 0; steps < STEPS_PER_COMMIT && waitMillis() <= 0; steps++) step();
     if (purges.dueAt() > clock.steadyMillis()) return;
     erasures().waitingEditsOfStubs().forEach(this::erase);
-    purges.runAfter(archive.group(), delayMillis);
+    purges.runAfter(storage.group(), delayMillis);
   }
 
   private void consider(Event event) {
@@ -83,25 +83,25 @@ public final class Eraser implements Duty {
     if (!event.isErasable()) return false;
     if (erasures().isErased(event.id().author())) return true;
     if (event.kind() != Kind.EDIT) return false;
-    Event message = archive.store.events().held(requireNonNull(((RoomEvent) event).target()));
+    Event message = storage.store.events().held(requireNonNull(((RoomEvent) event).target()));
     return message != null && (message.isStub() || !message.isErasable());
   }
 
   private void enqueue(Event event) {
-    queue.add(new ErasureQueue.Entry(event.id(), archive.time.venueMillis(), event.isStub()));
+    queue.add(new ErasureQueue.Entry(event.id(), storage.time.venueMillis(), event.isStub()));
   }
 
   private long waitMillis() {
     ErasureQueue.Entry first = queue.peek();
     if (first == null) return Long.MAX_VALUE;
     // One that was noted by a clock far ahead must not hold up the rest.
-    return delayMillis - Math.abs(archive.time.venueMillis() - first.since());
+    return delayMillis - Math.abs(storage.time.venueMillis() - first.since());
   }
 
   private void step() {
     ErasureQueue.Entry first = requireNonNull(queue.peek());
     if (!underway.isEmpty()) erase(underway.remove());
-    else if (queue.counts(first)) begin(archive.store.events().held(first.id()));
+    else if (queue.counts(first)) begin(storage.store.events().held(first.id()));
     if (underway.isEmpty()) queue.remove();
   }
 
@@ -123,10 +123,10 @@ public final class Eraser implements Duty {
   }
 
   private void erase(EventId id) {
-    if (archive.store.events().held(id) instanceof RoomEvent event && isOwnersOnlyCopy(event)) {
+    if (storage.store.events().held(id) instanceof RoomEvent event && isOwnersOnlyCopy(event)) {
       enqueue(event);
     } else if (erasures().erase(id)) {
-      archive.group().erased.add(id);
+      storage.group().erased.add(id);
       purges.owe();
     }
   }
@@ -136,7 +136,7 @@ public final class Eraser implements Duty {
     if (!event.device().equals(self)
         || event.kind() != Kind.MESSAGE
         || !erasures().isErased(self.user())) return false;
-    OwnEvent own = archive.own(event.id());
+    OwnEvent own = storage.own(event.id());
     return own != null && own.delivery() == Delivery.ONLY_ON_THIS_DEVICE;
   }
 
@@ -148,6 +148,6 @@ public final class Eraser implements Duty {
   }
 
   private Erasures erasures() {
-    return archive.history().erasures();
+    return storage.history().erasures();
   }
 }

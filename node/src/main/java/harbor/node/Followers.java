@@ -27,18 +27,18 @@ public final class Followers {
   private static final int CHOSEN_MAX = 16;
   private static final String NOTE = "follows.";
 
-  private final Archive archive;
+  private final StoredHistory storage;
   private List<EventId> ownersRooms = List.of();
 
-  Followers(Archive archive) {
-    this.archive = archive;
+  Followers(StoredHistory storage) {
+    this.storage = storage;
   }
 
   /** The rooms that the user follows, or in which some event concerns their membership. */
   public List<EventId> roomsOf(UserId user) {
-    List<EventId> rooms = archive.history().roomsConcerning(user);
+    List<EventId> rooms = storage.history().roomsConcerning(user);
     for (EventId id : followedBy(user)) {
-      Room room = rooms.contains(id) ? null : archive.open(id);
+      Room room = rooms.contains(id) ? null : storage.open(id);
       if (room != null) rooms.add(id);
     }
     return rooms;
@@ -46,9 +46,9 @@ public final class Followers {
 
   /** Of any other room a phone has only what it happened to hear, and cannot know what it lacks. */
   public boolean isKeptHere(EventId room) {
-    UserId owner = archive.owner();
-    return archive.isHost
-        || archive.history().roomsConcerning(owner).contains(room)
+    UserId owner = storage.owner();
+    return storage.isHost
+        || storage.history().roomsConcerning(owner).contains(room)
         || followedBy(owner).contains(room);
   }
 
@@ -70,10 +70,10 @@ public final class Followers {
     Membership signed = room.membership(user);
     if (signed != Membership.NONE && signed != Membership.INVITED) return false;
     if (room.joinRule() != JoinRule.PUBLIC || !followedBy(user).contains(room.id())) return false;
-    if (archive.history().isBanned(user)) return false;
+    if (storage.history().isBanned(user)) return false;
     // Whoever asks for an archived room wants it at hand, and not among their conversations.
     return !"true".equals(room.setting(Body.Setting.ARCHIVED))
-        || archive.history().publicRooms().isAnnouncements(room);
+        || storage.history().publicRooms().isAnnouncements(room);
   }
 
   /** Whether a join would give this device's user nothing, and so is not worth an event. */
@@ -94,7 +94,7 @@ public final class Followers {
   /** The announcements. */
   public List<EventId> followedByAll() {
     List<EventId> rooms = new ArrayList<>(1);
-    for (Room room : archive.history().publicRooms().announcements()) rooms.add(room.id());
+    for (Room room : storage.history().publicRooms().announcements()) rooms.add(room.id());
     return rooms;
   }
 
@@ -116,10 +116,10 @@ public final class Followers {
       throw new Refused(
           Refused.Reason.RESTRICTED, "You can follow " + CHOSEN_MAX + " rooms. Join any others.");
     note.write(rooms);
-    archive.group().followers.add(user);
+    storage.group().followers.add(user);
   }
 
   private NotedIds chosenBy(UserId user) {
-    return new NotedIds(archive.store, NOTE + user);
+    return new NotedIds(storage.store, NOTE + user);
   }
 }

@@ -13,7 +13,7 @@ import harbor.sync.Sync;
 import harbor.sync.custody.Receipted;
 import harbor.sync.lane.Arrival;
 import harbor.sync.link.Link;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -29,19 +29,19 @@ import java.util.function.Predicate;
  * <p>It goes through the events in the order of their arrival. Each either came from a home server
  * or gets its receipt, so one arrival number is all that has to be stored.
  */
-public final class HeldAtHome implements Duty {
+public final class HeldAtHome implements BackgroundWriter {
   private static final String NOTE = "home.holds";
   private static final int PAGE_EVENTS = 1_024;
   private static final int PENDING_MAX = 32_768;
   private static final long PAGE_GAP_MILLIS = 100;
   private static final long NOTE_GAP_MILLIS = 10_000;
 
-  private final Archive archive;
+  private final StoredHistory storage;
   private final Sync sync;
   private final Clock clock;
   private final boolean keepsTrack;
   private final ReceiptEvents oldReceipts;
-  private final Map<EventId, Boolean> cameFromHome = new Latest<>(PENDING_MAX);
+  private final Map<EventId, Boolean> cameFromHome = new BoundedMap<>(PENDING_MAX);
 
   /** The events that await a receipt, each with an arrival number before its own. */
   private final Map<EventId, Long> pending = new LinkedHashMap<>();
@@ -50,13 +50,13 @@ public final class HeldAtHome implements Duty {
   private long noted;
   private long notedAt = Timers.LONG_AGO;
 
-  HeldAtHome(Archive archive, Role role, Sync sync, Clock clock) {
-    this.archive = archive;
+  HeldAtHome(StoredHistory storage, Role role, Sync sync, Clock clock) {
+    this.storage = storage;
     this.sync = sync;
     this.clock = clock;
     keepsTrack = role != Role.ATTENDEE;
-    oldReceipts = new ReceiptEvents(archive.store.events(), archive::history);
-    noted = notedIn(archive.store);
+    oldReceipts = new ReceiptEvents(storage.store.events(), storage::history);
+    noted = notedIn(storage.store);
     readUpTo = noted;
   }
 
@@ -87,14 +87,14 @@ public final class HeldAtHome implements Duty {
    * @param looksAhead see {@link ReceiptEvents#covers}
    */
   boolean includes(Placed placed, boolean looksAhead) {
-    if (!pending.containsKey(placed.id()) && hasArrivedBy(readUpTo, placed.event(), archive.store))
+    if (!pending.containsKey(placed.id()) && hasArrivedBy(readUpTo, placed.event(), storage.store))
       return true;
     return looksAhead ? oldReceipts.covers(placed) : oldReceipts.names(placed.id());
   }
 
   /** As {@link #includes}, by what a restart would not take back. */
   boolean includesForGood(Placed placed) {
-    return hasArrivedBy(noted, placed.event(), archive.store) || oldReceipts.covers(placed);
+    return hasArrivedBy(noted, placed.event(), storage.store) || oldReceipts.covers(placed);
   }
 
   void take(Receipted receipt) {
@@ -105,8 +105,8 @@ public final class HeldAtHome implements Duty {
   void note(Group group) {
     for (Event each : group.evicted) pending.remove(each.id());
     for (Arrival each : group.stored) oldReceipts.note(each.event());
-    if (archive.isHome) readUpTo = archive.store.events().latestArrival();
-    if (archive.isHome || !keepsTrack) return;
+    if (storage.isHome) readUpTo = storage.store.events().latestArrival();
+    if (storage.isHome || !keepsTrack) return;
     for (Arrival each : group.stored)
       if (each.cameBy(Link.Medium.INTERNET)) cameFromHome.put(each.event().id(), true);
     if (mayRead()) read(PAGE_EVENTS + group.placed.size());
@@ -114,34 +114,34 @@ public final class HeldAtHome implements Duty {
 
   private boolean mayRead() {
     return keepsTrack
-        && readUpTo != archive.store.events().latestArrival()
+        && readUpTo != storage.store.events().latestArrival()
         && pending.size() < PENDING_MAX
         && sync.hasStream();
   }
 
   private void read(int limit) {
-    List<Placed> page = archive.store.events().placedAfter(readUpTo, limit);
+    List<Placed> page = storage.store.events().placedAfter(readUpTo, limit);
     for (Placed placed : page) {
       // The home server may have passed it on while it still lacked a need.
       boolean isThere =
           cameFromHome.remove(placed.id()) != null
               && !pending.containsKey(placed.previous())
               && placed.event().needs().stream().noneMatch(pending::containsKey)
-              && !archive.linkGaps.isAnyBefore(placed);
+              && !storage.linkGaps.isAnyBefore(placed);
       if (isThere || !(placed.event() instanceof RoomEvent)) continue;
       pending.put(placed.id(), readUpTo);
       sync.awaitHomeReceipt(placed.id(), page.size() == limit);
     }
     readUpTo =
         page.size() < limit
-            ? archive.store.events().latestArrival()
-            : archive.store.events().arrivalOf(page.get(limit - 1).id());
+            ? storage.store.events().latestArrival()
+            : storage.store.events().arrivalOf(page.get(limit - 1).id());
   }
 
   private long confirmedUpTo() {
     for (Iterator<Map.Entry<EventId, Long>> all = pending.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<EventId, Long> first = all.next();
-      if (!archive.history().isVoid(first.getKey())) return first.getValue();
+      if (!storage.history().isVoid(first.getKey())) return first.getValue();
       all.remove();
     }
     return readUpTo;
@@ -152,8 +152,8 @@ public final class HeldAtHome implements Duty {
     if (noteDueAt() > clock.steadyMillis()) return;
     long upTo = confirmedUpTo();
     notedAt = clock.steadyMillis();
-    archive.store.putNote(NOTE, Long.toString(upTo));
-    archive.group().answers.add(() -> noted = upTo);
+    storage.store.putNote(NOTE, Long.toString(upTo));
+    storage.group().answers.add(() -> noted = upTo);
   }
 
   private long noteDueAt() {

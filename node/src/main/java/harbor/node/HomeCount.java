@@ -80,10 +80,10 @@ final class HomeCount {
     return count.tally().events() > 0;
   }
 
-  void write(Archive archive) {
+  void write(StoredHistory storage) {
     Count written = count;
     if (written.equals(noted)) return;
-    archive.store.putNote(NOTE, isUnmet() ? written.note() : null);
-    archive.group().answers.add(() -> noted = written);
+    storage.store.putNote(NOTE, isUnmet() ? written.note() : null);
+    storage.group().answers.add(() -> noted = written);
   }
 }

@@ -10,21 +10,21 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that take in events from outside the mesh: see {@link Replica#publish}. */
-record Imports(Archive archive) {
+record Imports(StoredHistory archive) {
   Write publish(Event event, Consumer<@Nullable Refused> whenDurable) {
-    return new Chore(() -> admit(event), whenDurable, event);
+    return new UnsignedWrite(() -> admit(event), whenDurable, event);
   }
 
   Write fromFile(Event event, Consumer<@Nullable Refused> whenDurable) {
-    Chore.Work work =
+    UnsignedWrite.Work work =
         () -> {
           if (admit(event) == Admission.STORED) archive.noteImported(event);
         };
-    return new Chore(work, whenDurable, event);
+    return new UnsignedWrite(work, whenDurable, event);
   }
 
   Write asOwn(Event event, OwnEvent own, Consumer<@Nullable Refused> whenDurable) {
-    return new Chore(() -> storeAsOwn(event, own), whenDurable, event);
+    return new UnsignedWrite(() -> storeAsOwn(event, own), whenDurable, event);
   }
 
   private Admission admit(Event event) throws Refused {

@@ -11,7 +11,7 @@ import harbor.room.event.EventId;
 import harbor.room.identity.Badge;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -52,15 +52,15 @@ final class KeepSigner {
 
   private record Resting(EventId room, UserId author) {}
 
-  private final Archive archive;
+  private final StoredHistory storage;
   private final Device device;
   private final Readiness readiness;
   private final Clock clock;
   private final Set<UserId> warnedOf = new HashSet<>();
-  private final Map<Resting, Long> restsUntil = new Latest<>(RESTING_MAX);
+  private final Map<Resting, Long> restsUntil = new BoundedMap<>(RESTING_MAX);
 
-  KeepSigner(Archive archive, Device device, Readiness readiness, Clock clock) {
-    this.archive = archive;
+  KeepSigner(StoredHistory storage, Device device, Readiness readiness, Clock clock) {
+    this.storage = storage;
     this.device = device;
     this.readiness = readiness;
     this.clock = clock;
@@ -107,9 +107,9 @@ final class KeepSigner {
 
   private String accountFor(EventId room) {
     Badge creator =
-        archive
+        storage
             .history()
-            .badgeOf(requireNonNull(archive.history().placed(room)).roomEvent().sender());
+            .badgeOf(requireNonNull(storage.history().placed(room)).roomEvent().sender());
     return creator == null || creator.role() == Role.ATTENDEE ? IN_OTHER_ROOMS : IN_STAFF_ROOMS;
   }
 
@@ -124,7 +124,7 @@ final class KeepSigner {
       UserId charged,
       List<EventId> talk,
       Function<List<EventId>, List<Action.Keep>> listing) {
-    String note = archive.store.note(account + charged);
+    String note = storage.store.note(account + charged);
     String[] spent = (note == null ? "0 0" : note).split(" ", -1);
     int keeps = Integer.parseInt(spent[0]);
     int listed = Integer.parseInt(spent[1]);
@@ -134,8 +134,8 @@ final class KeepSigner {
     int signed = keeps;
     try {
       for (Action.Keep keep : listing.apply(talk.subList(0, count))) {
-        new Signing(archive, readiness, clock).sign(new Request(device, room, keep, null));
-        archive.store.putNote(account + charged, ++signed + " " + (listed + count));
+        new Signing(storage, readiness, clock).sign(new Request(device, room, keep, null));
+        storage.store.putNote(account + charged, ++signed + " " + (listed + count));
       }
     } catch (Refused refusal) {
       warn(charged, String.valueOf(refusal.getMessage()));

@@ -4,7 +4,7 @@ import harbor.node.time.Clock;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import java.util.Map;
 
 /**
@@ -20,7 +20,7 @@ final class LinkGaps {
   private record Gap(Placed after, long openedAt) {}
 
   private final Clock clock;
-  private final Map<EventId, Gap> byLink = new Latest<>(GAPS_MAX);
+  private final Map<EventId, Gap> byLink = new BoundedMap<>(GAPS_MAX);
 
   LinkGaps(Clock clock) {
     this.clock = clock;

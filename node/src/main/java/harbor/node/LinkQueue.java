@@ -2,7 +2,7 @@ package harbor.node;
 
 import static java.util.Objects.requireNonNull;
 
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -58,7 +58,7 @@ final class LinkQueue {
               .thenComparingLong(flow -> flow.serial));
 
   /** Or a peer could shed what it owes by sending one frame at a time. */
-  private final Map<Long, Long> virtualNanosOfIdle = new Latest<>(IDLE_PEERS_KEPT);
+  private final Map<Long, Long> virtualNanosOfIdle = new BoundedMap<>(IDLE_PEERS_KEPT);
 
   private @Nullable Flow current;
   private long virtualNanos;

@@ -26,7 +26,7 @@ import java.util.Set;
  * Has a server release a message whose link cannot be fetched, if another person's talk waits on
  * it. Otherwise one lost or made-up link would silence whoever answered that message, for good.
  */
-final class LinkReleaser implements Duty {
+final class LinkReleaser implements BackgroundWriter {
   /** Of time in which the server was not catching up. */
   private static final long WAIT_MILLIS = 60_000;
 
@@ -37,7 +37,7 @@ final class LinkReleaser implements Duty {
   private static final int WAITERS_PER_AUTHOR = 16;
   private static final int STEPS_MAX = 64;
 
-  private final Archive archive;
+  private final StoredHistory storage;
   private final Readiness readiness;
   private final Sync sync;
   private final Clock clock;
@@ -50,8 +50,9 @@ final class LinkReleaser implements Duty {
   private boolean hasReadStore;
   private long reviewedAt;
 
-  LinkReleaser(Archive archive, Readiness readiness, Sync sync, Clock clock, KeepSigner signer) {
-    this.archive = archive;
+  LinkReleaser(
+      StoredHistory storage, Readiness readiness, Sync sync, Clock clock, KeepSigner signer) {
+    this.storage = storage;
     this.readiness = readiness;
     this.sync = sync;
     this.clock = clock;
@@ -71,9 +72,9 @@ final class LinkReleaser implements Duty {
 
   @Override
   public void write(boolean maySign) {
-    if (!hasReadStore) archive.store.events().forEachWaiting(this::note);
+    if (!hasReadStore) storage.store.events().forEachWaiting(this::note);
     hasReadStore = true;
-    for (Arrival each : archive.group().stored) note(each.event());
+    for (Arrival each : storage.group().stored) note(each.event());
     if (!maySign || dueAt() > clock.steadyMillis()) return;
     reviewedAt = clock.steadyMillis();
     caughtUp.runIf(!readiness.isCatchingUp());
@@ -85,7 +86,7 @@ final class LinkReleaser implements Duty {
   private void note(Event event) {
     UserId author = event.id().author();
     if (!event.isTalk() || !answersAnother((RoomEvent) event)) return;
-    if (archive.history().placed(event.id()) != null) return;
+    if (storage.history().placed(event.id()) != null) return;
     Map<EventId, Long> own = waiters.computeIfAbsent(author, same -> new LinkedHashMap<>());
     if (own.size() < WAITERS_PER_AUTHOR) own.putIfAbsent(event.id(), caughtUp.millis());
   }
@@ -99,7 +100,7 @@ final class LinkReleaser implements Duty {
     Map<EventId, List<EventId>> byRoom = new HashMap<>();
     for (Iterator<Map.Entry<EventId, Long>> all = own.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<EventId, Long> waiter = all.next();
-      if (archive.history().placed(waiter.getKey()) != null) {
+      if (storage.history().placed(waiter.getKey()) != null) {
         all.remove();
       } else if (caughtUp.millis() - waiter.getValue() >= wait) {
         waiter.setValue(caughtUp.millis());
@@ -112,14 +113,14 @@ final class LinkReleaser implements Duty {
 
   /** Other people's talk among the waiter's needs that lacks nothing but its link. */
   private List<Placed> stuckUnder(EventId waiter) {
-    History history = archive.history();
+    History history = storage.history();
     List<Placed> stuck = new ArrayList<>();
     Set<EventId> seen = new HashSet<>();
     Deque<EventId> open = new ArrayDeque<>(List.of(waiter));
     while (!open.isEmpty() && seen.size() < STEPS_MAX) {
       EventId id = open.remove();
       Event event =
-          seen.add(id) && history.placed(id) == null ? archive.store.events().held(id) : null;
+          seen.add(id) && history.placed(id) == null ? storage.store.events().held(id) : null;
       if (event == null) continue;
       Placed released = history.placeIfReleased(event);
       if (released == null) open.addAll(event.blockingNeeds());
@@ -129,7 +130,7 @@ final class LinkReleaser implements Duty {
   }
 
   private boolean mayList(Placed talk) {
-    return archive.isNearItsRoomsTime(talk.room(), talk.time())
-        && archive.history().waitsForLink(talk.event());
+    return storage.isNearItsRoomsTime(talk.room(), talk.time())
+        && storage.history().waitsForLink(talk.event());
   }
 }

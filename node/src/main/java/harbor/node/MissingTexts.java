@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * Asks the neighbours for the texts of stubs that nothing accepted has deleted. So a relay gains
  * nothing by a stub whose order is rejected, such as a revoked organiser's.
  */
-final class MissingTexts implements Duty {
+final class MissingTexts implements BackgroundWriter {
   /** Most stubs are only a moment ahead of their redactions' places. */
   private static final long GAP_MIN_MILLIS = 3_000;
 
@@ -25,7 +25,7 @@ final class MissingTexts implements Duty {
   private static final int READ_AT_ONCE = 512;
   private static final int ASKED_AT_ONCE = 24;
 
-  private final Archive archive;
+  private final StoredHistory storage;
   private final Clock clock;
   private final Consumer<List<Integer>> ask;
   private final Set<EventId> suspects = new LinkedHashSet<>();
@@ -36,8 +36,8 @@ final class MissingTexts implements Duty {
   private long gapMillis = GAP_MIN_MILLIS;
   private long dueAt = Timers.NEVER;
 
-  MissingTexts(Archive archive, Clock clock, Consumer<List<Integer>> ask) {
-    this.archive = archive;
+  MissingTexts(StoredHistory storage, Clock clock, Consumer<List<Integer>> ask) {
+    this.storage = storage;
     this.clock = clock;
     this.ask = ask;
   }
@@ -54,8 +54,8 @@ final class MissingTexts implements Duty {
   }
 
   private boolean isMissing(EventId id) {
-    Placed placed = archive.history().placed(id);
-    return placed != null && placed.event().isStub() && !archive.history().erasures().isDeleted(id);
+    Placed placed = storage.history().placed(id);
+    return placed != null && placed.event().isStub() && !storage.history().erasures().isDeleted(id);
   }
 
   @Override
@@ -70,7 +70,7 @@ final class MissingTexts implements Duty {
       if (isMissing(id) && asked.add(id)) hints.add(id.hint());
       each.remove();
     }
-    if (!hints.isEmpty()) archive.group().answers.add(() -> ask.accept(hints));
+    if (!hints.isEmpty()) storage.group().answers.add(() -> ask.accept(hints));
     dueAt = clock.steadyMillis() + GAP_MIN_MILLIS;
     if (suspects.isEmpty()) endRound();
   }

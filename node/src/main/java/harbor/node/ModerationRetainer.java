@@ -16,10 +16,10 @@ import java.util.TreeSet;
  * Has the home server retain the bans and deletions that it had accepted from a badge which then
  * overdraws. Otherwise a moderator could undo them all, by signing more than she may.
  */
-final class ModerationRetainer implements Duty {
+final class ModerationRetainer implements BackgroundWriter {
   private static final String NOTE = "retaining";
 
-  private final Archive archive;
+  private final StoredHistory storage;
   private final Clock clock;
   private final KeepSigner signer;
   private final NotedIds noted;
@@ -27,11 +27,11 @@ final class ModerationRetainer implements Duty {
   /** One event of each badge that has just overdrawn. */
   private final Set<EventId> due = new TreeSet<>();
 
-  ModerationRetainer(Archive archive, Clock clock, KeepSigner signer) {
-    this.archive = archive;
+  ModerationRetainer(StoredHistory storage, Clock clock, KeepSigner signer) {
+    this.storage = storage;
     this.clock = clock;
     this.signer = signer;
-    noted = new NotedIds(archive.store, NOTE);
+    noted = new NotedIds(storage.store, NOTE);
     due.addAll(noted.reload());
   }
 
@@ -48,9 +48,9 @@ final class ModerationRetainer implements Duty {
 
   @Override
   public void write(boolean maySign) {
-    History history = archive.history();
-    if (archive.group().overdrawn) {
-      for (Arrival each : archive.group().stored) {
+    History history = storage.history();
+    if (storage.group().overdrawn) {
+      for (Arrival each : storage.group().stored) {
         EventId id = each.event().id();
         boolean isNew = due.stream().noneMatch(other -> other.author().equals(id.author()));
         if (history.isOverdrawn(id) && isNew) due.add(id);
@@ -64,8 +64,8 @@ final class ModerationRetainer implements Duty {
   }
 
   private void retainModerationBy(UserId moderator) {
-    for (EventId room : archive.history().roomsConcerning(moderator)) {
-      WithdrawnTalk withdrawn = archive.history().withdrawnTalk(room);
+    for (EventId room : storage.history().roomsConcerning(moderator)) {
+      WithdrawnTalk withdrawn = storage.history().withdrawnTalk(room);
       List<EventId> acts =
           withdrawn == null ? List.of() : withdrawn.lastVoidedModerationBy(moderator);
       List<EventId> some = acts.subList(0, Math.min(acts.size(), Citations.AFTER_MAX));

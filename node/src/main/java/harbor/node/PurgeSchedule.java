@@ -27,9 +27,9 @@ final class PurgeSchedule {
   private boolean isNoted;
   private long restsUntil;
 
-  PurgeSchedule(Archive archive, Clock clock) {
-    this.store = archive.store;
-    this.evicts = !archive.isHost;
+  PurgeSchedule(StoredHistory storage, Clock clock) {
+    this.store = storage.store;
+    this.evicts = !storage.isHost;
     this.clock = clock;
     isNoted = store.note(NOTE) != null;
     isOwed = isNoted;

@@ -1,14 +1,13 @@
 package harbor.node;
 
-import harbor.room.event.Kind;
-import harbor.node.store.OwnEvent;
 import harbor.node.store.Delivery;
+import harbor.node.store.OwnEvent;
 import harbor.node.store.StorageException;
 import harbor.room.Change;
 import harbor.room.event.EventId;
+import harbor.room.event.Kind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,8 +55,7 @@ public final class Readers {
       listeners.forEach(each -> run(() -> each.stored(group.stored, tookMillis)));
     if (group.stored.stream().anyMatch(each -> each.event().kind() == Kind.REVOCATION))
       listeners.forEach(each -> run(each::revoked));
-    for (EventId id : group.erased)
-      listeners.forEach(each -> run(() -> each.erased(id)));
+    for (EventId id : group.erased) listeners.forEach(each -> run(() -> each.erased(id)));
     if (group.placed.isEmpty()
         && group.deliveries.isEmpty()
         && group.gaps.isEmpty()

@@ -8,7 +8,7 @@ import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.sync.lane.Arrival;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -57,7 +57,7 @@ final class Recovery {
   private final Clock clock;
 
   /** An event that cannot be shown yet proves a gap, whatever neighbours have said. */
-  private final Map<EventId, Long> waitingSince = new Latest<>(4_096);
+  private final Map<EventId, Long> waitingSince = new BoundedMap<>(4_096);
 
   /** Where the device has signed in this run, or in an earlier run of the same recovery. */
   private final Set<EventId> signedRooms = new LinkedHashSet<>();
@@ -152,30 +152,30 @@ final class Recovery {
     else if (now - unprovedAt >= PROBATION_MILLIS) stage = Stage.OVER;
   }
 
-  void write(Archive archive, DeviceId self) {
+  void write(StoredHistory storage, DeviceId self) {
     if (restoreNoted && !restored) {
-      archive.store.putNote(RESTORED_NOTE, null);
-      archive.group().answers.add(() -> restoreNoted = false);
+      storage.store.putNote(RESTORED_NOTE, null);
+      storage.group().answers.add(() -> restoreNoted = false);
     }
-    writeSignedRooms(archive, self);
+    writeSignedRooms(storage, self);
     Stage written = stage;
     if (written == noted) return;
-    archive.store.putNote(NOTE, written.note);
-    archive.group().answers.add(() -> noted = written);
+    storage.store.putNote(NOTE, written.note);
+    storage.group().answers.add(() -> noted = written);
   }
 
   /** A room is noted in the commit of its first new event, so that no crash comes between. */
-  private void writeSignedRooms(Archive archive, DeviceId self) {
+  private void writeSignedRooms(StoredHistory storage, DeviceId self) {
     Set<EventId> signed = new LinkedHashSet<>();
     if (isUnderway()) {
       signed.addAll(signedRooms);
-      for (Group.Signed each : archive.group().signed)
+      for (Group.Signed each : storage.group().signed)
         if (each.device().equals(self)) signed.add(each.room());
     }
     int count = Math.min(signed.size(), SIGNED_ROOMS_NOTED_MAX);
     if (count == signedRoomsNoted) return;
     String rooms = signed.stream().limit(count).map(EventId::toString).collect(joining(" "));
-    archive.store.putNote(SIGNED_NOTE, count == 0 ? null : rooms);
-    archive.group().answers.add(() -> signedRoomsNoted = count);
+    storage.store.putNote(SIGNED_NOTE, count == 0 ? null : rooms);
+    storage.group().answers.add(() -> signedRoomsNoted = count);
   }
 }

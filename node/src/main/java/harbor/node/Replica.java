@@ -17,7 +17,6 @@ import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
-import harbor.room.event.Kind;
 import harbor.room.event.Notary;
 import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.Placed;
@@ -56,7 +55,7 @@ public final class Replica {
 
   private final Device device;
   private final Clock clock;
-  private final Archive archive;
+  private final StoredHistory storage;
   private final Sync sync;
   private final DiskProbe disk;
   private final Imports imports;
@@ -64,7 +63,7 @@ public final class Replica {
   private final HomeCount homeCount;
   private final CargoNote cargoNote;
   private final Readiness readiness;
-  private final Contact contact;
+  private final ContactTracker contactTracker;
   private final Siblings siblings;
   private final ClockInquiry inquiry;
   private final Deliveries deliveries;
@@ -72,8 +71,8 @@ public final class Replica {
   private final @Nullable Carrying carrying;
   private final RulesVersion rulesVersion;
   private final Eraser eraser;
-  private final Ending ending;
-  private final List<Duty> duties = new ArrayList<>();
+  private final StoreWiper storeWiper;
+  private final List<BackgroundWriter> duties = new ArrayList<>();
   private final Readers readers = new Readers();
   private final RequestQueue requests;
   private Runnable beforeAnswers = () -> {};
@@ -90,45 +89,45 @@ public final class Replica {
       Device device, Store store, OrderMarks marks, Notary notary, Clock clock, Random random) {
     this.device = device;
     this.clock = clock;
-    archive = new Archive(device, store, marks, notary, clock);
-    MissingTexts missingTexts = new MissingTexts(archive, clock, hints -> sync().askFor(hints));
-    Departures departures = new Departures(archive, clock, () -> sync().ownRoomsChanged());
-    Holdings holdings = new StoredHoldings(archive, missingTexts, departures);
+    storage = new StoredHistory(device, store, marks, notary, clock);
+    MissingTexts missingTexts = new MissingTexts(storage, clock, hints -> sync().askFor(hints));
+    Departures departures = new Departures(storage, clock, () -> sync().ownRoomsChanged());
+    Holdings holdings = new StoredHoldings(storage, missingTexts, departures);
     sync = new Sync(device, holdings, notary, random, clock.steadyMillis());
     sync.setPower(usualPower(device));
-    archive.time.shareThrough(sync);
+    storage.time.shareThrough(sync);
     disk = new DiskProbe(store, sync, clock);
-    imports = new Imports(archive);
-    contact = new Contact(sync, clock);
+    imports = new Imports(storage);
+    contactTracker = new ContactTracker(sync, clock);
 
     recovery = new Recovery(store, clock);
     homeCount = new HomeCount(store, sync);
     cargoNote = new CargoNote(store, sync);
-    carrying = archive.isHost ? null : new Carrying(archive, device.user(), sync, clock);
-    inquiry = new ClockInquiry(archive, device, clock, recovery.isRestored(), sync);
+    carrying = storage.isHost ? null : new Carrying(storage, device.user(), sync, clock);
+    inquiry = new ClockInquiry(storage, device, clock, recovery.isRestored(), sync);
     readiness =
-        new Readiness(sync, device, clock, recovery, marks, archive.time, inquiry, homeCount);
+        new Readiness(sync, device, clock, recovery, marks, storage.time, inquiry, homeCount);
     requests = new RequestQueue(readiness, clock);
     siblings =
-        new Siblings(new SiblingsHost(archive, sync, readiness, chores::add), clock::steadyMillis);
-    deliveries = new Deliveries(archive, isHome(device), marks);
-    heldAtHome = new HeldAtHome(archive, device.enrolment().badge().role(), sync, clock);
-    rulesVersion = new RulesVersion(archive, device, readiness, clock);
-    eraser = new Eraser(archive, device.id(), missingTexts, clock);
-    ending = new Ending(archive, device, clock);
+        new Siblings(new SiblingsHost(storage, sync, readiness, chores::add), clock::steadyMillis);
+    deliveries = new Deliveries(storage, isHome(device), marks);
+    heldAtHome = new HeldAtHome(storage, device.enrolment().badge().role(), sync, clock);
+    rulesVersion = new RulesVersion(storage, device, readiness, clock);
+    eraser = new Eraser(storage, device.id(), missingTexts, clock);
+    storeWiper = new StoreWiper(storage, device, clock);
     addDuties();
-    duties.addAll(List.of(eraser, missingTexts, ending, departures));
+    duties.addAll(List.of(eraser, missingTexts, storeWiper, departures));
     for (OwnEvent own : deliveries.load()) track(own);
   }
 
   /** Each sees what those before it have signed. */
   private void addDuties() {
-    duties.add(archive.backfill);
+    duties.add(storage.backfill);
     duties.add(rulesVersion);
-    KeepSigner signer = new KeepSigner(archive, device, readiness, clock);
-    if (archive.isHome) duties.add(new ModerationRetainer(archive, clock, signer));
-    if (archive.isHost) duties.add(new LinkReleaser(archive, readiness, sync, clock, signer));
-    if (archive.isHost) duties.add(new TalkRestorer(archive, readiness, sync, clock, signer));
+    KeepSigner signer = new KeepSigner(storage, device, readiness, clock);
+    if (storage.isHome) duties.add(new ModerationRetainer(storage, clock, signer));
+    if (storage.isHost) duties.add(new LinkReleaser(storage, readiness, sync, clock, signer));
+    if (storage.isHost) duties.add(new TalkRestorer(storage, readiness, sync, clock, signer));
     duties.add(heldAtHome);
     if (carrying != null) duties.add(carrying);
   }
@@ -158,7 +157,9 @@ public final class Replica {
 
   /** Whether it has company, and has had time to hear what it missed while it had none. */
   public boolean isInTouch() {
-    return !hasOverslept() && contact.isEstablished() && !sync.progress().homeLag().isComparing();
+    return !hasOverslept()
+        && contactTracker.isEstablished()
+        && !sync.progress().homeLag().isComparing();
   }
 
   /** When it last heard another node, by {@link Clock#steadyMillis}. */
@@ -252,22 +253,24 @@ public final class Replica {
 
   /** A device's requests are answered in the order given, within 10 s: see {@link RequestQueue}. */
   public void submit(Request request, Answer answer) {
-    archive.backfill.anticipate(request);
-    requests.add(request, new Submission(request, answer, archive, readiness, clock));
+    storage.backfill.anticipate(request);
+    requests.add(request, new Submission(request, answer, storage, readiness, clock));
   }
 
   /**
-   * As {@link #submit}, for a room's creation and the steps that set it up: see {@link Founding}.
+   * As {@link #submit}, for a room's creation and the steps that set it up: see {@link
+   * RoomCreation}.
    */
   public void found(Request creation, List<Action> steps, Answer answer) {
     requests.add(
-        creation, new Founding(new Submission(creation, answer, archive, readiness, clock), steps));
+        creation,
+        new RoomCreation(new Submission(creation, answer, storage, readiness, clock), steps));
   }
 
   /** As {@link #submit}, for a device that signs elsewhere: see {@link Drafting}. */
   public void draft(Request request, DraftTerms terms, CompletableFuture<Placed> draft) {
     if (canStore())
-      requests.add(request, new Drafting(request, terms, draft, archive, readiness, clock));
+      requests.add(request, new Drafting(request, terms, draft, storage, readiness, clock));
     else
       draft.completeExceptionally(
           new Refused(Refused.Reason.STORAGE_FULL, "this device cannot store"));
@@ -275,7 +278,7 @@ public final class Replica {
 
   /** Those that are given in one turn of the node are stored in one commit. */
   public void upload(Upload upload) {
-    chores.add(upload.writeTo(archive, isHome(device)));
+    chores.add(upload.writeTo(storage, isHome(device)));
   }
 
   /**
@@ -317,19 +320,20 @@ public final class Replica {
       String key,
       Function<@Nullable String, String> change,
       Consumer<@Nullable Refused> whenDurable) {
-    chores.add(new Chore(() -> archive.store.putNote(key, change.apply(note(key))), whenDurable));
+    chores.add(
+        new UnsignedWrite(() -> storage.store.putNote(key, change.apply(note(key))), whenDurable));
   }
 
   /** Begins or ends a user's following of a public room, which need not be held yet. */
   public void follow(
       UserId user, EventId room, boolean follows, Consumer<@Nullable Refused> whenDurable) {
 
-    chores.add(new Chore(() -> archive.followers.set(user, room, follows), whenDurable));
+    chores.add(new UnsignedWrite(() -> storage.followers.set(user, room, follows), whenDurable));
   }
 
   /** Sets or removes a note. */
   public void putNote(String key, @Nullable String value, Consumer<@Nullable Refused> whenDurable) {
-    chores.add(new Chore(() -> archive.store.putNote(key, value), whenDurable));
+    chores.add(new UnsignedWrite(() -> storage.store.putNote(key, value), whenDurable));
   }
 
   /** Does what is due. Returns the {@link Clock#steadyMillis} by which it must be called again. */
@@ -337,17 +341,17 @@ public final class Replica {
     sync();
     if (hasOverslept()) {
       readiness.overslept();
-      contact.lose();
+      contactTracker.lose();
       siblings.rejoin();
     }
     disk.runIfDue();
-    if (canStore()) ending.runIfDue();
+    if (canStore()) storeWiper.runIfDue();
     long beganAt = clock.steadyMillis();
     Group committed = commit(takeWrites());
     // A failure of the store from here on stops the node: what is durable must not be refused.
     if (committed != null) announce(committed, clock.steadyMillis() - beganAt);
     dueAt = Math.min(Math.min(sync().advance(), siblings.advance()), nextOwnDeadline());
-    contact.review();
+    contactTracker.review();
     if (recovery.isUnderway())
       dueAt = Math.min(dueAt, clock.steadyMillis() + RECOVERY_REVIEW_MILLIS);
     return dueAt;
@@ -355,13 +359,13 @@ public final class Replica {
 
   /** Run it straight after {@link #advance}. */
   ScrubSchedule scrubSchedule(long nowMillis) {
-    return new ScrubSchedule(archive.store, usualPower(device) == Power.MAINS, nowMillis);
+    return new ScrubSchedule(storage.store, usualPower(device) == Power.MAINS, nowMillis);
   }
 
   private List<Write> takeWrites() {
     List<Write> writes = new ArrayList<>(chores);
     chores.clear();
-    writes.addAll(requests.take(archive.history()));
+    writes.addAll(requests.take(storage.history()));
     return writes;
   }
 
@@ -369,7 +373,7 @@ public final class Replica {
   private @Nullable Group commit(List<Write> writes) {
     try {
       write(writes);
-      return archive.commit();
+      return storage.commit();
     } catch (StorageException failure) {
       fail(failure, writes);
       return null;
@@ -377,7 +381,7 @@ public final class Replica {
   }
 
   private void write(List<Write> writes) {
-    Group group = archive.group();
+    Group group = storage.group();
     List<Arrival> arrivals = sync.takeArrivals();
     List<Receipted> receipts = new ArrayList<>(sync.takeReceipts());
     List<Receipted> byServers = sync.takeServerReceipts();
@@ -388,13 +392,13 @@ public final class Replica {
     if (canStore()) {
       if (carrying != null) carrying.evictIfDue();
       // Before all else, so that a salvage can tell from the first row whose store this is.
-      if (!enrolled) archive.add(new Arrival(device.enrolment(), null, false, false, 0));
+      if (!enrolled) storage.add(new Arrival(device.enrolment(), null, false, false, 0));
       group.answers.add(() -> enrolled = true);
       deliveries.storeWhatLeftWhileFull();
-      archive.expect(arrivals, writes);
-      archive.history().placeBacklog();
+      storage.expect(arrivals, writes);
+      storage.history().placeBacklog();
       for (Arrival arrival : arrivals) {
-        if (archive.add(arrival) == Admission.STORED) deliveries.takeIfHomeReceipt(arrival.event());
+        if (storage.add(arrival) == Admission.STORED) deliveries.takeIfHomeReceipt(arrival.event());
       }
     }
     deliveries.take(receipts, canStore());
@@ -407,10 +411,12 @@ public final class Replica {
         group.answers.add(() -> write.refuse(refusal));
       }
     }
-    if (canStore()) for (Duty duty : duties) duty.write(!readiness.state.isHolding());
-    if (canStore()) recovery.write(archive, device.id());
-    if (canStore()) homeCount.write(archive);
-    if (canStore()) cargoNote.write(archive);
+    if (canStore())
+      for (BackgroundWriter backgroundWriter : duties)
+        backgroundWriter.write(!readiness.state.isHolding());
+    if (canStore()) recovery.write(storage, device.id());
+    if (canStore()) homeCount.write(storage);
+    if (canStore()) cargoNote.write(storage);
     deliveries.takeEarlyReceipts();
   }
 
@@ -419,7 +425,7 @@ public final class Replica {
     // First, since an orphan's enrolment may be later in the same group.
     group.orphans.forEach(sync::orphaned);
     sync.stored(group.stored);
-    if (!archive.isHost && archive.followers.takeChange(device.user(), group))
+    if (!storage.isHost && storage.followers.takeChange(device.user(), group))
       sync.ownRoomsChanged();
     group.refused.forEach(sync::refused);
     group.doubtedStubs.forEach(sync::askAnotherFor);
@@ -439,8 +445,8 @@ public final class Replica {
   /** What came from others is simply dropped: it was not acknowledged, and will be found again. */
   private void fail(StorageException failure, List<Write> writes) {
     if (failure.isFatal()) throw failure;
-    archive.abandon();
-    duties.forEach(Duty::reload);
+    storage.abandon();
+    duties.forEach(BackgroundWriter::reload);
     Refused refusal = disk.noteFailure(failure);
     for (Write write : writes) readers.run(() -> write.refuse(refusal));
   }
@@ -450,23 +456,25 @@ public final class Replica {
   }
 
   private long nextOwnDeadline() {
-    if (!chores.isEmpty() || (canStore() && archive.history().hasBacklog()))
+    if (!chores.isEmpty() || (canStore() && storage.history().hasBacklog()))
       return clock.steadyMillis();
     long signingDueAt = requests.dueAt();
-    if (canStore()) for (Duty duty : duties) signingDueAt = Math.min(signingDueAt, duty.dueAt());
+    if (canStore())
+      for (BackgroundWriter backgroundWriter : duties)
+        signingDueAt = Math.min(signingDueAt, backgroundWriter.dueAt());
     return Math.min(disk.dueAt(), Math.max(signingDueAt, sync.holdsSendsUntil()));
   }
 
   /** Whether this is a phone that lacks events of other people's rooms on purpose. */
   public boolean isPartial() {
-    return !archive.isHost && sync.progress().isPartial();
+    return !storage.isHost && sync.progress().isPartial();
   }
 
   private void track(OwnEvent own) {
     deliveries.note(own);
     if (own.delivery() == Delivery.ONLY_ON_THIS_DEVICE) sync.seekCustody(own.id());
     else sync.hasLeft(own.id());
-    if (own.delivery() != Delivery.REACHED_HOME && !archive.isHome)
+    if (own.delivery() != Delivery.REACHED_HOME && !storage.isHome)
       sync.awaitHomeReceipt(own.id(), false);
   }
 
@@ -480,32 +488,32 @@ public final class Replica {
 
   /** Opens a room for good: listeners hear of its changes from now on. Do not keep the view. */
   public @Nullable Room room(EventId id) {
-    return archive.open(id);
+    return storage.open(id);
   }
 
   /** For reading only. Do not keep it: it is replaced after a failed write. */
   public History history() {
-    return archive.history();
+    return storage.history();
   }
 
   public Searches searches() {
-    return archive.searches;
+    return storage.searches;
   }
 
   public Followers followers() {
-    return archive.followers;
+    return storage.followers;
   }
 
   public Eraser eraser() {
     return eraser;
   }
 
-  public Ending ending() {
-    return ending;
+  public StoreWiper ending() {
+    return storeWiper;
   }
 
   public Backfill backfill() {
-    return archive.backfill;
+    return storage.backfill;
   }
 
   public Siblings siblings() {
@@ -513,17 +521,17 @@ public final class Replica {
   }
 
   public ArrivalOrder arrivals() {
-    return archive.store.events();
+    return storage.store.events();
   }
 
   /** Null if the event was not made on this node, or its disk has been lost since. */
   public @Nullable OwnEvent own(EventId id) {
-    OwnEvent own = archive.own(id);
+    OwnEvent own = storage.own(id);
     return own == null || own.isCarried() ? null : own;
   }
 
   public @Nullable String note(String key) {
-    return archive.store.note(key);
+    return storage.store.note(key);
   }
 
   /** How many items of frames have been skipped since the start, being of a later version. */
@@ -557,7 +565,7 @@ public final class Replica {
 
   /** Whether other nodes have borne out the time by which it orders events. */
   public boolean isTimeConfirmed() {
-    return archive.time.isConfirmed();
+    return storage.time.isConfirmed();
   }
 
   /** The nodes of a release from before this protocol that were lately heard, and refused. */
@@ -569,7 +577,7 @@ public final class Replica {
     return sync().neighbourCount(link);
   }
 
-  public Underway underway() {
+  public UndeliveredCounts underway() {
     return deliveries.underway();
   }
 
@@ -596,7 +604,7 @@ public final class Replica {
 
   /** The time in the order for an event that this node drafts now. */
   public long orderTime(EventId room) {
-    return archive.time.roomMillis(room);
+    return storage.time.roomMillis(room);
   }
 
   /** Own messages that no other node is known to hold. Joins, reactions and so on do not count. */

@@ -26,14 +26,14 @@ import org.slf4j.LoggerFactory;
  * cannot read all that is said, and says that it needs an upgrade. It refuses nothing for that, or
  * one stolen gateway could stop the venue. A server announces its own version, if that is news.
  */
-final class RulesVersion implements Duty {
+final class RulesVersion implements BackgroundWriter {
   private static final Logger LOG = LoggerFactory.getLogger(RulesVersion.class);
   private static final String NOTE = "rules";
 
   /** No earlier version can read an announcement. */
   private static final int FIRST_ANNOUNCED = 3;
 
-  private final Archive archive;
+  private final StoredHistory storage;
   private final Device device;
   private final Readiness readiness;
   private final Clock clock;
@@ -45,12 +45,12 @@ final class RulesVersion implements Duty {
   private boolean needsUpgrade;
   private boolean mayOweAnnouncement;
 
-  RulesVersion(Archive archive, Device device, Readiness readiness, Clock clock) {
-    this.archive = archive;
+  RulesVersion(StoredHistory storage, Device device, Readiness readiness, Clock clock) {
+    this.storage = storage;
     this.device = device;
     this.readiness = readiness;
     this.clock = clock;
-    noted = new NotedIds(archive.store, NOTE);
+    noted = new NotedIds(storage.store, NOTE);
     load();
   }
 
@@ -66,10 +66,10 @@ final class RulesVersion implements Duty {
   private void load() {
     highest.clear();
     for (EventId id : noted.reload()) {
-      Placed placed = archive.history().placed(id);
+      Placed placed = storage.history().placed(id);
       if (placed != null) note(placed);
     }
-    mayOweAnnouncement = archive.isHost;
+    mayOweAnnouncement = storage.isHost;
     review();
   }
 
@@ -81,12 +81,12 @@ final class RulesVersion implements Duty {
   @Override
   public void write(boolean maySign) {
     if (maySign && mayOweAnnouncement) announceIfNews();
-    boolean changed = archive.group().overdrawn;
-    for (Placed placed : archive.group().placed) {
+    boolean changed = storage.group().overdrawn;
+    for (Placed placed : storage.group().placed) {
       if (placed.kind() == Kind.RULES) note(placed);
       changed |= placed.kind() == Kind.RULES || placed.kind().revokes();
       mayOweAnnouncement |=
-          archive.isHost
+          storage.isHost
               && placed.kind() == Kind.CREATE
               && placed.event().version() < Event.VERSION;
     }
@@ -130,25 +130,25 @@ final class RulesVersion implements Duty {
     mayOweAnnouncement = false;
     if (announced() >= Event.VERSION) return;
     int oldest = FIRST_ANNOUNCED;
-    for (Placed room : archive.store.events().creations())
+    for (Placed room : storage.store.events().creations())
       oldest = Math.min(oldest, room.event().version());
     if (oldest >= Event.VERSION) return;
     Action action = new Action.AnnounceRules(Event.VERSION);
     try {
-      new Signing(archive, readiness, clock).sign(new Request(device, EventId.VENUE, action, null));
+      new Signing(storage, readiness, clock).sign(new Request(device, EventId.VENUE, action, null));
     } catch (Refused refusal) {
       LOG.warn("Cannot announce the version of the rules: {}", refusal.getMessage());
     }
   }
 
   private boolean counts(Placed announcement) {
-    History history = archive.history();
+    History history = storage.history();
     return history.verdict(announcement).isAccepted()
         && !history.isRevoked(announcement.roomEvent().device());
   }
 
   private boolean isByStaff(Placed announcement) {
-    for (Enrolment each : archive.history().enrolments(announcement.roomEvent().device()))
+    for (Enrolment each : storage.history().enrolments(announcement.roomEvent().device()))
       if (each.badge().role() != Role.ATTENDEE) return true;
     return false;
   }

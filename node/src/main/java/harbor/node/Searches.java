@@ -5,15 +5,15 @@ import static java.util.Objects.requireNonNull;
 
 import harbor.node.time.Clock;
 import harbor.room.Directory;
-import harbor.room.Folding;
 import harbor.room.History;
 import harbor.room.Room;
+import harbor.room.TextFolding;
 import harbor.room.event.Event;
 import harbor.room.identity.UserId;
-import harbor.sync.frame.Finding;
 import harbor.sync.frame.Question.Search;
+import harbor.sync.frame.SearchHit;
 import harbor.sync.held.Catalogue;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
@@ -68,17 +68,17 @@ public final class Searches implements Catalogue {
     }
   }
 
-  private final Archive archive;
+  private final StoredHistory storage;
   private final Clock clock;
-  private final Map<Search, Quest> quests = new Latest<>(REMEMBERED_MAX);
+  private final Map<Search, Quest> quests = new BoundedMap<>(REMEMBERED_MAX);
 
   /** By room hint, how many members others have said that a room has. */
-  private final Map<Integer, Integer> toldCounts = new Latest<>(COUNTS_MAX);
+  private final Map<Integer, Integer> toldCounts = new BoundedMap<>(COUNTS_MAX);
 
   private BiFunction<String, Integer, List<UserId>> people = (term, limit) -> List.of();
 
-  Searches(Archive archive, Clock clock) {
-    this.archive = archive;
+  Searches(StoredHistory storage, Clock clock) {
+    this.storage = storage;
     this.clock = clock;
   }
 
@@ -94,11 +94,13 @@ public final class Searches implements Catalogue {
 
   /** As {@link #seekRooms}. */
   public Progress seekPeople(String term) {
-    return Folding.words(term).isEmpty() ? Progress.WHOLE : seek(Search.Subject.PEOPLE, term, 1);
+    return TextFolding.words(term).isEmpty()
+        ? Progress.WHOLE
+        : seek(Search.Subject.PEOPLE, term, 1);
   }
 
   private Progress seek(Search.Subject subject, String term, int count) {
-    if (archive.isHost) return Progress.WHOLE;
+    if (storage.isHost) return Progress.WHOLE;
     Search first = new Search(subject, shortened(term), 0, 0);
     Quest quest = quests.remove(first);
     if (quest == null || isStale(quest)) quest = new Quest(first);
@@ -125,7 +127,7 @@ public final class Searches implements Catalogue {
 
   /** What fits a term fits its beginning too. */
   private static String shortened(String term) {
-    String words = String.join(" ", Folding.words(term));
+    String words = String.join(" ", TextFolding.words(term));
     CharBuffer rest = CharBuffer.wrap(words);
     var unused = UTF_8.newEncoder().encode(rest, ByteBuffer.allocate(Search.TERM_BYTES_MAX), true);
     return words.substring(0, rest.position());
@@ -138,7 +140,7 @@ public final class Searches implements Catalogue {
   }
 
   private boolean isKeptWhole(Room room) {
-    return room.member(archive.owner()) != null && !archive.backfill.hasGap(room.id());
+    return room.member(storage.owner()) != null && !storage.backfill.hasGap(room.id());
   }
 
   @Override
@@ -152,43 +154,44 @@ public final class Searches implements Catalogue {
   }
 
   @Override
-  public void found(Search search, List<Finding> findings, boolean whole) {
+  public void found(Search search, List<SearchHit> findings, boolean whole) {
     if (search.subject() == Search.Subject.ROOMS)
-      for (Finding each : findings) toldCounts.put(each.key(), each.members());
+      for (SearchHit each : findings) toldCounts.put(each.key(), each.members());
     Quest quest = quests.get(new Search(search.subject(), search.term(), 0, 0));
     if (quest == null || !search.equals(quest.next)) return;
     quest.found += findings.size();
     quest.whole &= whole;
     quest.answeredAt = clock.steadyMillis();
     quest.next =
-        findings.size() < Finding.PER_ANSWER_MAX
+        findings.size() < SearchHit.PER_ANSWER_MAX
             ? null
             : search.after(findings.get(findings.size() - 1));
   }
 
   @Override
-  public List<Finding> find(Search search) {
-    History history = archive.history();
-    List<Finding> findings = new ArrayList<>();
+  public List<SearchHit> find(Search search) {
+    History history = storage.history();
+    List<SearchHit> findings = new ArrayList<>();
     if (search.subject() == Search.Subject.PEOPLE) {
-      for (UserId user : people.apply(search.term(), Finding.PER_ANSWER_MAX))
+      for (UserId user : people.apply(search.term(), SearchHit.PER_ANSWER_MAX))
         findings.add(findingOf(findings.size() + 1L, 0, history.introductionOf(user)));
       return findings;
     }
     for (Directory.Match match : history.publicRooms().find(search.term())) {
       Room room = match.room();
-      if (findings.size() < Finding.PER_ANSWER_MAX && search.admits(match.rank(), room.id().hint()))
+      if (findings.size() < SearchHit.PER_ANSWER_MAX
+          && search.admits(match.rank(), room.id().hint()))
         findings.add(findingOf(match.rank(), room.joinedCount(), history.listingOf(room.id())));
     }
     return findings;
   }
 
-  private static Finding findingOf(long rank, int members, List<Event> events) {
-    return new Finding(
+  private static SearchHit findingOf(long rank, int members, List<Event> events) {
+    return new SearchHit(
         rank,
         members,
         events.stream()
-            .limit(Finding.HINTS_MAX)
+            .limit(SearchHit.HINTS_MAX)
             .map(each -> each.id().hint())
             .collect(Collectors.toList()));
   }

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** A node, as {@link Siblings} sees it. */
-record SiblingsHost(Archive archive, Sync sync, Readiness readiness, Consumer<Write> chores)
+record SiblingsHost(StoredHistory archive, Sync sync, Readiness readiness, Consumer<Write> chores)
     implements Siblings.Host {
   private static final String NOTE = "sibling/";
 
@@ -50,7 +50,8 @@ record SiblingsHost(Archive archive, Sync sync, Readiness readiness, Consumer<Wr
   @Override
   public void saveMark(UserId sibling, long mark) {
     chores.accept(
-        new Chore(() -> archive.store.putNote(NOTE + sibling, Long.toString(mark)), refusal -> {}));
+        new UnsignedWrite(
+            () -> archive.store.putNote(NOTE + sibling, Long.toString(mark)), refusal -> {}));
   }
 
   @Override

@@ -18,7 +18,7 @@ import harbor.sync.lane.Arrival;
 import org.jspecify.annotations.Nullable;
 
 /** Signs an event with a key that is on this node, and adds it to the group as an own one. */
-record Signing(Archive archive, Readiness readiness, Clock clock) {
+record Signing(StoredHistory archive, Readiness readiness, Clock clock) {
   /** Each follows 16 concurrent acts. */
   private static final int LINKING_EVENTS_MAX = 16;
 

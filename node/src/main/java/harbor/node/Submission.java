@@ -14,7 +14,8 @@ import harbor.sync.lane.Arrival;
 import org.jspecify.annotations.Nullable;
 
 /** A client's {@link Request}, on its way to becoming an event. */
-record Submission(Request request, Answer answer, Archive archive, Readiness readiness, Clock clock)
+record Submission(
+    Request request, Answer answer, StoredHistory archive, Readiness readiness, Clock clock)
     implements Write {
   @Override
   public Runnable apply(Group group) throws Refused {

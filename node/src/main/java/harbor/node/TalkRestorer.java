@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Has a server restore withdrawn talk that it had before the act which withdraws it was made, and
  * talk whose author could now post again. A cut cannot tell such talk from what was backdated.
  */
-final class TalkRestorer implements Duty {
+final class TalkRestorer implements BackgroundWriter {
   private static final String NOTE = "restoring";
 
   /** A cut can overtake the talk that it names. After so long, that may be lost. */
@@ -54,7 +54,7 @@ final class TalkRestorer implements Duty {
     }
   }
 
-  private final Archive archive;
+  private final StoredHistory storage;
   private final Readiness readiness;
   private final Sync sync;
   private final Clock clock;
@@ -68,15 +68,16 @@ final class TalkRestorer implements Duty {
   private final Map<EventId, Map<UserId, Review>> reviews = new LinkedHashMap<>();
   private final NotedIds noted;
 
-  TalkRestorer(Archive archive, Readiness readiness, Sync sync, Clock clock, KeepSigner signer) {
-    this.archive = archive;
+  TalkRestorer(
+      StoredHistory storage, Readiness readiness, Sync sync, Clock clock, KeepSigner signer) {
+    this.storage = storage;
     this.readiness = readiness;
     this.sync = sync;
     this.clock = clock;
     this.signer = signer;
-    log = new ArrivalLog(archive);
-    early = new EarlyArrivals(archive, log);
-    noted = new NotedIds(archive.store, NOTE);
+    log = new ArrivalLog(storage);
+    early = new EarlyArrivals(storage, log);
+    noted = new NotedIds(storage.store, NOTE);
     unexamined.addAll(noted.reload());
   }
 
@@ -102,7 +103,7 @@ final class TalkRestorer implements Duty {
 
   @Override
   public void write(boolean maySign) {
-    List<Placed> placed = List.copyOf(archive.group().placed);
+    List<Placed> placed = List.copyOf(storage.group().placed);
     List<EventId> waiting = early.ofGroup();
     boolean hasNews = !placed.isEmpty() || !waiting.isEmpty();
     if (!hasNews && log.hasBegun() && unexamined.isEmpty() && reviews.isEmpty()) return;
@@ -117,7 +118,7 @@ final class TalkRestorer implements Duty {
   }
 
   private void note(Placed placed) {
-    History history = archive.history();
+    History history = storage.history();
     Kind kind = placed.kind();
     if (placed.room().equals(EventId.VENUE)) {
       if ((kind.revokes() || kind == Kind.BAN) && history.verdict(placed).isAccepted())
@@ -144,7 +145,7 @@ final class TalkRestorer implements Duty {
 
   private void reviewWhatIsDue(boolean catchingUp) {
     for (EventId room : unexamined.stream().sorted().collect(toList())) {
-      WithdrawnTalk withdrawn = archive.history().withdrawnTalk(room);
+      WithdrawnTalk withdrawn = storage.history().withdrawnTalk(room);
       if (withdrawn != null) withdrawn.authors().forEach(author -> schedule(room, author));
     }
     unexamined.clear();
@@ -162,7 +163,7 @@ final class TalkRestorer implements Duty {
 
   /** Returns whether it is done with. */
   private boolean review(EventId room, UserId author, Review review, boolean catchingUp) {
-    WithdrawnTalk withdrawn = archive.history().withdrawnTalk(room);
+    WithdrawnTalk withdrawn = storage.history().withdrawnTalk(room);
     List<Placed> talk = withdrawn == null ? List.of() : withdrawn.of(author, true);
     if (withdrawn == null || talk.isEmpty()) return true;
     long age = clock.steadyMillis() - review.since;
@@ -219,14 +220,14 @@ final class TalkRestorer implements Duty {
 
   /** To say when an act was made takes the venue time, and its room's lead. */
   private boolean awaitsTime(WithdrawnTalk withdrawn) {
-    return (sync.progress().homeLag().hearsHome() && !archive.time.agreesWithOthers())
+    return (sync.progress().homeLag().hearsHome() && !storage.time.agreesWithOthers())
         || withdrawn.isAnyAct(this::isInDoubt);
   }
 
   /** The order clock takes in a group's events only at its commit. */
   private boolean isInDoubt(Placed act) {
     boolean isAdvanced = act.time() - act.event().clock() > Timekeeper.CLOCK_ERROR_MILLIS;
-    return (isAdvanced && archive.group().placed.contains(act)) || archive.time.isInDoubtBy(act);
+    return (isAdvanced && storage.group().placed.contains(act)) || storage.time.isInDoubtBy(act);
   }
 
   private long retryAt() {
@@ -234,7 +235,7 @@ final class TalkRestorer implements Duty {
   }
 
   private boolean mayPostAgain(Placed talk) {
-    return archive.history().couldPost(talk.room(), talk.roomEvent().device());
+    return storage.history().couldPost(talk.room(), talk.roomEvent().device());
   }
 
   private boolean cameInTime(
@@ -256,7 +257,7 @@ final class TalkRestorer implements Duty {
 
   /** Its time in the order is free of its author's known error, but has its room's lead. */
   private long madeAt(Placed act) {
-    long lead = archive.time.roomMillis(act.room()) - archive.time.venueMillis();
+    long lead = storage.time.roomMillis(act.room()) - storage.time.venueMillis();
     return Math.max(Math.min(act.event().clock(), act.time()), act.time() - lead);
   }
 
@@ -266,12 +267,12 @@ final class TalkRestorer implements Duty {
    * must not be able to delete what its revocation keeps.
    */
   private List<Placed> lateDeletions(List<Placed> talk, List<Placed> chosen) {
-    History history = archive.history();
+    History history = storage.history();
     List<Placed> deletions = new ArrayList<>();
     for (Placed each : talk) {
       if (!(each.roomEvent().body() instanceof Body.Redaction deletion)
           || !deletion.reason().isEmpty()
-          || !archive.isNearItsRoomsTime(each.room(), each.time())) continue;
+          || !storage.isNearItsRoomsTime(each.room(), each.time())) continue;
       Placed target = history.placed(requireNonNull(each.target()));
       if (target == null) continue;
       boolean isDeletable =

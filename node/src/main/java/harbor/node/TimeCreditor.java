@@ -20,13 +20,13 @@ final class TimeCreditor {
   /** A hostile guest could push a room on and ask for a draft, until this node's share is spent. */
   private static final int CREDITS_FOR_A_GUEST_MAX = 512;
 
-  private final Archive archive;
+  private final StoredHistory storage;
   private final Device self;
   private final Clock clock;
   private final Map<UserId, Integer> creditsByGuest = new HashMap<>();
 
-  TimeCreditor(Archive archive, Device self, Clock clock) {
-    this.archive = archive;
+  TimeCreditor(StoredHistory storage, Device self, Clock clock) {
+    this.storage = storage;
     this.self = self;
     this.clock = clock;
   }
@@ -43,13 +43,13 @@ final class TimeCreditor {
   }
 
   private boolean sign(Device signer, EventId room) {
-    RoomEvent credit = archive.history().composeTimeCredit(signer, room, clock.wallMillis());
+    RoomEvent credit = storage.history().composeTimeCredit(signer, room, clock.wallMillis());
     if (credit == null) return false;
-    archive.add(new Arrival(signer.enrolment(), null, false, false, 0));
-    archive.add(new Arrival(credit, null, false, true, 0));
+    storage.add(new Arrival(signer.enrolment(), null, false, false, 0));
+    storage.add(new Arrival(credit, null, false, true, 0));
     OwnEvent own = new OwnEvent(credit.id(), null, Delivery.ONLY_ON_THIS_DEVICE);
-    archive.store.putOwn(own);
-    archive.group().deliveries.add(own);
+    storage.store.putOwn(own);
+    storage.group().deliveries.add(own);
     return true;
   }
 }

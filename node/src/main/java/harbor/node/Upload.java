@@ -32,13 +32,13 @@ public record Upload(
    */
   public record Outcome(Delivery delivery, @Nullable Verdict verdict) {}
 
-  Write writeTo(Archive archive, boolean atHome) {
+  Write writeTo(StoredHistory storage, boolean atHome) {
     return new Write() {
       @Override
       public Runnable apply(Group group) throws Refused {
-        Delivery delivery = store(archive, group, atHome);
-        Placed placed = archive.history().placed(event.id());
-        Verdict verdict = placed == null ? null : archive.history().verdict(placed);
+        Delivery delivery = store(storage, group, atHome);
+        Placed placed = storage.history().placed(event.id());
+        Verdict verdict = placed == null ? null : storage.history().verdict(placed);
         return () -> outcome.complete(new Outcome(delivery, verdict));
       }
 
@@ -54,16 +54,16 @@ public record Upload(
     };
   }
 
-  private Delivery store(Archive archive, Group group, boolean atHome) throws Refused {
+  private Delivery store(StoredHistory storage, Group group, boolean atHome) throws Refused {
     List<RoomEvent> whole = new ArrayList<>(List.of(event));
-    if (archive.history().placed(event.id()) == null) whole.addAll(setUp);
-    archive.history().requireAllowanceFor(whole);
-    Admission admission = archive.add(new Arrival(event, null, false, true, 0));
-    if (admission == Admission.ALREADY_HELD && !archive.isOnlyImported(event.id())) {
-      OwnEvent own = archive.own(event.id());
+    if (storage.history().placed(event.id()) == null) whole.addAll(setUp);
+    storage.history().requireAllowanceFor(whole);
+    Admission admission = storage.add(new Arrival(event, null, false, true, 0));
+    if (admission == Admission.ALREADY_HELD && !storage.isOnlyImported(event.id())) {
+      OwnEvent own = storage.own(event.id());
       if (own != null) return own.delivery();
       // A copy that cannot be shown is no safety: nodes give no receipt for such a one either.
-      if (archive.history().placed(event.id()) == null) return Delivery.ONLY_ON_THIS_DEVICE;
+      if (storage.history().placed(event.id()) == null) return Delivery.ONLY_ON_THIS_DEVICE;
       // It came from another node, so two have held it.
       return atHome ? Delivery.REACHED_HOME : Delivery.LEFT_THIS_DEVICE;
     }
@@ -71,7 +71,7 @@ public record Upload(
       throw new Refused(Refused.Reason.MALFORMED, "the event was not admitted: " + admission);
     }
     OwnEvent own = new OwnEvent(event.id(), transaction, Delivery.ONLY_ON_THIS_DEVICE);
-    archive.store.putOwn(own);
+    storage.store.putOwn(own);
     group.deliveries.add(own);
     return own.delivery();
   }

@@ -62,7 +62,7 @@ public final class Directory {
     private String folded = "";
 
     String of(@Nullable String now) {
-      if (!Objects.equals(text, now)) folded = now == null ? "" : Folding.plain(now);
+      if (!Objects.equals(text, now)) folded = now == null ? "" : TextFolding.plain(now);
       text = now;
       return folded;
     }
@@ -99,7 +99,7 @@ public final class Directory {
    * oldest.
    */
   public List<Match> find(String term) {
-    List<String> words = Folding.words(term);
+    List<String> words = TextFolding.words(term);
     List<Match> matches = new ArrayList<>();
     String id = words.size() == 1 && ID.matcher(words.get(0)).matches() ? words.get(0) : null;
     for (Candidate each : candidates().values()) {

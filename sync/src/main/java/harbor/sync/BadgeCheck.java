@@ -2,9 +2,9 @@ package harbor.sync;
 
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
-import harbor.sync.custody.Claimant;
+import harbor.sync.custody.ReceiptRequester;
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
@@ -81,9 +81,9 @@ final class BadgeCheck {
     }
   }
 
-  private final Local local;
+  private final SyncContext context;
   private final Ports ports;
-  private final Claimant claimant;
+  private final ReceiptRequester receiptRequester;
   private final TimePoll poll;
   private final Timers.Alarm review;
   private final Map<Lane, Peer> peers = new LinkedHashMap<>();
@@ -92,14 +92,14 @@ final class BadgeCheck {
   private int departures;
   private long failedAt = Timers.LONG_AGO;
 
-  BadgeCheck(Local local, Ports ports, Claimant claimant, TimePoll poll) {
-    this.local = local;
+  BadgeCheck(SyncContext context, Ports ports, ReceiptRequester receiptRequester, TimePoll poll) {
+    this.context = context;
     this.ports = ports;
-    this.claimant = claimant;
+    this.receiptRequester = receiptRequester;
     this.poll = poll;
-    this.fedAt = local.timers.now();
+    this.fedAt = context.timers.now();
     this.reviewedAt = fedAt;
-    this.review = local.timers.alarm(this::review);
+    this.review = context.timers.alarm(this::review);
   }
 
   /** A new event has come over the lane. */
@@ -116,7 +116,7 @@ final class BadgeCheck {
 
   /** An event or a receipt has come that no stranger could have made. */
   void noteContact() {
-    fedAt = local.timers.now();
+    fedAt = context.timers.now();
     departures = 0;
   }
 
@@ -124,11 +124,11 @@ final class BadgeCheck {
     Peer peer = peers.get(from.lane);
     if (peer == null || !peer.mayAnswer || vote.nonce() != peer.nonce) return;
     peer.mayAnswer = false;
-    if (local.trustedEnrolments(from.device).stream().noneMatch(by -> poll.isSealedBy(by, vote)))
+    if (context.trustedEnrolments(from.device).stream().noneMatch(by -> poll.isSealedBy(by, vote)))
       return;
     from.lane.link.setProved(from.lane.peer, true);
     departures = 0;
-    peer.creditedAt = local.timers.now();
+    peer.creditedAt = context.timers.now();
     peer.proved = true;
     peer.failed = false;
     peer.tries = 0;
@@ -136,19 +136,19 @@ final class BadgeCheck {
 
   /** A node that is in touch with anyone wakes often enough, so only a challenge sets an alarm. */
   void reviewIfDue() {
-    if (local.timers.since(reviewedAt) >= REVIEW_MILLIS) review();
+    if (context.timers.since(reviewedAt) >= REVIEW_MILLIS) review();
   }
 
   private void review() {
-    reviewedAt = local.timers.now();
+    reviewedAt = context.timers.now();
     review.cancel();
     for (Lane lane : List.copyOf(peers.keySet())) if (!lane.isOpen()) left(lane);
     // A node that cannot store gains nothing from anyone.
-    if (!local.canStore()) return;
+    if (!context.canStore()) return;
     for (Port port : ports.all()) {
       if (!dependsOnItsPeers(port.link)) continue;
-      for (Station station : port.stations.values())
-        if (station instanceof UnicastStation unicast) review(unicast);
+      for (LaneHandler handler : port.stations.values())
+        if (handler instanceof UnicastHandler unicast) review(unicast);
     }
     if (peers.values().stream().anyMatch(peer -> peer.tries > 0 && !peer.failed))
       review.after(REVIEW_MILLIS);
@@ -164,7 +164,7 @@ final class BadgeCheck {
 
   /** For how long an own message has waited, with nothing coming from anyone. */
   private long unansweredMillis() {
-    return Math.min(local.timers.since(fedAt), claimant.waitedMillis());
+    return Math.min(context.timers.since(fedAt), receiptRequester.waitedMillis());
   }
 
   private boolean isUnanswered() {
@@ -172,31 +172,31 @@ final class BadgeCheck {
   }
 
   private boolean isSilent() {
-    return local.timers.since(fedAt) >= SILENCE_MILLIS;
+    return context.timers.since(fedAt) >= SILENCE_MILLIS;
   }
 
   /** Streams are authenticated, and on Wi-Fi the phones come to a host, thousands of them. */
   private boolean dependsOnItsPeers(Link link) {
     return link.medium() == Link.Medium.BLUETOOTH
         || (link.medium() == Link.Medium.WIFI
-            && !RoomTimeExchange.isHost(local.device.enrolment()));
+            && !RoomTimeExchange.isHost(context.device.enrolment()));
   }
 
-  private void review(UnicastStation station) {
+  private void review(UnicastHandler station) {
     Lane lane = station.lane;
-    Peer peer = peers.computeIfAbsent(lane, each -> new Peer(local.timers.now()));
+    Peer peer = peers.computeIfAbsent(lane, each -> new Peer(context.timers.now()));
     peer.idle = station.isIdle();
     if (peer.withholds) return;
-    if (Math.min(unansweredMillis(), local.timers.since(peer.usefulAt)) >= WITHHELD_MILLIS) {
+    if (Math.min(unansweredMillis(), context.timers.since(peer.usefulAt)) >= WITHHELD_MILLIS) {
       peer.withholds = true;
       fail(peer, lane);
     } else if (peer.failed) {
-      if (local.timers.since(peer.askedAt) >= FAILED_GAP_MILLIS) challenge(peer, lane);
+      if (context.timers.since(peer.askedAt) >= FAILED_GAP_MILLIS) challenge(peer, lane);
     } else if (peer.tries == 0) {
       // Nobody answers a device that has been revoked.
-      if (isDue(peer, lane) && !local.holdings.trustedEnrolments(local.self()).isEmpty())
+      if (isDue(peer, lane) && !context.holdings.trustedEnrolments(context.self()).isEmpty())
         challenge(peer, lane);
-    } else if (local.timers.since(peer.askedAt)
+    } else if (context.timers.since(peer.askedAt)
         >= Math.min(lane.roundTripMillis(), TRY_GAP_MAX_MILLIS)) {
       if (peer.tries < TRIES_MAX) challenge(peer, lane);
       else fail(peer, lane);
@@ -206,8 +206,8 @@ final class BadgeCheck {
   private boolean isDue(Peer peer, Lane lane) {
     // An address can be taken over, but a connection cannot.
     if (peer.proved && lane.link.isLossless()) return false;
-    long unused = local.timers.since(peer.creditedAt);
-    if (!peer.proved && local.timers.since(failedAt) < SUSPICION_MILLIS) return true;
+    long unused = context.timers.since(peer.creditedAt);
+    if (!peer.proved && context.timers.since(failedAt) < SUSPICION_MILLIS) return true;
     if (peer.idle) return false;
     if (isUnanswered()) return unused >= GRACE_MILLIS;
     if (isSilent()) return unused >= (peer.proved ? SILENCE_MILLIS : GRACE_MILLIS);
@@ -216,21 +216,21 @@ final class BadgeCheck {
 
   private void challenge(Peer peer, Lane lane) {
     if (peer.tries++ == 0) peer.nonce = nonceFor(lane);
-    peer.askedAt = local.timers.now();
+    peer.askedAt = context.timers.now();
     peer.mayAnswer = true;
     // A newcomer cannot seal anything for a device that it does not know yet. One that has passed
     // before has far more likely lost a frame than its disk.
-    Neighbour other = lane.crowd.lastHeard();
+    Neighbour other = lane.neighbourTable.lastHeard();
     if (peer.tries > (peer.proved ? 4 : 2) && (other == null || !other.standing().hasMatched))
-      lane.sendEvent(Priority.CONTROL, local.device.enrolment(), true, false, 0);
+      lane.sendEvent(Priority.CONTROL, context.device.enrolment(), true, false, 0);
     lane.send(Priority.CONTROL, new Item.VoteQuery(null, peer.nonce));
   }
 
   /** Whoever could foresee it could collect an answer from a true node beforehand. */
   private long nonceFor(Lane lane) {
-    WireWriter moment = new WireWriter().fixed(8, local.timers.now()).fixed(8, lane.peer);
-    moment.fixed(8, local.random.nextLong());
-    return new WireReader(local.device.key().derive(PURPOSE, moment.toBytes()))
+    WireWriter moment = new WireWriter().fixed(8, context.timers.now()).fixed(8, lane.peer);
+    moment.fixed(8, context.random.nextLong());
+    return new WireReader(context.device.key().derive(PURPOSE, moment.toBytes()))
         .fixed(Item.VoteQuery.NONCE_BYTES);
   }
 
@@ -238,7 +238,7 @@ final class BadgeCheck {
     peer.failed = true;
     peer.mayAnswer = false;
     peer.proved = false;
-    failedAt = local.timers.now();
+    failedAt = context.timers.now();
     lane.link.setProved(lane.peer, false);
   }
 }

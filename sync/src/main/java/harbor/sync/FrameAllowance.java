@@ -1,7 +1,7 @@
 package harbor.sync;
 
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 
 /**
  * Bounds the work that one frame may cause. An item of five bytes can call for hundreds of reads,
@@ -33,16 +33,16 @@ final class FrameAllowance {
   /** Honest listings and digests in one frame do not overlap, so a few passes do for them all. */
   private static final long PER_EVENT_HELD = 40;
 
-  private final Local local;
+  private final SyncContext context;
   private long forItems;
   private long spentMax;
 
-  FrameAllowance(Local local) {
-    this.local = local;
+  FrameAllowance(SyncContext context) {
+    this.context = context;
   }
 
   void open(int frameBytes) {
-    spentMax = spent() + PER_FRAME + PER_BYTE * frameBytes + PER_EVENT_HELD * local.held.size();
+    spentMax = spent() + PER_FRAME + PER_BYTE * frameBytes + PER_EVENT_HELD * context.held.size();
   }
 
   /** Whether the next item of the frame may be handled. The first always may. */
@@ -57,6 +57,6 @@ final class FrameAllowance {
   }
 
   private long spent() {
-    return forItems + READ * local.readCount() + local.held.stepCount();
+    return forItems + READ * context.readCount() + context.held.stepCount();
   }
 }

@@ -5,10 +5,10 @@ import harbor.room.event.RoomEvent;
 import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Item;
 import harbor.sync.lane.Arrival;
-import harbor.sync.lane.Doubt;
+import harbor.sync.lane.FalseIdBackoff;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -35,7 +35,7 @@ final class Orphans {
   private final Timers timers;
   private final Timers.Alarm ask;
   private final Map<Integer, Orphan> byHint = new LinkedHashMap<>();
-  private final Map<DeviceId, Search> searches = new Latest<>(DEVICES_MAX);
+  private final Map<DeviceId, Search> searches = new BoundedMap<>(DEVICES_MAX);
   private int bytes;
 
   Orphans(Timers timers) {
@@ -56,7 +56,7 @@ final class Orphans {
       ask.after(
           from.lane.roundTripMillis() / 4
               + from.lane.turnMillis() / 4
-              + from.lane.doubt.hesitationMillis());
+              + from.lane.falseIdBackoff.hesitationMillis());
   }
 
   @Nullable Event withHint(int hint) {
@@ -93,14 +93,14 @@ final class Orphans {
   void leaveToAnother(List<DeviceId> asked) {
     for (DeviceId device : asked) {
       Search search = searches.remove(device);
-      if (search != null) search.source().lane.doubt.noteFutile();
+      if (search != null) search.source().lane.falseIdBackoff.noteFutile();
     }
   }
 
   private static boolean givesUp(Search search) {
-    Doubt doubt = search.source().lane.doubt;
-    if (search.tries() < doubt.tries(TRIES_MAX)) return false;
-    doubt.noteFutile();
+    FalseIdBackoff falseIdBackoff = search.source().lane.falseIdBackoff;
+    if (search.tries() < falseIdBackoff.tries(TRIES_MAX)) return false;
+    falseIdBackoff.noteFutile();
     return true;
   }
 

@@ -1,7 +1,7 @@
 package harbor.sync;
 
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Priority;
 import harbor.sync.link.Link;
@@ -27,7 +27,7 @@ final class PeerHealth {
   private static final int PINGS_MAX = 6;
 
   private final Lane lane;
-  private final Local local;
+  private final SyncContext context;
   private final Timers.Alarm tell;
   private final Timers.Alarm check;
   private long repeatMillis;
@@ -36,12 +36,12 @@ final class PeerHealth {
   private long peerFailedAt = Timers.LONG_AGO;
   private boolean working = true;
 
-  PeerHealth(Lane lane, Local local) {
+  PeerHealth(Lane lane, SyncContext context) {
     this.lane = lane;
-    this.local = local;
-    this.tell = local.timers.alarm(this::tell);
-    this.check = local.timers.alarm(this::check);
-    if (!local.canStore()) ownStorageChanged();
+    this.context = context;
+    this.tell = context.timers.alarm(this::tell);
+    this.check = context.timers.alarm(this::check);
+    if (!context.canStore()) ownStorageChanged();
   }
 
   boolean isWorking() {
@@ -49,12 +49,12 @@ final class PeerHealth {
   }
 
   void ownStorageChanged() {
-    if (!local.canStore() && saidFailing) {
+    if (!context.canStore() && saidFailing) {
       tell.within(repeatMillis);
       return;
     }
     repeatMillis = Math.max(REPEAT_MILLIS_MIN, lane.roundTripMillis());
-    tell.after(local.canStore() ? RECOVERY_MILLIS : 0);
+    tell.after(context.canStore() ? RECOVERY_MILLIS : 0);
   }
 
   void heard(Item item) {
@@ -62,7 +62,7 @@ final class PeerHealth {
     check.cancel();
     if (item instanceof Item.Storage storage) {
       if (!storage.works() || peerFailedAt != Timers.LONG_AGO) lane.notePeerDropped();
-      peerFailedAt = storage.works() ? Timers.LONG_AGO : local.timers.now();
+      peerFailedAt = storage.works() ? Timers.LONG_AGO : context.timers.now();
     }
     review();
   }
@@ -85,7 +85,7 @@ final class PeerHealth {
   }
 
   private void review() {
-    boolean peerStores = local.timers.since(peerFailedAt) > FAILURE_MEMORY_MILLIS;
+    boolean peerStores = context.timers.since(peerFailedAt) > FAILURE_MEMORY_MILLIS;
     boolean now = peerStores && pings <= PINGS_MAX;
     if (now != working) lane.link.setWorking(lane.peer, now);
     working = now;
@@ -94,8 +94,8 @@ final class PeerHealth {
   /** Frames may be lost, so a failure is repeated while it lasts, and its end a few times. */
   private void tell() {
     if (!lane.isOpen()) return;
-    saidFailing = !local.canStore();
-    lane.send(Priority.CONTROL, new Item.Storage(local.canStore()));
+    saidFailing = !context.canStore();
+    lane.send(Priority.CONTROL, new Item.Storage(context.canStore()));
     if (saidFailing || (repeatMillis < REPEAT_MILLIS_MAX && !lane.isStream()))
       tell.after(repeatMillis);
     repeatMillis = Math.min(2 * repeatMillis, REPEAT_MILLIS_MAX);

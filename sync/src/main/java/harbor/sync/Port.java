@@ -2,15 +2,15 @@ package harbor.sync;
 
 import harbor.sync.custody.Custodian;
 import harbor.sync.fetch.Fetcher;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
+import harbor.sync.lane.AnswerBudgets;
 import harbor.sync.lane.Arrival;
-import harbor.sync.lane.Budgets;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Link;
 import harbor.sync.mesh.Mesh;
 import harbor.sync.reconcile.AntiEntropy;
-import harbor.sync.relay.Cell;
+import harbor.sync.relay.BroadcastRelay;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -33,22 +33,22 @@ final class Port {
   private static final long WATCH_MILLIS = 500;
 
   final Link link;
-  final Map<Long, Station> stations = new LinkedHashMap<>();
+  final Map<Long, LaneHandler> stations = new LinkedHashMap<>();
   final Mesh mesh;
   final SharedChannel channel;
 
-  private final Local local;
+  private final SyncContext context;
   private final Fetcher fetcher;
   private final Custodian custodian;
   private final AntiEntropy antiEntropy;
 
-  private final Budgets budgets;
+  private final AnswerBudgets answerBudgets;
   private final QueueLimit queueLimit;
   private final Timers.Alarm watch;
 
   Port(
       Link link,
-      Local local,
+      SyncContext context,
       Fetcher fetcher,
       Custodian custodian,
       AntiEntropy antiEntropy,
@@ -56,26 +56,28 @@ final class Port {
       QueueLimit queueLimit) {
     this.queueLimit = queueLimit;
     this.link = link;
-    this.local = local;
+    this.context = context;
     this.fetcher = fetcher;
     this.custodian = custodian;
     this.antiEntropy = antiEntropy;
-    this.channel = new SharedChannel(link.medium(), local.timers);
-    this.mesh = new Mesh(link, local, attachments, channel);
-    this.budgets = new Budgets(local, link.mode());
-    this.watch = local.timers.alarm(this::watchStreams);
+    this.channel = new SharedChannel(link.medium(), context.timers);
+    this.mesh = new Mesh(link, context, attachments, channel);
+    this.answerBudgets = new AnswerBudgets(context, link.mode());
+    this.watch = context.timers.alarm(this::watchStreams);
     if (link.mode() == Link.Mode.BROADCAST) {
-      Lane lane = new Lane(link, Link.EVERYONE, local, budgets.take());
+      Lane lane = new Lane(link, Link.EVERYONE, context, answerBudgets.take());
       stations.put(
           Link.EVERYONE,
-          new BroadcastStation(lane, local, fetcher, custodian, antiEntropy, attachments));
+          new BroadcastHandler(lane, context, fetcher, custodian, antiEntropy, attachments));
     }
     if (link.medium() == Link.Medium.INTERNET) watch.after(0);
   }
 
   /** Null unless the link broadcasts. */
-  @Nullable Cell cell() {
-    return stations.get(Link.EVERYONE) instanceof BroadcastStation station ? station.cell : null;
+  @Nullable BroadcastRelay cell() {
+    return stations.get(Link.EVERYONE) instanceof BroadcastHandler station
+        ? station.broadcastRelay
+        : null;
   }
 
   /** Whether the link is a radio's connections. */
@@ -89,22 +91,22 @@ final class Port {
 
   /** Whether the link leads anywhere: a peer that cannot store is a dead end. */
   boolean hasWorkingPeers() {
-    for (Station station : stations.values())
-      if (station instanceof UnicastStation unicast && unicast.health.isWorking()) return true;
+    for (LaneHandler handler : stations.values())
+      if (handler instanceof UnicastHandler unicast && unicast.health.isWorking()) return true;
     return false;
   }
 
   void ownStorageChanged() {
-    for (Station station : stations.values())
-      if (station instanceof UnicastStation unicast) unicast.health.ownStorageChanged();
+    for (LaneHandler handler : stations.values())
+      if (handler instanceof UnicastHandler unicast) unicast.health.ownStorageChanged();
   }
 
   void peerCame(long peer) {
     peerLeft(peer);
-    UnicastStation station =
-        new UnicastStation(
-            new Lane(link, peer, local, budgets.take(), channel),
-            local,
+    UnicastHandler station =
+        new UnicastHandler(
+            new Lane(link, peer, context, answerBudgets.take(), channel),
+            context,
             fetcher,
             custodian,
             antiEntropy,
@@ -113,27 +115,27 @@ final class Port {
   }
 
   void peerLeft(long peer) {
-    if (stations.get(peer) instanceof UnicastStation station) {
+    if (stations.get(peer) instanceof UnicastHandler station) {
       stations.remove(peer);
-      mesh.remove(station.partner);
+      mesh.remove(station.meshPeer);
       station.lane.close();
       queueLimit.release(station);
-      budgets.handBack(station.lane.budget);
+      answerBudgets.handBack(station.lane.budget);
     }
   }
 
   void spread(Arrival arrival) {
     mesh.spread(arrival);
-    for (Station station : stations.values()) {
-      if (station instanceof BroadcastStation broadcast) broadcast.cell.spread(arrival);
-      else if (station instanceof UnicastStation unicast) unicast.stir();
+    for (LaneHandler handler : stations.values()) {
+      if (handler instanceof BroadcastHandler broadcast) broadcast.broadcastRelay.spread(arrival);
+      else if (handler instanceof UnicastHandler unicast) unicast.stir();
     }
   }
 
   /** A stream whose path has gone does not close. It just stalls, and only silence tells. */
   private void watchStreams() {
-    for (Station station : new ArrayList<>(stations.values())) {
-      Lane lane = station.lane;
+    for (LaneHandler handler : new ArrayList<>(stations.values())) {
+      Lane lane = handler.lane;
       if (lane.silentMillis() > stallMillis(lane)) {
         peerLeft(lane.peer);
         link.hangUp(lane.peer);

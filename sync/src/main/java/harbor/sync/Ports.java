@@ -1,7 +1,7 @@
 package harbor.sync;
 
 import harbor.room.event.Event;
-import harbor.sync.custody.Porter;
+import harbor.sync.custody.CargoForwarder;
 import harbor.sync.frame.AirPlan;
 import harbor.sync.frame.Item;
 import harbor.sync.lane.Lane;
@@ -9,7 +9,7 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Attachments;
 import harbor.sync.link.Demand;
 import harbor.sync.link.Link;
-import harbor.sync.relay.Cell;
+import harbor.sync.relay.BroadcastRelay;
 import harbor.sync.relay.Landmarks;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -52,7 +52,7 @@ final class Ports implements Attachments {
     return null;
   }
 
-  @Nullable Station broadcastOn(Link.Medium medium) {
+  @Nullable LaneHandler broadcastOn(Link.Medium medium) {
     for (Port port : all())
       if (port.link.medium() == medium && port.cell() != null)
         return port.stations.get(Link.EVERYONE);
@@ -60,22 +60,22 @@ final class Ports implements Attachments {
   }
 
   /** Whom cargo can be offered to. */
-  List<Porter.Way> ways() {
-    List<Porter.Way> ways = new ArrayList<>();
+  List<CargoForwarder.Way> ways() {
+    List<CargoForwarder.Way> ways = new ArrayList<>();
     for (Port port : all()) {
-      for (Station station : port.stations.values()) {
-        Lane lane = station.lane;
-        if (station.isIgnored() || lane.crowd.lastHeard() == null) continue;
+      for (LaneHandler handler : port.stations.values()) {
+        Lane lane = handler.lane;
+        if (handler.isIgnored() || lane.neighbourTable.lastHeard() == null) continue;
         if (lane.isBroadcast()
             && lane.isSlow()
             && any(lane.link.medium(), each -> each.mesh.upstream() != null)) continue;
-        Neighbour to = station.hub() != null ? station.hub() : lane.crowd.lastHeard();
+        Neighbour to = handler.hub() != null ? handler.hub() : lane.neighbourTable.lastHeard();
         if (lane.isBroadcast())
-          ways.add(new Porter.Way(lane, station.isResponsible() ? null : to, true));
+          ways.add(new CargoForwarder.Way(lane, handler.isResponsible() ? null : to, true));
         else
           ways.add(
-              new Porter.Way(
-                  lane, to, station.isFeeder() || station.isCrossing() || lane.isStream()));
+              new CargoForwarder.Way(
+                  lane, to, handler.isFeeder() || handler.isCrossing() || lane.isStream()));
       }
     }
     return ways;
@@ -106,8 +106,8 @@ final class Ports implements Attachments {
   @Override
   public OptionalInt partitionOn(Link.Medium medium) {
     for (Port port : all()) {
-      Cell cell = port.cell();
-      if (cell != null && port.link.medium() == medium) return cell.partition();
+      BroadcastRelay broadcastRelay = port.cell();
+      if (broadcastRelay != null && port.link.medium() == medium) return broadcastRelay.partition();
     }
     return OptionalInt.empty();
   }
@@ -147,8 +147,9 @@ final class Ports implements Attachments {
     List<Neighbour> peers = new ArrayList<>();
     Port port = connectionsOn(Link.Medium.BLUETOOTH);
     if (port == null) return peers;
-    for (Station station : port.stations.values())
-      if (station.lane.crowd.lastHeard() != null) peers.add(station.lane.crowd.lastHeard());
+    for (LaneHandler handler : port.stations.values())
+      if (handler.lane.neighbourTable.lastHeard() != null)
+        peers.add(handler.lane.neighbourTable.lastHeard());
     return peers;
   }
 
@@ -159,13 +160,13 @@ final class Ports implements Attachments {
 
   @Override
   public boolean hearsBroadcasts() {
-    Station air = broadcastOn(Link.Medium.BLUETOOTH);
+    LaneHandler air = broadcastOn(Link.Medium.BLUETOOTH);
     return air != null && air.lane.hasListeners();
   }
 
   @Override
   public boolean broadcastsSlowly() {
-    Station air = broadcastOn(Link.Medium.BLUETOOTH);
+    LaneHandler air = broadcastOn(Link.Medium.BLUETOOTH);
     return air != null && air.lane.isSlow();
   }
 
@@ -198,7 +199,7 @@ final class Ports implements Attachments {
               && connections.mesh.plan().isSelective();
       if (connections != null && isSelective)
         connections.mesh.plan().rooms().forEach(room -> wanted.add(room, 1));
-      else if (Census.countOn(port.stations.values()) > 0) wanted.setAll(true);
+      else if (NeighbourCounter.countOn(port.stations.values()) > 0) wanted.setAll(true);
     }
     return wanted;
   }
@@ -235,12 +236,12 @@ final class Ports implements Attachments {
   }
 
   private static boolean hasRushedCell(Port port) {
-    Cell cell = port.cell();
-    return cell != null && cell.isRushed();
+    BroadcastRelay broadcastRelay = port.cell();
+    return broadcastRelay != null && broadcastRelay.isRushed();
   }
 
   private static boolean isHub(Port port) {
-    Cell cell = port.cell();
-    return cell != null && cell.isHub();
+    BroadcastRelay broadcastRelay = port.cell();
+    return broadcastRelay != null && broadcastRelay.isHub();
   }
 }

@@ -4,8 +4,8 @@ import harbor.sync.fetch.Fetcher;
 import harbor.sync.held.HeldSet;
 import harbor.sync.pull.Pull;
 import harbor.sync.reconcile.AntiEntropy;
-import harbor.sync.reconcile.Appetites;
 import harbor.sync.reconcile.HomeLag;
+import harbor.sync.reconcile.ReconciliationPolicy;
 import harbor.sync.reconcile.Tally;
 import java.util.OptionalLong;
 
@@ -15,16 +15,20 @@ public final class Progress {
   private final Fetcher fetcher;
   private final AntiEntropy antiEntropy;
   private final Pull pull;
-  private final Appetites appetites;
-  private final Census census;
+  private final ReconciliationPolicy reconciliationPolicy;
+  private final NeighbourCounter neighbourCounter;
 
-  Progress(HeldSet held, Gatherer gatherer, Appetites appetites, Census census) {
+  Progress(
+      HeldSet held,
+      EventReceiver eventReceiver,
+      ReconciliationPolicy reconciliationPolicy,
+      NeighbourCounter neighbourCounter) {
     this.held = held;
-    this.fetcher = gatherer.fetcher;
-    this.antiEntropy = gatherer.antiEntropy;
-    this.pull = gatherer.pull;
-    this.appetites = appetites;
-    this.census = census;
+    this.fetcher = eventReceiver.fetcher;
+    this.antiEntropy = eventReceiver.antiEntropy;
+    this.pull = eventReceiver.pull;
+    this.reconciliationPolicy = reconciliationPolicy;
+    this.neighbourCounter = neighbourCounter;
   }
 
   /** Whether others are known to hold older events that this node lacks. */
@@ -49,9 +53,9 @@ public final class Progress {
     return later(pull.gapsSpokenOfAt(), antiEntropy.gapsSpokenOfAt());
   }
 
-  /** See {@link Appetites#isPartial}. */
+  /** See {@link ReconciliationPolicy#isPartial}. */
   public boolean isPartial() {
-    return appetites.isPartial();
+    return reconciliationPolicy.isPartial();
   }
 
   public boolean hasCompared() {
@@ -79,7 +83,7 @@ public final class Progress {
 
   /** Whether it has met someone, and that proof is still being gathered. */
   public boolean isTakingStock() {
-    return antiEntropy.isTakingStock() || (isPullUnproved() && census.hasAnyone());
+    return antiEntropy.isTakingStock() || (isPullUnproved() && neighbourCounter.hasAnyone());
   }
 
   /** How many older events others are known to hold and this node lacks. There may be more. */
@@ -97,7 +101,7 @@ public final class Progress {
   }
 
   private boolean isPullUnproved() {
-    return pull.isUnproved() && appetites.isPartial();
+    return pull.isUnproved() && reconciliationPolicy.isPartial();
   }
 
   private static OptionalLong later(OptionalLong one, OptionalLong other) {

@@ -15,40 +15,40 @@ final class QueueLimit {
   long bytesMax = 256 << 20;
 
   /** As of each station's last frame. Its queues have most likely shrunk since. */
-  private final Map<Station, Long> bytesByStation = new LinkedHashMap<>();
+  private final Map<LaneHandler, Long> bytesByStation = new LinkedHashMap<>();
 
   private long totalBytes;
 
   /** After each frame, since only those make a lane's queues grow much. */
-  void enforce(Station station) {
-    measure(station);
+  void enforce(LaneHandler handler) {
+    measure(handler);
     if (totalBytes <= bytesMax) return;
-    List<Station> stations = new ArrayList<>(bytesByStation.keySet());
+    List<LaneHandler> stations = new ArrayList<>(bytesByStation.keySet());
     stations.forEach(this::measure);
     stations.sort(Comparator.comparingLong(each -> -bytesByStation.getOrDefault(each, 0L)));
-    for (Station each : stations) {
+    for (LaneHandler each : stations) {
       // Well below the bound, so that the next frame does not have everything measured again.
       if (totalBytes <= bytesMax / 4 * 3) break;
-      each.server.dropLaterHalf();
+      each.fetchServer.dropLaterHalf();
       each.lane.dropQueued();
       measure(each);
     }
   }
 
   /** Its peer has left. Timers and tables may refer to it for minutes yet, so it is emptied. */
-  void release(Station station) {
-    station.server.dropAll();
-    station.lane.dropQueued();
-    record(station, 0);
+  void release(LaneHandler handler) {
+    handler.fetchServer.dropAll();
+    handler.lane.dropQueued();
+    record(handler, 0);
   }
 
-  private void measure(Station station) {
-    record(station, station.server.memoryBytes() + station.lane.memoryBytes());
+  private void measure(LaneHandler handler) {
+    record(handler, handler.fetchServer.memoryBytes() + handler.lane.memoryBytes());
   }
 
-  private void record(Station station, long bytes) {
+  private void record(LaneHandler handler, long bytes) {
     if (bytes == 0 && totalBytes == 0) return;
-    Long before = bytes == 0 ? bytesByStation.remove(station) : bytesByStation.put(station, bytes);
+    Long before = bytes == 0 ? bytesByStation.remove(handler) : bytesByStation.put(handler, bytes);
     totalBytes += before == null ? bytes : bytes - before;
   }
 }

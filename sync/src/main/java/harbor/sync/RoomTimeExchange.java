@@ -5,12 +5,12 @@ import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.room.wire.WireWriter;
-import harbor.sync.custody.Seals;
+import harbor.sync.custody.PairwiseMac;
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.List;
 import java.util.Map;
@@ -53,18 +53,18 @@ public final class RoomTimeExchange {
     long sentAt = Timers.LONG_AGO;
   }
 
-  private final Local local;
+  private final SyncContext context;
   private final Source source;
-  private final Seals seals;
-  private final Map<DeviceId, Progress> told = new Latest<>(HOSTS_MAX);
+  private final PairwiseMac pairwiseMac;
+  private final Map<DeviceId, Progress> told = new BoundedMap<>(HOSTS_MAX);
 
   /** When each neighbour was last found to be no host. */
-  private final Map<DeviceId, Long> others = new Latest<>(HOSTS_MAX);
+  private final Map<DeviceId, Long> others = new BoundedMap<>(HOSTS_MAX);
 
-  RoomTimeExchange(Local local, Source source) {
-    this.local = local;
+  RoomTimeExchange(SyncContext context, Source source) {
+    this.context = context;
     this.source = source;
-    this.seals = new Seals(local.device);
+    this.pairwiseMac = new PairwiseMac(context.device);
   }
 
   static boolean isHost(Enrolment enrolment) {
@@ -76,15 +76,16 @@ public final class RoomTimeExchange {
   void heard(Neighbour from) {
     Progress progress = told.get(from.device);
     if (progress != null && !isDue(progress, from)) return;
-    if (local.timers.since(others.getOrDefault(from.device, Timers.LONG_AGO)) < GAP_MILLIS) return;
+    if (context.timers.since(others.getOrDefault(from.device, Timers.LONG_AGO)) < GAP_MILLIS)
+      return;
     Enrolment host = hostOf(from);
-    if (host == null) others.put(from.device, local.timers.now());
+    if (host == null) others.put(from.device, context.timers.now());
     else if (!from.lane.isCongested())
       tell(from, host, told.computeIfAbsent(from.device, device -> new Progress()));
   }
 
   private boolean isDue(Progress progress, Neighbour whom) {
-    long since = local.timers.since(progress.sentAt);
+    long since = context.timers.since(progress.sentAt);
     // It may have restarted, and missed the last round.
     boolean returned = whom.knownMillis() < since;
     if (returned || progress.leaps != source.leaps()) progress.rounds = 0;
@@ -97,25 +98,25 @@ public final class RoomTimeExchange {
     for (int i = progress.next; i < end; i++) {
       EventId room = rooms.get(i);
       long millis = source.nowMillis(room);
-      long seal = seals.issue(PURPOSE, host, content(room, millis));
+      long seal = pairwiseMac.issue(PURPOSE, host, content(room, millis));
       whom.lane.send(Priority.CONTROL, new Item.RoomTime(whom.address(), room, millis, seal));
     }
     progress.next = end < rooms.size() ? end : 0;
     if (progress.next == 0) progress.rounds++;
     progress.leaps = source.leaps();
-    progress.sentAt = local.timers.now();
+    progress.sentAt = context.timers.now();
   }
 
   /** A replay does no harm, since an old time moves no clock. */
   void heard(Item.RoomTime time, Neighbour from) {
     Enrolment host = hostOf(from);
-    if (host == null || !local.holdings.isPlaced(time.room())) return;
-    if (seals.isFrom(PURPOSE, host, content(time.room(), time.millis()), time.seal()))
+    if (host == null || !context.holdings.isPlaced(time.room())) return;
+    if (pairwiseMac.isFrom(PURPOSE, host, content(time.room(), time.millis()), time.seal()))
       source.reached(time.room(), time.millis());
   }
 
   private @Nullable Enrolment hostOf(Neighbour neighbour) {
-    List<Enrolment> enrolments = local.trustedEnrolments(neighbour.device);
+    List<Enrolment> enrolments = context.trustedEnrolments(neighbour.device);
     return !enrolments.isEmpty() && isHost(enrolments.get(0)) ? enrolments.get(0) : null;
   }
 

@@ -5,13 +5,13 @@ import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.wire.WireWriter;
-import harbor.sync.custody.Seals;
+import harbor.sync.custody.PairwiseMac;
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -69,7 +69,7 @@ public final class RoomTimePoll {
     final EventId event;
     final @Nullable Neighbour bringer;
     final boolean asksMembers;
-    final long openedAt = local.timers.now();
+    final long openedAt = context.timers.now();
     final Set<DeviceId> answered = new HashSet<>();
     long dueAt = openedAt;
     int rounds;
@@ -86,23 +86,23 @@ public final class RoomTimePoll {
 
   private record Sent(EventId room, Enrolment whom, long at) {}
 
-  private final Local local;
+  private final SyncContext context;
   private final Supplier<List<Lane>> lanes;
   private final Source source;
-  private final Seals seals;
+  private final PairwiseMac pairwiseMac;
   private final Timers.Alarm turn;
 
   /** By room. */
-  private final Map<EventId, Question> questions = new Latest<>(QUESTIONS_MAX);
+  private final Map<EventId, Question> questions = new BoundedMap<>(QUESTIONS_MAX);
 
-  private final Map<Query, Sent> unanswered = new Latest<>(QUESTIONS_MAX);
+  private final Map<Query, Sent> unanswered = new BoundedMap<>(QUESTIONS_MAX);
 
-  RoomTimePoll(Local local, Supplier<List<Lane>> lanes, Source source) {
-    this.local = local;
+  RoomTimePoll(SyncContext context, Supplier<List<Lane>> lanes, Source source) {
+    this.context = context;
     this.lanes = lanes;
     this.source = source;
-    this.seals = new Seals(local.device);
-    this.turn = local.timers.alarm(this::takeTurn);
+    this.pairwiseMac = new PairwiseMac(context.device);
+    this.turn = context.timers.alarm(this::takeTurn);
   }
 
   /**
@@ -142,7 +142,7 @@ public final class RoomTimePoll {
     int rooms = 0;
     for (Map.Entry<EventId, Question> each : questions.entrySet()) {
       Question question = each.getValue();
-      if (rooms < ROOMS_AT_ONCE && local.timers.now() >= question.dueAt) {
+      if (rooms < ROOMS_AT_ONCE && context.timers.now() >= question.dueAt) {
         question.hasNobodyToAsk = !askRound(each.getKey(), question, candidates);
         if (!question.hasNobodyToAsk) rooms++;
       }
@@ -151,8 +151,8 @@ public final class RoomTimePoll {
   }
 
   private boolean isOver(Question question) {
-    return local.timers.since(question.openedAt) > OPEN_MILLIS
-        || (question.rounds == ROUNDS && local.timers.now() >= question.dueAt);
+    return context.timers.since(question.openedAt) > OPEN_MILLIS
+        || (question.rounds == ROUNDS && context.timers.now() >= question.dueAt);
   }
 
   /** Those who have just brought events in question, those on streams, and then the last heard. */
@@ -160,14 +160,14 @@ public final class RoomTimePoll {
     Set<@Nullable Neighbour> bringers = new HashSet<>();
     for (Question question : questions.values()) bringers.add(question.bringer);
     List<Neighbour> near = new ArrayList<>();
-    for (Lane lane : lanes.get()) near.addAll(Census.nearOn(lane));
+    for (Lane lane : lanes.get()) near.addAll(NeighbourCounter.nearOn(lane));
     near.sort(
         Comparator.comparing((Neighbour each) -> !bringers.contains(each))
             .thenComparing(each -> !each.lane.isStream())
             .thenComparingLong(Neighbour::silentMillis));
     Map<Neighbour, Enrolment> candidates = new LinkedHashMap<>();
     for (Neighbour each : near.subList(0, Math.min(near.size(), CANDIDATES_MAX))) {
-      List<Enrolment> enrolments = local.trustedEnrolments(each.device);
+      List<Enrolment> enrolments = context.trustedEnrolments(each.device);
       if (!enrolments.isEmpty()) candidates.put(each, enrolments.get(0));
     }
     return candidates;
@@ -182,7 +182,7 @@ public final class RoomTimePoll {
     for (int i = 0; i < Math.min(fit.size(), ASKED_AT_ONCE); i++) {
       var chosen = fit.get((question.rounds * ASKED_AT_ONCE + i) % fit.size());
       Neighbour whom = chosen.getKey();
-      long now = local.timers.now();
+      long now = context.timers.now();
       unanswered.put(
           new Query(question.event, whom.device), new Sent(room, chosen.getValue(), now));
       whom.lane.send(Priority.CONTROL, new Item.RoomTimeQuery(whom.address(), question.event));
@@ -200,10 +200,10 @@ public final class RoomTimePoll {
 
   void heard(Item.RoomTimeQuery query, Neighbour from) {
     if (!from.lane.budget.affordsNames(ANSWER_BYTES)) return;
-    List<Enrolment> enrolments = local.trustedEnrolments(from.device);
+    List<Enrolment> enrolments = context.trustedEnrolments(from.device);
     Reading reading = enrolments.isEmpty() ? null : source.read(query.event());
     if (reading == null) return;
-    long seal = seals.issue(PURPOSE, enrolments.get(0), content(query.event(), reading));
+    long seal = pairwiseMac.issue(PURPOSE, enrolments.get(0), content(query.event(), reading));
     from.lane.send(
         Priority.CONTROL,
         new Item.RoomTimeAnswer(
@@ -213,9 +213,9 @@ public final class RoomTimePoll {
   void heard(Item.RoomTimeAnswer answer, Neighbour from) {
     Query query = new Query(answer.event(), from.device);
     Sent sent = unanswered.get(query);
-    if (sent == null || local.timers.since(sent.at()) > ROUND_TRIP_MILLIS_MAX) return;
+    if (sent == null || context.timers.since(sent.at()) > ROUND_TRIP_MILLIS_MAX) return;
     Reading reading = new Reading(answer.millis(), answer.doubtedUpTo());
-    if (!seals.isFrom(PURPOSE, sent.whom(), content(answer.event(), reading), answer.seal()))
+    if (!pairwiseMac.isFrom(PURPOSE, sent.whom(), content(answer.event(), reading), answer.seal()))
       return;
     unanswered.remove(query);
     boolean settled = source.told(answer.event(), reading);

@@ -34,8 +34,8 @@ public final class SideChannel {
   public List<Lane> lanes() {
     List<Lane> lanes = new ArrayList<>();
     for (Port port : ports.all())
-      for (Station station : port.stations.values())
-        if (!station.isIgnored() && station.lane.hasListeners()) lanes.add(station.lane);
+      for (LaneHandler handler : port.stations.values())
+        if (!handler.isIgnored() && handler.lane.hasListeners()) lanes.add(handler.lane);
     return lanes;
   }
 

@@ -1,7 +1,7 @@
 package harbor.sync;
 
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
@@ -34,7 +34,7 @@ final class SleeperDigests {
   private static final int ANSWERS = 2;
 
   private final Lane lane;
-  private final Local local;
+  private final SyncContext context;
   private final Attachments attachments;
   private final AntiEntropy antiEntropy;
   private final Timers.Alarm review;
@@ -44,40 +44,42 @@ final class SleeperDigests {
   private long repeatedAt = Timers.LONG_AGO;
   private int count;
 
-  SleeperDigests(Lane lane, Local local, Attachments attachments, AntiEntropy antiEntropy) {
+  SleeperDigests(Lane lane, SyncContext context, Attachments attachments, AntiEntropy antiEntropy) {
     this.lane = lane;
-    this.local = local;
+    this.context = context;
     this.attachments = attachments;
     this.antiEntropy = antiEntropy;
-    this.review = local.timers.alarm(this::review);
-    this.servedAt = local.timers.now();
+    this.review = context.timers.alarm(this::review);
+    this.servedAt = context.timers.now();
     if (lane.link.medium() == Link.Medium.BLUETOOTH) review.after(REVIEW_MILLIS);
   }
 
   void heard(Item.Summary summary, Neighbour from, boolean isHub) {
-    if (!from.isAsleep() || local.timers.since(repeatedAt) < BRISK_GAP_MILLIS) return;
+    if (!from.isAsleep() || context.timers.since(repeatedAt) < BRISK_GAP_MILLIS) return;
     boolean holdsMore =
-        summary.digests().stream().anyMatch(each -> local.held.count(each.range()) > each.count());
-    if (holdsMore && (isHub || local.random.nextInt(lane.crowd.size() + 1) < ANSWERS)) repeat();
+        summary.digests().stream()
+            .anyMatch(each -> context.held.count(each.range()) > each.count());
+    if (holdsMore && (isHub || context.random.nextInt(lane.neighbourTable.size() + 1) < ANSWERS))
+      repeat();
   }
 
   private void review() {
     review.after(REVIEW_MILLIS);
-    long now = local.timers.now();
-    if (local.power().listens() || attachments.hasConnections()) servedAt = now;
-    lane.setAsleep(local.timers.since(servedAt) > CONNECTING_MILLIS);
-    if (count != local.held.size()) changedAt = now;
-    count = local.held.size();
-    if (!lane.isAsleep() || now < nextAt || !local.canStore()) return;
+    long now = context.timers.now();
+    if (context.power().listens() || attachments.hasConnections()) servedAt = now;
+    lane.setAsleep(context.timers.since(servedAt) > CONNECTING_MILLIS);
+    if (count != context.held.size()) changedAt = now;
+    count = context.held.size();
+    if (!lane.isAsleep() || now < nextAt || !context.canStore()) return;
 
-    boolean hasNews = local.timers.since(changedAt) < NEWS_MILLIS;
-    nextAt = now + local.about((double) (hasNews ? BRISK_GAP_MILLIS : CALM_GAP_MILLIS));
-    if (hasNews || local.timers.since(repeatedAt) > REPEAT_GAP_MILLIS) repeat();
+    boolean hasNews = context.timers.since(changedAt) < NEWS_MILLIS;
+    nextAt = now + context.about((double) (hasNews ? BRISK_GAP_MILLIS : CALM_GAP_MILLIS));
+    if (hasNews || context.timers.since(repeatedAt) > REPEAT_GAP_MILLIS) repeat();
     else lane.send(Priority.CONTROL, antiEntropy.summary(lane, 0));
   }
 
   private void repeat() {
-    repeatedAt = local.timers.now();
+    repeatedAt = context.timers.now();
     lane.repeatForSleepers(() -> lane.send(Priority.CONTROL, antiEntropy.summary(lane, 0)));
   }
 }

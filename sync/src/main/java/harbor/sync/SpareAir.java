@@ -3,11 +3,11 @@ package harbor.sync;
 import harbor.sync.frame.Item;
 import harbor.sync.lane.Lane;
 import harbor.sync.link.Link;
-import harbor.sync.reconcile.Appetites;
+import harbor.sync.reconcile.ReconciliationPolicy;
 import org.jspecify.annotations.Nullable;
 
 /** What this node's links show of the air that is left for rooms which nobody here wants. */
-final class SpareAir implements Appetites.Air {
+final class SpareAir implements ReconciliationPolicy.Air {
   /** Slow broadcasts are needed for talk. Beside connections they mend no more than in a hall. */
   private static final int COPIES_BESIDE_CONNECTIONS = 200;
 
@@ -25,14 +25,14 @@ final class SpareAir implements Appetites.Air {
     boolean hasTree =
         connections != null && !lane.isHurried() && connections.mesh.plan().spansAll();
     if (lane.isBroadcast() && !lane.isSlow() && !hasTree) return 1;
-    Station station = stationOf(lane);
-    if (station != null && station.leavesCatchUpToConnections()) return COPIES_BESIDE_CONNECTIONS;
-    return Math.max(lane.crowd.size(), connections == null ? 1 : connections.mesh.crowd());
+    LaneHandler handler = stationOf(lane);
+    if (handler != null && handler.leavesCatchUpToConnections()) return COPIES_BESIDE_CONNECTIONS;
+    return Math.max(lane.neighbourTable.size(), connections == null ? 1 : connections.mesh.crowd());
   }
 
   @Override
   public boolean isSwamped(Lane lane) {
-    if (stationOf(lane) instanceof UnicastStation peer && peer.partner.isOutrunByOtherRooms())
+    if (stationOf(lane) instanceof UnicastHandler peer && peer.meshPeer.isOutrunByOtherRooms())
       return true;
     Port connections = ports.connectionsOn(lane.link.medium());
     if (connections != null && connections.channel.wasLatelyJammed()) return true;
@@ -43,8 +43,8 @@ final class SpareAir implements Appetites.Air {
 
   @Override
   public boolean servesAllAtOnce(Lane lane) {
-    Station station = stationOf(lane);
-    return lane.isBroadcast() && station != null && !station.leavesCatchUpToConnections();
+    LaneHandler handler = stationOf(lane);
+    return lane.isBroadcast() && handler != null && !handler.leavesCatchUpToConnections();
   }
 
   @Override
@@ -61,7 +61,7 @@ final class SpareAir implements Appetites.Air {
         || !ports.networksAbove(Link.Medium.BLUETOOTH).isEmpty();
   }
 
-  private @Nullable Station stationOf(Lane lane) {
+  private @Nullable LaneHandler stationOf(Lane lane) {
     return ports.of(lane.link).stations.get(lane.peer);
   }
 }

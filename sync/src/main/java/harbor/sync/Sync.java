@@ -7,17 +7,17 @@ import harbor.room.event.EventId;
 import harbor.room.event.Notary;
 import harbor.room.graph.Placed;
 import harbor.sync.custody.AwaitedReceipts;
-import harbor.sync.custody.Claimant;
+import harbor.sync.custody.CargoForwarder;
 import harbor.sync.custody.Custodian;
-import harbor.sync.custody.Porter;
-import harbor.sync.custody.Recall;
+import harbor.sync.custody.OwnEventQuery;
+import harbor.sync.custody.ReceiptRequester;
 import harbor.sync.custody.ReceiptRouter;
 import harbor.sync.custody.Receipted;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Range;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Holdings;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
@@ -25,8 +25,8 @@ import harbor.sync.lane.Priority;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;
 import harbor.sync.pull.Pull;
-import harbor.sync.reconcile.Appetites;
-import harbor.sync.relay.Cell;
+import harbor.sync.reconcile.ReconciliationPolicy;
+import harbor.sync.relay.BroadcastRelay;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,73 +42,94 @@ import org.jspecify.annotations.Nullable;
  * in a digest or acknowledged. Frames leave only during {@link #advance}.
  */
 public final class Sync {
-  private final Local local;
+  private final SyncContext context;
   private final Ports ports;
-  private final Gatherer gatherer;
+  private final EventReceiver eventReceiver;
   private final Custodian custodian;
-  private final Appetites appetites;
-  private final Porter porter;
+  private final ReconciliationPolicy reconciliationPolicy;
+  private final CargoForwarder cargoForwarder;
   private final AwaitedReceipts awaited;
   private final ReceiptRouter receipts;
-  private final Claimant claimant;
-  private final Recall recall;
+  private final ReceiptRequester receiptRequester;
+  private final OwnEventQuery ownEventQuery;
   private final Pull pull;
-  private final Census census;
-  private final Outlook outlook;
+  private final NeighbourCounter neighbourCounter;
+  private final Reachability reachability;
   private final Progress progress;
   private final QueueLimit queueLimit = new QueueLimit();
   private final Exchanges exchanges;
-  private final Reception reception;
+  private final FrameDispatcher frameDispatcher;
 
   public Sync(Device device, Holdings holdings, Notary notary, Random random, long nowMillis) {
-    local = new Local(device, holdings, new Timers(nowMillis), random);
+    context = new SyncContext(device, holdings, new Timers(nowMillis), random);
     ports = new Ports(() -> progress().isLevel());
-    exchanges = new Exchanges(new SideChannel(ports, local.timers));
+    exchanges = new Exchanges(new SideChannel(ports, context.timers));
     SpareAir air = new SpareAir(ports);
-    appetites = new Appetites(local, air);
-    Bearings bearings = new Bearings(local, ports);
-    gatherer = new Gatherer(local, notary, this::stationOf, appetites, air, bearings);
-    pull = gatherer.pull;
+    reconciliationPolicy = new ReconciliationPolicy(context, air);
+    GatewayRoute gatewayRoute = new GatewayRoute(context, ports);
+    eventReceiver =
+        new EventReceiver(
+            context, notary, this::stationOf, reconciliationPolicy, air, gatewayRoute);
+    pull = eventReceiver.pull;
 
     awaited =
         new AwaitedReceipts(
-            local,
+            context,
             ports::ways,
             () ->
-                local.held.hasHeardOfDelivery() || (appetites.isPartial() && air.reachesNetwork()));
-    receipts = new ReceiptRouter(local, gatherer.fetcher, awaited, ports::hasStream);
-    porter =
-        new Porter(local, gatherer.fetcher, appetites, air, receipts, ports::ways, pull::isBehind);
-    custodian = new Custodian(local, gatherer.fetcher, appetites, air, awaited);
-    claimant = new Claimant(local, new CustodianChoice(local, ports)::choose);
-    recall = new Recall(local, this::lanes, ports.links());
+                context.held.hasHeardOfDelivery()
+                    || (reconciliationPolicy.isPartial() && air.reachesNetwork()));
+    receipts = new ReceiptRouter(context, eventReceiver.fetcher, awaited, ports::hasStream);
+    cargoForwarder =
+        new CargoForwarder(
+            context,
+            eventReceiver.fetcher,
+            reconciliationPolicy,
+            air,
+            receipts,
+            ports::ways,
+            pull::isBehind);
+    custodian = new Custodian(context, eventReceiver.fetcher, reconciliationPolicy, air, awaited);
+    receiptRequester = new ReceiptRequester(context, new CustodianChoice(context, ports)::choose);
+    ownEventQuery = new OwnEventQuery(context, this::lanes, ports.links());
 
-    gatherer.isLeftToNetwork = this::isLeftToNetwork;
-    census = new Census(local.timers, this::lanes);
-    outlook = new Outlook(local, this::lanes);
-    progress = new Progress(local.held, gatherer, appetites, census);
-    var custody = new Reception.Custody(claimant, custodian, porter, receipts, awaited, recall);
-    reception =
-        new Reception(
-            local, gatherer, appetites, air, bearings, custody, exchanges, census, outlook);
+    eventReceiver.isLeftToNetwork = this::isLeftToNetwork;
+    neighbourCounter = new NeighbourCounter(context.timers, this::lanes);
+    reachability = new Reachability(context, this::lanes);
+    progress = new Progress(context.held, eventReceiver, reconciliationPolicy, neighbourCounter);
+    var custody =
+        new FrameDispatcher.Custody(
+            receiptRequester, custodian, cargoForwarder, receipts, awaited, ownEventQuery);
+    frameDispatcher =
+        new FrameDispatcher(
+            context,
+            eventReceiver,
+            reconciliationPolicy,
+            air,
+            gatewayRoute,
+            custody,
+            exchanges,
+            neighbourCounter,
+            reachability);
   }
 
   /** From now on it compares this time with its neighbours'. */
   public void share(TimeExchange.Source time) {
-    local.ages.keepTimeBy(millis -> time.isConfirmed() && time.nowMillis() > millis);
-    exchanges.timeExchange = new TimeExchange(local, outlook, time);
-    exchanges.badgeCheck = new BadgeCheck(local, ports, claimant, exchanges.timeExchange.poll);
+    context.eventAges.keepTimeBy(millis -> time.isConfirmed() && time.nowMillis() > millis);
+    exchanges.timeExchange = new TimeExchange(context, reachability, time);
+    exchanges.badgeCheck =
+        new BadgeCheck(context, ports, receiptRequester, exchanges.timeExchange.poll);
   }
 
   /** A host then keeps its rooms' order clocks level with those of other hosts. */
   public void shareRoomTimes(RoomTimeExchange.Source times) {
-    if (RoomTimeExchange.isHost(local.device.enrolment()))
-      exchanges.roomTimeExchange = new RoomTimeExchange(local, times);
+    if (RoomTimeExchange.isHost(context.device.enrolment()))
+      exchanges.roomTimeExchange = new RoomTimeExchange(context, times);
   }
 
   /** From now on it answers questions about its rooms' order clocks. Returns how to ask them. */
   public RoomTimePoll pollRoomTimes(RoomTimePoll.Source times) {
-    exchanges.roomTimePoll = new RoomTimePoll(local, this::lanes, times);
+    exchanges.roomTimePoll = new RoomTimePoll(context, this::lanes, times);
     return exchanges.roomTimePoll;
   }
 
@@ -118,7 +139,7 @@ public final class Sync {
 
   /** Sets the time for the calls that follow. */
   public Sync at(long nowMillis) {
-    local.timers.moveTo(nowMillis);
+    context.timers.moveTo(nowMillis);
     return this;
   }
 
@@ -126,45 +147,51 @@ public final class Sync {
   public long advance() {
     if (exchanges.badgeCheck != null) exchanges.badgeCheck.reviewIfDue();
     pull.look();
-    long next = local.timers.ring();
-    return gatherer.intake.isEmpty() ? next : local.timers.now();
+    long next = context.timers.ring();
+    return eventReceiver.arrivalQueue.isEmpty() ? next : context.timers.now();
   }
 
   public void attach(Link link) {
     ports.add(
         new Port(
-            link, local, gatherer.fetcher, custodian, gatherer.antiEntropy, ports, queueLimit));
-    recall.laneOpened();
+            link,
+            context,
+            eventReceiver.fetcher,
+            custodian,
+            eventReceiver.antiEntropy,
+            ports,
+            queueLimit));
+    ownEventQuery.laneOpened();
   }
 
   public void peerCame(Link link, long peer) {
     port(link).peerCame(peer);
-    census.lanesChanged();
-    recall.laneOpened();
+    neighbourCounter.lanesChanged();
+    ownEventQuery.laneOpened();
   }
 
   public void sightedOtherPartition(Link link) {
-    Cell cell = port(link).cell();
-    if (cell != null) cell.sightedOtherPartition();
+    BroadcastRelay broadcastRelay = port(link).cell();
+    if (broadcastRelay != null) broadcastRelay.sightedOtherPartition();
   }
 
   public void peerLeft(Link link, long peer) {
     port(link).peerLeft(peer);
-    census.lanesChanged();
+    neighbourCounter.lanesChanged();
   }
 
   /** The owner has had no time for some of a link's broadcasts, and has dropped them unread. */
   public void missedFrames(Link link) {
-    Station station = port(link).stations.get(Link.EVERYONE);
-    if (station != null) station.lane.overrun.noteDrop();
+    LaneHandler handler = port(link).stations.get(Link.EVERYONE);
+    if (handler != null) handler.lane.overrunDetector.noteDrop();
   }
 
   public void heard(Link link, long peer, byte[] delivered) {
-    Station station =
+    LaneHandler handler =
         port(link).stations.get(link.mode() == Link.Mode.BROADCAST ? Link.EVERYONE : peer);
-    if (station == null) return;
-    reception.heard(station, delivered);
-    queueLimit.enforce(station);
+    if (handler == null) return;
+    frameDispatcher.heard(handler, delivered);
+    queueLimit.enforce(handler);
   }
 
   /**
@@ -179,29 +206,29 @@ public final class Sync {
 
   /** To follow such an event's references would fetch its whole room, a step at a time. */
   private boolean lacksPastOnPurpose(Event event) {
-    return appetites.isPartial() && !pull.keepsUpWith(HeldRooms.roomOf(event));
+    return reconciliationPolicy.isPartial() && !pull.keepsUpWith(HeldRooms.roomOf(event));
   }
 
   private boolean wants(Event event) {
     int room = HeldRooms.roomOf(event);
-    return local.isServer
+    return context.isServer
         || room == HeldRooms.VENUE
         || ports.all().stream().anyMatch(port -> port.mesh.wantedRooms().contains(room));
   }
 
   /** The events that have come since the last call. Their signatures are unchecked. */
   public List<Arrival> takeArrivals() {
-    return gatherer.intake.take();
+    return eventReceiver.arrivalQueue.take();
   }
 
   /** How many events {@link #takeArrivals} would give now. */
   public int arrivalCount() {
-    return gatherer.intake.size();
+    return eventReceiver.arrivalQueue.size();
   }
 
   /** What neighbours have said that they hold. */
   public List<Receipted> takeReceipts() {
-    List<Receipted> sealed = claimant.takeReceipts();
+    List<Receipted> sealed = receiptRequester.takeReceipts();
     if (exchanges.badgeCheck != null && !sealed.isEmpty()) exchanges.badgeCheck.noteContact();
     for (Receipted each : sealed) if (each.byHome()) awaited.confirm(each.id(), true);
     return sealed;
@@ -216,43 +243,47 @@ public final class Sync {
   public void stored(List<Arrival> asTheyCame) {
     List<Arrival> arrivals = new ArrayList<>();
     for (Arrival each : asTheyCame) {
-      local.ages.note(each.event());
+      context.eventAges.note(each.event());
       if (each.bulk() && each.from() != null) progress.homeLag().fedBy(each.from());
       boolean isNoNews =
           !each.bulk()
-              && (each.event().isStub() || isStale(each) || local.rates.exceededBy(each.event()));
+              && (each.event().isStub()
+                  || isStale(each)
+                  || context.authorRates.exceededBy(each.event()));
       arrivals.add(isNoNews ? each.asBulk() : each);
     }
     for (Arrival arrival : arrivals) {
-      if (local.holdings.isVoid(arrival.event().id())) local.proofs.add(arrival.event().id());
-      else local.held.add(arrival.event(), !arrival.bulk());
-      local.rooms.add(arrival.event());
-      gatherer.fetcher.got(arrival.event().id().hint());
+      if (context.holdings.isVoid(arrival.event().id()))
+        context.overdraftProofs.add(arrival.event().id());
+      else context.held.add(arrival.event(), !arrival.bulk());
+      context.rooms.add(arrival.event());
+      eventReceiver.fetcher.got(arrival.event().id().hint());
       if (arrival.event() instanceof Enrolment enrolment)
-        gatherer.intake.enrolled(enrolment.device());
+        eventReceiver.arrivalQueue.enrolled(enrolment.device());
     }
     for (Arrival arrival : arrivals) {
       pull.stored(arrival);
-      if (!arrival.bulk()) appetites.noteTalk();
+      if (!arrival.bulk()) reconciliationPolicy.noteTalk();
       boolean wasPulled = pull.wasPulled(arrival.event());
-      if (!wasPulled) porter.stored(arrival);
+      if (!wasPulled) cargoForwarder.stored(arrival);
       receipts.stored(arrival, wasPulled);
-      if (!wasPulled && arrival.bulk() && !wants(arrival.event())) appetites.noteTaken();
+      if (!wasPulled && arrival.bulk() && !wants(arrival.event())) reconciliationPolicy.noteTaken();
       // The mesh learns this node's rooms from its user's own acts.
       boolean isOwnAct =
-          arrival.event().kind().isState() && local.self().user().equals(arrival.event().author());
+          arrival.event().kind().isState()
+              && context.self().user().equals(arrival.event().author());
       if (!wasPulled || isOwnAct) for (Port port : ports.all()) port.spread(arrival);
       Neighbour from = arrival.from();
-      Station station = from == null ? null : stationOf(from.lane);
-      if (station != null) {
-        station.lane.gained(arrival);
-        if (exchanges.badgeCheck != null) exchanges.badgeCheck.gained(station.lane);
-        if (arrival.bulk()) gatherer.fetcher.gainedCatchUp(arrival);
-        station.noteClaim(arrival);
+      LaneHandler handler = from == null ? null : stationOf(from.lane);
+      if (handler != null) {
+        handler.lane.gained(arrival);
+        if (exchanges.badgeCheck != null) exchanges.badgeCheck.gained(handler.lane);
+        if (arrival.bulk()) eventReceiver.fetcher.gainedCatchUp(arrival);
+        handler.noteClaim(arrival);
         custodian.stored(arrival.event());
         // The pull names all needs, and parents would lead away from its order.
         if (!wasPulled && !lacksPastOnPurpose(arrival.event()))
-          gatherer.followReferences(arrival, station);
+          eventReceiver.followReferences(arrival, handler);
       }
     }
   }
@@ -268,12 +299,12 @@ public final class Sync {
     return from != null
         && !from.lane.isBroadcast()
         && from.lane.link.isInDenseCrowd()
-        && local.ages.isOld(arrival.event());
+        && context.eventAges.isOld(arrival.event());
   }
 
   /** The node's user follows other rooms than before. */
   public void ownRoomsChanged() {
-    local.noteOwnRoomsChanged();
+    context.noteOwnRoomsChanged();
     pull.noteRoomsChanged();
   }
 
@@ -286,18 +317,19 @@ public final class Sync {
 
   /** The event could not be checked, for want of its device's enrolment. */
   public void orphaned(Arrival arrival) {
-    gatherer.intake.orphans.add(arrival);
+    eventReceiver.arrivalQueue.orphans.add(arrival);
   }
 
   /** The event was not stored, since its badge is overdrawn. */
   public void refused(Event event) {
-    local.spurned.add(event.id());
+    context.refusedIds.add(event.id());
   }
 
   /** A leaf turns to its hub for everything, and this stub's sender may be a hub that censors. */
   public void askAnotherFor(Arrival stub) {
     Neighbour sender = stub.from();
-    Neighbour other = sender == null ? null : sender.lane.crowd.anyoneBut(sender, local.random);
+    Neighbour other =
+        sender == null ? null : sender.lane.neighbourTable.anyoneBut(sender, context.random);
     if (other == null) return;
 
     List<Integer> hints = List.of(stub.event().id().hint());
@@ -309,7 +341,7 @@ public final class Sync {
   /** Asks a neighbour on each link, once, for events of which only the stubs are held. */
   public void askFor(List<Integer> hints) {
     for (Lane lane : lanes()) {
-      Neighbour anyone = lane.crowd.someone(local.random);
+      Neighbour anyone = lane.neighbourTable.someone(context.random);
       if (anyone != null)
         lane.send(
             Priority.CONTROL,
@@ -319,43 +351,43 @@ public final class Sync {
 
   /** A held event has stopped being void, so comparisons must list it. */
   public void retained(EventId id) {
-    for (Event event : local.holdings.withHint(id.hint())) {
+    for (Event event : context.holdings.withHint(id.hint())) {
       if (!event.id().equals(id)) continue;
-      local.held.list(event);
-      local.rooms.add(event);
+      context.held.list(event);
+      context.rooms.add(event);
     }
   }
 
   /** A badge has gone over its allowance, or over its budget for retention. */
   public void overdrawn() {
-    local.proofs.reload();
-    local.rooms.clear();
-    local.proofs.markers().forEach(gatherer.fetcher::got);
-    local.proofs.markers().forEach(pull::proved);
+    context.overdraftProofs.reload();
+    context.rooms.clear();
+    context.overdraftProofs.markers().forEach(eventReceiver.fetcher::got);
+    context.overdraftProofs.markers().forEach(pull::proved);
   }
 
   /** The clock of the oldest event that this node has yet to see to a server. */
   public long oldestCargoClock() {
-    return local.held.oldestCargoClock();
+    return context.held.oldestCargoClock();
   }
 
   /** Whether it will be, once it is stored. */
   public boolean isCargo(Arrival arrival) {
-    return !pull.wasPulled(arrival.event()) && porter.isCargo(arrival);
+    return !pull.wasPulled(arrival.event()) && cargoForwarder.isCargo(arrival);
   }
 
   public boolean isCargo(Event held) {
-    return local.held.isCargo(held);
+    return context.held.isCargo(held);
   }
 
   /** For a start: all that is held from this clock on may be at no server. */
   public void carryFrom(long clock) {
-    if (!local.isServer) local.held.carryFrom(clock);
+    if (!context.isServer) context.held.carryFrom(clock);
   }
 
   /** Presses for a receipt for an own event, until {@link #hasLeft}. */
   public void seekCustody(EventId id) {
-    claimant.add(id);
+    receiptRequester.add(id);
   }
 
   /**
@@ -379,35 +411,35 @@ public final class Sync {
 
   /** The hints of the events that no server is known to have. */
   public List<Integer> cargo() {
-    return local.held.cargo(Range.ALL);
+    return context.held.cargo(Range.ALL);
   }
 
   /** Tell of these before the events that the same commit has {@link #stored}. */
   public void evicted(List<Event> events) {
     if (events.isEmpty()) return;
-    local.held.remove(events, local.holdings);
+    context.held.remove(events, context.holdings);
     for (Event event : events) {
-      local.rooms.remove(event);
+      context.rooms.remove(event);
       awaited.remove(event.id());
     }
   }
 
   /** For a start on a store from which events have been evicted. */
   public void noteEviction(long events, boolean ofCargo) {
-    local.held.noteEviction(events, ofCargo);
+    context.held.noteEviction(events, ofCargo);
   }
 
   /** Whether it has gone without events of other rooms, such as their deletions. */
   public boolean hasMissedOtherRooms() {
-    return appetites.hasMissed();
+    return reconciliationPolicy.hasMissed();
   }
 
   public void hasLeft(EventId id) {
-    claimant.remove(id);
+    receiptRequester.remove(id);
   }
 
   public void setPower(Power power) {
-    local.setPower(power);
+    context.setPower(power);
   }
 
   /** What all peers together may have waiting for them: see {@link QueueLimit}. */
@@ -416,8 +448,8 @@ public final class Sync {
   }
 
   public void setCanStore(boolean canStore) {
-    if (canStore == local.canStore()) return;
-    local.setCanStore(canStore);
+    if (canStore == context.canStore()) return;
+    context.setCanStore(canStore);
     ports.all().forEach(Port::ownStorageChanged);
   }
 
@@ -425,46 +457,46 @@ public final class Sync {
   public long holdsSendsUntil() {
     long forTime =
         exchanges.timeExchange == null ? Timers.LONG_AGO : exchanges.timeExchange.holdsUntil();
-    return Math.max(recall.holdsUntil(), forTime);
+    return Math.max(ownEventQuery.holdsUntil(), forTime);
   }
 
   /** When any neighbour's frame last came, on a lane that is still open. */
   public OptionalLong lastHeardAt() {
     return lanes().stream()
-        .filter(lane -> lane.crowd.lastHeard() != null)
-        .mapToLong(lane -> local.timers.now() - lane.silentMillis())
+        .filter(lane -> lane.neighbourTable.lastHeard() != null)
+        .mapToLong(lane -> context.timers.now() - lane.silentMillis())
         .max();
   }
 
   /** Cheap enough to be asked after every frame. */
   public boolean hasNeighbours() {
-    return census.hasAnyone();
+    return neighbourCounter.hasAnyone();
   }
 
   public int neighbourCount() {
-    return census.count();
+    return neighbourCounter.count();
   }
 
   /** It goes through the link's crowds, so it is not for every frame. */
   public int neighbourCount(Link link) {
-    return Census.countOn(port(link).stations.values());
+    return NeighbourCounter.countOn(port(link).stations.values());
   }
 
   public Progress progress() {
     return progress;
   }
 
-  public Recall recall() {
-    return recall;
+  public OwnEventQuery recall() {
+    return ownEventQuery;
   }
 
-  public Outlook outlook() {
-    return outlook;
+  public Reachability outlook() {
+    return reachability;
   }
 
   /** Whether it has company, and room for what that could give it. */
   public boolean canFetch() {
-    return local.canStore() && lanes().stream().anyMatch(Lane::hasCompany);
+    return context.canStore() && lanes().stream().anyMatch(Lane::hasCompany);
   }
 
   public boolean hasStream() {
@@ -472,22 +504,22 @@ public final class Sync {
   }
 
   public int heldCount() {
-    return local.held.size();
+    return context.held.size();
   }
 
   /** With those that were evicted. */
   public long everHeldCount() {
-    return local.held.size() + local.held.evictedCount();
+    return context.held.size() + context.held.evictedCount();
   }
 
   private List<Lane> lanes() {
     List<Lane> lanes = new ArrayList<>();
     for (Port port : ports.all())
-      for (Station station : port.stations.values()) lanes.add(station.lane);
+      for (LaneHandler handler : port.stations.values()) lanes.add(handler.lane);
     return lanes;
   }
 
-  private @Nullable Station stationOf(Lane lane) {
+  private @Nullable LaneHandler stationOf(Lane lane) {
     return port(lane.link).stations.get(lane.peer);
   }
 

@@ -4,13 +4,13 @@ import harbor.room.event.Event;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
-import harbor.sync.custody.Recall;
+import harbor.sync.custody.OwnEventQuery;
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +93,7 @@ public final class TimeExchange {
   private static final long ROUND_TRIP_MILLIS_MAX = 60_000;
 
   final TimePoll poll;
-  private final Local local;
+  private final SyncContext context;
   private final boolean isGateway;
 
   /**
@@ -102,11 +102,11 @@ public final class TimeExchange {
    */
   private final boolean startedPrepared;
 
-  private final Outlook outlook;
+  private final Reachability reachability;
   private final Source source;
   private final Timers.Alarm turn;
   private final Timers.Alarm deferral;
-  private final Map<Neighbour, Item.TimeQuery> deferred = new Latest<>(DEFERRED_MAX);
+  private final Map<Neighbour, Item.TimeQuery> deferred = new BoundedMap<>(DEFERRED_MAX);
   private @Nullable Neighbour toAsk;
   private long askedAt = Timers.LONG_AGO;
   private int tries;
@@ -114,22 +114,23 @@ public final class TimeExchange {
   private boolean wasAnswered;
   private boolean prefersGateway;
 
-  TimeExchange(Local local, Outlook outlook, Source source) {
-    this.outlook = outlook;
-    this.local = local;
+  TimeExchange(SyncContext context, Reachability reachability, Source source) {
+    this.reachability = reachability;
+    this.context = context;
     this.source = source;
-    this.isGateway = local.device.enrolment().badge().role() == Role.GATEWAY;
+    this.isGateway = context.device.enrolment().badge().role() == Role.GATEWAY;
     this.startedPrepared =
         !source.hasRunBefore()
-            && local.holdings.latestOf(local.self()).stream().anyMatch(RoomEvent.class::isInstance);
-    this.poll = new TimePoll(local, source);
-    this.deferral = local.timers.alarm(this::answerDeferred);
-    this.turn = local.timers.alarm(this::takeTurn);
+            && context.holdings.latestOf(context.self()).stream()
+                .anyMatch(RoomEvent.class::isInstance);
+    this.poll = new TimePoll(context, source);
+    this.deferral = context.timers.alarm(this::answerDeferred);
+    this.turn = context.timers.alarm(this::takeTurn);
   }
 
   /** For every frame that is heard. */
   void heard(Neighbour from) {
-    if (local.device.enrolment().badge().role() == Role.HOME && !isSeniorHome(from)) return;
+    if (context.device.enrolment().badge().role() == Role.HOME && !isSeniorHome(from)) return;
     Lane lane = from.lane;
     if (lane.isStream() && (!lane.timeWasAsked || needsRefining())) {
       lane.timeWasAsked = true;
@@ -153,24 +154,25 @@ public final class TimeExchange {
 
   /** Of several home servers, the one with the lowest badge gives the time. */
   private boolean isSeniorHome(Neighbour other) {
-    return other.lane.link.joinsHomes() && other.device.user().compareTo(local.self().user()) < 0;
+    return other.lane.link.joinsHomes() && other.device.user().compareTo(context.self().user()) < 0;
   }
 
   private void checkWithGateway(Neighbour from) {
-    if (source.isProvisional() && !startedPrepared && outlook.isGateway(from.device))
+    if (source.isProvisional() && !startedPrepared && reachability.isGateway(from.device))
       poll.heardGateway(from);
   }
 
   /** A corrected clock is only as good as the quickest answer, and the first is often slow. */
   private boolean needsRefining() {
-    return source.differsFromWallClock() && local.timers.since(askedAt) >= REFINING_GAP_MILLIS;
+    return source.differsFromWallClock() && context.timers.since(askedAt) >= REFINING_GAP_MILLIS;
   }
 
   /** Just after the start it does not know how many others share the air, and may ask too. */
   private boolean isDue(Lane lane) {
-    return local.timers.since(askedAt) >= gapMillis(lane)
+    return context.timers.since(askedAt) >= gapMillis(lane)
         && !lane.isCongested()
-        && (!lane.isBroadcast() || local.timers.since(local.startedAt) >= lane.roundTripMillis())
+        && (!lane.isBroadcast()
+            || context.timers.since(context.startedAt) >= lane.roundTripMillis())
         && isWorthAsking();
   }
 
@@ -180,7 +182,7 @@ public final class TimeExchange {
 
   /** Its clock is in doubt, or there is a gateway, which always answers and has guests. */
   private boolean isUrgent() {
-    return source.hasRebooted() || outlook.hasGateway();
+    return source.hasRebooted() || reachability.hasGateway();
   }
 
   /**
@@ -188,8 +190,8 @@ public final class TimeExchange {
    * by a fast clock puts its room ahead for good.
    */
   long holdsUntil() {
-    long end = local.startedAt + Recall.HOLD_MAX_MILLIS;
-    if (local.timers.now() >= end || source.isConfirmed()) return Timers.LONG_AGO;
+    long end = context.startedAt + OwnEventQuery.HOLD_MAX_MILLIS;
+    if (context.timers.now() >= end || source.isConfirmed()) return Timers.LONG_AGO;
     boolean expects = isGateway ? source.hasRebooted() : isUrgent();
     return expects ? end : Timers.LONG_AGO;
   }
@@ -205,8 +207,8 @@ public final class TimeExchange {
   }
 
   private Neighbour gatewayBeside(Neighbour other) {
-    for (Neighbour each : Census.nearOn(other.lane))
-      if (outlook.isGateway(each.device)) return each;
+    for (Neighbour each : NeighbourCounter.nearOn(other.lane))
+      if (reachability.isGateway(each.device)) return each;
     return other;
   }
 
@@ -214,9 +216,9 @@ public final class TimeExchange {
   void overheardQuery(Lane lane) {
     if (source.isConfirmed()) return;
     turn.cancel();
-    if (local.timers.since(askedAt) < lane.roundTripMillis()) return;
+    if (context.timers.since(askedAt) < lane.roundTripMillis()) return;
     tries++;
-    askedAt = local.timers.now();
+    askedAt = context.timers.now();
   }
 
   /** Somebody near can now tell the time, so a question that has no answer was most likely lost. */
@@ -227,7 +229,7 @@ public final class TimeExchange {
   void overheard(Item.TimeAnswer answer, Lane lane) {
     wasAnswered = true;
     // An answer to a sleeper is repeated for seconds, and only its asker knows how old it is.
-    if (answer.to() != null && lane.crowd.named(answer.to()).isAsleep()) return;
+    if (answer.to() != null && lane.neighbourTable.named(answer.to()).isAsleep()) return;
     if (takesNeighboursWord()) source.told(answer.millis(), lane.roundTripMillis(), false);
   }
 
@@ -244,17 +246,17 @@ public final class TimeExchange {
   }
 
   private void ask(Neighbour whom) {
-    askedAt = local.timers.now();
+    askedAt = context.timers.now();
     whom.lane.send(Priority.CONTROL, new Item.TimeQuery(whom.address(), stamp()));
   }
 
   void heard(Item.TimeQuery query, Neighbour from) {
     if (from.lane.isBroadcast()) overheardQuery(from.lane);
-    boolean asksBack = !isGateway && source.needsVotes() && outlook.isGateway(from.device);
+    boolean asksBack = !isGateway && source.needsVotes() && reachability.isGateway(from.device);
     if (asksBack && poll.ask(from)) {
       // The gateway would believe the answer, and then only repeat it.
       defer(query, from, DEFERRAL_MILLIS);
-    } else if (isGateway || source.isConfirmed() || outlook.hasGateway()) {
+    } else if (isGateway || source.isConfirmed() || reachability.hasGateway()) {
       answer(query, from);
     } else {
       // Where no phone is confirmed, none could ever answer, and a fast one would go unnoticed.
@@ -288,13 +290,13 @@ public final class TimeExchange {
 
   void heard(Item.TimeAnswer answer, Neighbour from) {
     int roundTrip = (stamp() - answer.stamp()) & STAMP_MASK;
-    if (roundTrip > ROUND_TRIP_MILLIS_MAX || local.timers.since(askedAt) > roundTrip) return;
+    if (roundTrip > ROUND_TRIP_MILLIS_MAX || context.timers.since(askedAt) > roundTrip) return;
     wasAnswered = true;
     boolean byHome = from.lane.isStream();
     if (byHome || takesNeighboursWord()) source.told(answer.millis(), roundTrip, byHome);
   }
 
   private int stamp() {
-    return (int) local.timers.since(local.startedAt) & STAMP_MASK;
+    return (int) context.timers.since(context.startedAt) & STAMP_MASK;
   }
 }

@@ -7,14 +7,14 @@ import harbor.room.identity.Role;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import harbor.sync.TimeExchange.Source.Weight;
-import harbor.sync.custody.Seals;
+import harbor.sync.custody.PairwiseMac;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Item.Vote.Standing;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,24 +43,24 @@ final class TimePoll {
 
   private record Question(Enrolment whom, long askedAt) {}
 
-  private final Local local;
+  private final SyncContext context;
   private final TimeExchange.Source source;
-  private final Seals seals;
+  private final PairwiseMac pairwiseMac;
   private final Timers.Alarm retry;
-  private final Map<Long, Question> questions = new Latest<>(QUESTIONS_KEPT);
+  private final Map<Long, Question> questions = new BoundedMap<>(QUESTIONS_KEPT);
 
   /** When each gateway last gave a provisional answer. It may have been online since. */
-  private final Map<DeviceId, Long> provisionalAt = new Latest<>(GATEWAYS_KEPT);
+  private final Map<DeviceId, Long> provisionalAt = new BoundedMap<>(GATEWAYS_KEPT);
 
   private long askedAt = Timers.LONG_AGO;
   private int unanswered;
   private @Nullable Lane lastLane;
 
-  TimePoll(Local local, TimeExchange.Source source) {
-    this.local = local;
+  TimePoll(SyncContext context, TimeExchange.Source source) {
+    this.context = context;
     this.source = source;
-    this.retry = local.timers.alarm(this::retry);
-    this.seals = new Seals(local.device);
+    this.retry = context.timers.alarm(this::retry);
+    this.pairwiseMac = new PairwiseMac(context.device);
   }
 
   /** For every frame that is heard from a neighbour. */
@@ -73,21 +73,21 @@ final class TimePoll {
   /** For every frame that is heard from a gateway while this node's time is provisional. */
   void heardGateway(Neighbour gateway) {
     long answeredAt = provisionalAt.getOrDefault(gateway.device, Timers.LONG_AGO);
-    if (local.timers.since(answeredAt) >= GAP_MILLIS_MAX
-        && local.timers.since(askedAt) >= 2L * gateway.lane.roundTripMillis()
+    if (context.timers.since(answeredAt) >= GAP_MILLIS_MAX
+        && context.timers.since(askedAt) >= 2L * gateway.lane.roundTripMillis()
         && isDue(gateway.lane)) askAnew(gateway);
   }
 
   private boolean isDue(Lane lane) {
     long gap = GAP_MILLIS_MIN << Math.max(0, Math.min(unanswered - QUICK_TRIES, 16));
-    return local.timers.since(askedAt) >= Math.min(gap, GAP_MILLIS_MAX) && !lane.isCongested();
+    return context.timers.since(askedAt) >= Math.min(gap, GAP_MILLIS_MAX) && !lane.isCongested();
   }
 
   /** A quiet hall may send no frame that would prompt another question in time. */
   private void retry() {
     if (lastLane == null || !source.needsVotes() || unanswered >= QUICK_TRIES) return;
     List<Neighbour> unheard = new ArrayList<>();
-    for (Neighbour each : Census.nearOn(lastLane))
+    for (Neighbour each : NeighbourCounter.nearOn(lastLane))
       if (!source.hasVoteOf(each.device.user())) unheard.add(each);
     if (!unheard.isEmpty() && ask(unheard.get(unanswered % unheard.size())))
       retry.after(GAP_MILLIS_MIN);
@@ -99,14 +99,14 @@ final class TimePoll {
   }
 
   private boolean askAnew(Neighbour from) {
-    List<Enrolment> enrolments = local.trustedEnrolments(from.device);
+    List<Enrolment> enrolments = context.trustedEnrolments(from.device);
     if (enrolments.isEmpty()) return false;
-    askedAt = local.timers.now();
+    askedAt = context.timers.now();
     unanswered++;
     // Whoever could foresee it could collect an answer early, and hand it over late.
     byte[] moment = new WireWriter().fixed(8, askedAt).fixed(8, source.nowMillis()).toBytes();
     long nonce =
-        new WireReader(local.device.key().derive(PURPOSE, moment))
+        new WireReader(context.device.key().derive(PURPOSE, moment))
             .fixed(Item.VoteQuery.NONCE_BYTES);
     questions.put(nonce, new Question(enrolments.get(0), askedAt));
     from.lane.send(Priority.CONTROL, new Item.VoteQuery(from.address(), nonce));
@@ -117,11 +117,12 @@ final class TimePoll {
     long millis = source.voteMillis();
     if (millis < 0 || millis > Event.CLOCK_MAX) return;
     if (!from.lane.budget.affordsNames(ANSWER_BYTES)) return;
-    List<Enrolment> enrolments = local.trustedEnrolments(from.device);
+    List<Enrolment> enrolments = context.trustedEnrolments(from.device);
     if (enrolments.isEmpty()) return;
     Standing standing = source.isConfirmed() ? Standing.CONFIRMED : Standing.UNCONFIRMED;
     if (source.isProvisional()) standing = Standing.PROVISIONAL;
-    long seal = seals.issue(PURPOSE, enrolments.get(0), content(query.nonce(), millis, standing));
+    long seal =
+        pairwiseMac.issue(PURPOSE, enrolments.get(0), content(query.nonce(), millis, standing));
     from.lane.send(
         Priority.CONTROL, new Item.Vote(from.address(), query.nonce(), millis, standing, seal));
   }
@@ -132,16 +133,16 @@ final class TimePoll {
     Enrolment whom = question.whom();
     Weight weight = weightOf(whom, vote);
     // Of two gateways whose times are provisional, neither knows better.
-    boolean isGateway = local.device.enrolment().badge().role() == Role.GATEWAY;
+    boolean isGateway = context.device.enrolment().badge().role() == Role.GATEWAY;
     boolean overrules =
         source.isProvisional()
             && (isGateway ? weight == Weight.CONFIRMED_GATEWAY : weight.decides());
     if (weight == Weight.PROVISIONAL_GATEWAY && isSealedBy(whom, vote)) {
-      provisionalAt.put(whom.device(), local.timers.now());
+      provisionalAt.put(whom.device(), context.timers.now());
       unanswered = 0;
     }
     if (!source.needsVotes() && !overrules) return;
-    long roundTrip = local.timers.since(question.askedAt());
+    long roundTrip = context.timers.since(question.askedAt());
     if (roundTrip > ROUND_TRIP_MILLIS_MAX || !isSealedBy(whom, vote)) return;
     questions.remove(vote.nonce());
     unanswered = 0;
@@ -159,7 +160,7 @@ final class TimePoll {
 
   boolean isSealedBy(Enrolment whom, Item.Vote vote) {
     byte[] content = content(vote.nonce(), vote.millis(), vote.standing());
-    return seals.isFrom(PURPOSE, whom, content, vote.seal());
+    return pairwiseMac.isFrom(PURPOSE, whom, content, vote.seal());
   }
 
   private static byte[] content(long nonce, long millis, Standing standing) {

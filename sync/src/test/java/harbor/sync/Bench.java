@@ -4,8 +4,8 @@ import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
-import harbor.sync.lane.Budgets;
+import harbor.sync.held.SyncContext;
+import harbor.sync.lane.AnswerBudgets;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.SharedChannel;
@@ -18,7 +18,7 @@ import java.util.Random;
 public final class Bench {
   public final Timers timers = new Timers(0);
   public final Shelf shelf = new Shelf(List.of());
-  public final Local local = new Local(Samples.ANA, shelf, timers, new Random(1));
+  public final SyncContext context = new SyncContext(Samples.ANA, shelf, timers, new Random(1));
 
   /** A name that no enrolment stands behind. */
   public static DeviceId device(int number) {
@@ -31,12 +31,12 @@ public final class Bench {
   }
 
   public Lane lane(Link link, long peer, SharedChannel channel) {
-    return new Lane(link, peer, local, new Budgets(local, link.mode()).take(), channel);
+    return new Lane(link, peer, context, new AnswerBudgets(context, link.mode()).take(), channel);
   }
 
   /** Tells the lane of one frame, and returns its sender. */
   public Neighbour hear(Lane lane, DeviceId sender, Item... items) {
-    Frame frame = new Frame(local.venueTag, sender, false, List.of(items));
+    Frame frame = new Frame(context.venueTag, sender, false, List.of(items));
     return lane.heard(frame, frame.encode().length).from();
   }
 

@@ -14,7 +14,7 @@ import harbor.sync.held.HeldRooms;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Link;
-import harbor.sync.parcel.Courier;
+import harbor.sync.parcel.FecSender;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -98,8 +98,8 @@ class FedPhoneTest {
     Link wifi = new Tap(Link.Medium.WIFI, Link.Mode.UNICAST, 1_400);
     Lane lane = bench.lane(wifi, 1, new SharedChannel(wifi.medium(), bench.timers));
     Event event = Samples.numbered(1);
-    new Courier(lane, bench.local).pack(List.of(event, Samples.numbered(2)), true);
-    assertThat(lane.ledger.wasMentionedWithin(600_000, event.id().hint())).isFalse();
+    new FecSender(lane, bench.context).pack(List.of(event, Samples.numbered(2)), true);
+    assertThat(lane.hintLog.wasMentionedWithin(600_000, event.id().hint())).isFalse();
   }
 
   private static Event elsewhere(int number) {

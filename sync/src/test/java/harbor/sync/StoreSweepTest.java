@@ -9,7 +9,7 @@ import harbor.sync.frame.Item;
 import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
 import harbor.sync.link.Link;
-import harbor.sync.parcel.Parcel;
+import harbor.sync.parcel.FecBlock;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -97,7 +97,7 @@ class StoreSweepTest {
     for (Item.Reply part : parts.subList(parts.size() / 5, parts.size()))
       heard.put(part.index(), part.bytes());
 
-    byte[] answer = Parcel.from(parts.get(0).parts(), heard).contents().get(0);
+    byte[] answer = FecBlock.from(parts.get(0).parts(), heard).contents().get(0);
 
     assertThat(Answer.decode(answer).names()).hasSize(2_000);
   }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harbor.room.event.Event;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
-import harbor.sync.coding.Recorder;
+import harbor.sync.coding.WindowEncoder;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.lane.Arrival;
@@ -21,7 +21,7 @@ class StreamTest {
 
   private final Rig rig = new Rig(Samples.ANA, List.of());
   private final Tap tap = rig.attach(Link.Medium.BLUETOOTH, Link.Mode.BROADCAST, 244);
-  private final Recorder bens = new Recorder(new Random(1));
+  private final WindowEncoder bens = new WindowEncoder(new Random(1));
 
   @Test
   void aListenerWaitsForMixesWhileTheStreamRunsAndAsksForNoEventByName() {

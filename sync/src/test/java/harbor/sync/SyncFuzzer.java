@@ -7,7 +7,7 @@ import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import harbor.sync.frame.Fragments;
 import harbor.sync.frame.Frame;
-import harbor.sync.frame.Traffic;
+import harbor.sync.frame.TrafficClass;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -75,7 +75,7 @@ public final class SyncFuzzer {
   }
 
   private static void requireStableMeaning(byte[] bytes) {
-    Traffic.tally(bytes, new long[Traffic.values().length]);
+    TrafficClass.tally(bytes, new long[TrafficClass.values().length]);
     Frame frame;
     try {
       frame = Frame.decode(bytes);

@@ -40,7 +40,7 @@ class UnheededTest {
   @Test
   void onceItIsNoLongerPartial() {
     List<Event> events = IntStream.range(0, 6_000).mapToObj(Samples::numbered).toList();
-    HeldSet same = new Bench().local.held;
+    HeldSet same = new Bench().context.held;
     for (Event event : events) same.add(event, false);
     Item.Digest match = new Item.Digest(Range.ALL, events.size(), same.hash(Range.ALL, 0));
     Rig rig = new Rig(Samples.ANA, events);

@@ -9,7 +9,7 @@ import harbor.node.store.Space;
 import harbor.node.store.Sqlite;
 import harbor.node.store.StorageException;
 import harbor.node.store.Store;
-import harbor.node.store.Tenure;
+import harbor.node.store.StoreLease;
 import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.identity.PrintedBadge;
@@ -45,7 +45,7 @@ public final class Vault implements Closeable {
 
   private final Path folder;
   private final FolderLock lock;
-  private @Nullable Tenure tenure;
+  private @Nullable StoreLease storeLease;
 
   public Vault(Context context) throws IOException {
     this(folderOf(context));
@@ -105,13 +105,13 @@ public final class Vault implements Closeable {
     Device device = device();
     if (device == null) throw new IOException("the phone has no badge yet");
     boolean hasRunBefore = Files.exists(folder.resolve(USED));
-    Tenure opened = occupy();
+    StoreLease opened = occupy();
     try {
       if (!hasRunBefore) PrivateFiles.write(folder.resolve(USED), new byte[0]);
       OrderFile marks = new OrderFile(folder.resolve(ORDER));
       Assembly assembly = new Assembly(device, hasRunBefore, opened, marks, Clock.SYSTEM);
       assembly.keepFilesIn(storeFolder().resolve("files"));
-      tenure = opened;
+      storeLease = opened;
       return assembly;
     } catch (IOException | RuntimeException e) {
       opened.close();
@@ -127,10 +127,10 @@ public final class Vault implements Closeable {
     return folder.resolve(readDevice().owner());
   }
 
-  private Tenure occupy() throws IOException {
+  private StoreLease occupy() throws IOException {
     Path file = database();
     Store store = Sqlite.open(new AndroidDriver(), file, Sqlite.NO_QUOTA);
-    return new Tenure() {
+    return new StoreLease() {
       @Override
       public Store store() {
         return store;
@@ -174,13 +174,14 @@ public final class Vault implements Closeable {
   }
 
   private void checkStoreIsClosed() {
-    if (tenure != null) throw new IllegalStateException("the store is open: close the vault first");
+    if (storeLease != null)
+      throw new IllegalStateException("the store is open: close the vault first");
   }
 
   @Override
   public void close() throws IOException {
     try (lock) {
-      if (tenure != null) tenure.close();
+      if (storeLease != null) storeLease.close();
     }
   }
 }

@@ -3,7 +3,7 @@ package harbor.node.store;
 import java.nio.file.Path;
 
 /** The store that a phone ships with, over the one driver that runs on a plain JVM. */
-public final class OnJdbc implements Tenure {
+public final class OnJdbc implements StoreLease {
   private final Store store;
 
   public OnJdbc(Path file) {

@@ -8,7 +8,7 @@ import harbor.matrix.session.Session;
 import harbor.matrix.session.Sessions;
 import harbor.matrix.view.Ids;
 import harbor.node.monitor.Monitor;
-import harbor.node.monitor.Trail;
+import harbor.node.monitor.TimeSeries;
 import harbor.room.event.Device;
 import harbor.room.identity.Role;
 import java.util.concurrent.CompletableFuture;
@@ -47,10 +47,11 @@ public final class OverviewApi {
     throw MatrixError.forbidden("This is for organisers, and for whoever runs this node.");
   }
 
-  private static Trail.Span spanOf(Call call) {
+  private static TimeSeries.Span spanOf(Call call) {
     String word = call.query("span");
-    if (word == null) return Trail.Span.QUARTER_HOUR;
-    for (Trail.Span span : Trail.Span.values()) if (Ids.word(span).equals(word)) return span;
+    if (word == null) return TimeSeries.Span.QUARTER_HOUR;
+    for (TimeSeries.Span span : TimeSeries.Span.values())
+      if (Ids.word(span).equals(word)) return span;
     throw MatrixError.invalid("There is no such span.");
   }
 }

@@ -7,7 +7,7 @@ import harbor.matrix.view.Ids;
 import harbor.node.monitor.Durations;
 import harbor.node.monitor.Monitor;
 import harbor.node.monitor.Reading;
-import harbor.node.monitor.Trail;
+import harbor.node.monitor.TimeSeries;
 import harbor.node.monitor.Waits;
 import harbor.node.store.Space;
 import harbor.room.identity.Badge;
@@ -26,7 +26,7 @@ final class OverviewJson {
 
   private OverviewJson() {}
 
-  static ObjectNode of(Badge badge, Monitor monitor, Reading now, Trail.Span span) {
+  static ObjectNode of(Badge badge, Monitor monitor, Reading now, TimeSeries.Span span) {
     Reading before = monitor.trail().before(now, RECENT_MILLIS);
     ObjectNode json =
         point(before, now)

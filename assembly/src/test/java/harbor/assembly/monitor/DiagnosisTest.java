@@ -3,7 +3,7 @@ package harbor.assembly.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Status;
-import harbor.node.Underway;
+import harbor.node.UndeliveredCounts;
 import harbor.node.monitor.Reading;
 import harbor.node.monitor.Waits;
 import harbor.node.store.Space;
@@ -149,7 +149,7 @@ class DiagnosisTest {
             new Reading.Traffic(Link.Medium.WIFI, Link.Mode.BROADCAST, nearby, 0, 0, 0, 0),
             new Reading.Traffic(Link.Medium.INTERNET, Link.Mode.UNICAST, 1, 0, 0, 0, 0)),
         List.copyOf(gateways),
-        new Underway(onlyHere, onlyHere),
+        new UndeliveredCounts(onlyHere, onlyHere),
         0,
         0,
         0,

@@ -1,7 +1,7 @@
 package harbor.cli.desk;
 
 import harbor.cli.venue.DeskFile.Person;
-import harbor.room.Folding;
+import harbor.room.TextFolding;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +18,7 @@ final class GuestList {
   void put(Person person) {
     entries.put(
         person.badge(),
-        new Entry(person, " " + Folding.plain(person.name() + " " + person.email()) + " "));
+        new Entry(person, " " + TextFolding.plain(person.name() + " " + person.email()) + " "));
   }
 
   @Nullable Person get(int badge) {
@@ -28,7 +28,7 @@ final class GuestList {
 
   /** The badge of that number, and then those who have each word, whole words first. */
   List<Person> find(String term, int limit) {
-    String folded = Folding.plain(term).strip();
+    String folded = TextFolding.plain(term).strip();
     if (folded.isEmpty()) return List.of();
     List<String> words = List.of(folded.split("[\\s,]+", -1));
     List<String> wholeWords = words.stream().map(word -> " " + word + " ").toList();

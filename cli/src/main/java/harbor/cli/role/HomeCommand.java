@@ -10,7 +10,7 @@ import harbor.node.postgres.Keys;
 import harbor.node.postgres.Postgres;
 import harbor.node.store.Sqlite;
 import harbor.node.store.StorageException;
-import harbor.node.store.Tenure;
+import harbor.node.store.StoreLease;
 import harbor.node.time.Clock;
 import harbor.room.identity.Role;
 import java.io.IOException;
@@ -116,23 +116,23 @@ public final class HomeCommand extends ServerCommand {
       Standby standby =
           new Standby(postgres, new InetSocketAddress(apiHost(), apiPort), launch.https());
       while (true) {
-        try (Tenure tenure = standby.awaitTurn(launch.stop())) {
-          if (tenure == null) return;
-          takeTurn(launch, tenure);
+        try (StoreLease storeLease = standby.awaitTurn(launch.stop())) {
+          if (storeLease == null) return;
+          takeTurn(launch, storeLease);
         }
       }
     }
   }
 
-  private void takeTurn(Launch launch, Tenure tenure) throws Exception {
+  private void takeTurn(Launch launch, StoreLease storeLease) throws Exception {
     String why = null;
     try {
-      serve(launch, tenure);
+      serve(launch, storeLease);
     } catch (StorageException e) {
-      if (e.reason() != StorageException.Reason.LOST && tenure.holds()) throw e;
+      if (e.reason() != StorageException.Reason.LOST && storeLease.holds()) throw e;
       why = e.getMessage();
     }
-    why = tenure.lost().getNow(why);
+    why = storeLease.lost().getNow(why);
     if (why != null) LOG.warn("Stepping down: {}", why);
   }
 

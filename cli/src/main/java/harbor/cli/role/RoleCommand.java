@@ -6,10 +6,10 @@ import harbor.cli.venue.KnownNodes;
 import harbor.matrix.http.Routes;
 import harbor.matrix.session.Sessions;
 import harbor.matrix.view.Ids;
-import harbor.node.Ending;
 import harbor.node.Eraser;
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.node.StoreWiper;
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.GatewaysFile;
 import harbor.node.folder.HeardFile;
@@ -19,7 +19,7 @@ import harbor.node.link.badge.BadgeLink;
 import harbor.node.monitor.Monitor;
 import harbor.node.store.Sqlite;
 import harbor.node.store.StorageException;
-import harbor.node.store.Tenure;
+import harbor.node.store.StoreLease;
 import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.identity.Role;
@@ -180,29 +180,29 @@ abstract class RoleCommand implements Callable<Integer> {
 
   /** Serves from the node's own disk. */
   void run(Launch launch) throws Exception {
-    try (Tenure tenure = launch.folder().occupy(quotaBytes)) {
-      serve(launch, tenure);
+    try (StoreLease storeLease = launch.folder().occupy(quotaBytes)) {
+      serve(launch, storeLease);
     }
   }
 
   /** Until it is told to stop, or the tenure is lost. */
-  final void serve(Launch launch, Tenure tenure) throws Exception {
+  final void serve(Launch launch, StoreLease storeLease) throws Exception {
     try {
-      assembleAndServe(launch, tenure);
-    } catch (Ending.StoreEmptied e) {
+      assembleAndServe(launch, storeLease);
+    } catch (StoreWiper.StoreEmptied e) {
       spec.commandLine().getOut().println(e.getMessage() + ".");
       apiPort = portInUse;
-      assembleAndServe(launch, tenure);
+      assembleAndServe(launch, storeLease);
     }
   }
 
-  private void assembleAndServe(Launch launch, Tenure tenure) throws Exception {
+  private void assembleAndServe(Launch launch, StoreLease storeLease) throws Exception {
     Device device = launch.device();
     try (Assembly assembly =
         new Assembly(
             device,
             launch.hasRunBefore(),
-            tenure,
+            storeLease,
             launch.folder().orderMarks(),
             Clock.skewed(skewMillis))) {
       assembly.keepFilesIn(data.resolve(DataFolder.FILES));
@@ -215,7 +215,7 @@ abstract class RoleCommand implements Callable<Integer> {
       if (isServer()) watch(assembly);
       Node node = assembly.node();
       CompletableFuture<?> end =
-          CompletableFuture.anyOf(launch.stop(), node.stopped(), tenure.lost());
+          CompletableFuture.anyOf(launch.stop(), node.stopped(), storeLease.lost());
       List<Importer> importers = new ArrayList<>();
       for (Path file : imports)
         importers.add(new Importer(file, device.venue(), node, end, Replica::importEvent));

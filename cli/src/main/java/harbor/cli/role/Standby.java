@@ -11,7 +11,7 @@ import harbor.matrix.http.Routes;
 import harbor.node.link.Network;
 import harbor.node.postgres.Postgres;
 import harbor.node.store.StorageException;
-import harbor.node.store.Tenure;
+import harbor.node.store.StoreLease;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -43,14 +43,14 @@ final class Standby {
   }
 
   /** Null if it was told to stop first. */
-  @Nullable Tenure awaitTurn(CompletableFuture<?> stop)
+  @Nullable StoreLease awaitTurn(CompletableFuture<?> stop)
       throws IOException, InterruptedException, ExecutionException {
     lastSaid = "";
     try (Network network = new Network();
         HttpServer unused = serve(network)) {
       while (!stop.isDone()) {
-        Tenure tenure = claim();
-        if (tenure != null) return tenure;
+        StoreLease storeLease = claim();
+        if (storeLease != null) return storeLease;
         try {
           stop.get(POLL_MILLIS, MILLISECONDS);
         } catch (TimeoutException notYet) {
@@ -61,11 +61,11 @@ final class Standby {
     }
   }
 
-  private @Nullable Tenure claim() {
+  private @Nullable StoreLease claim() {
     try {
-      Tenure tenure = postgres.claim();
-      if (tenure == null) say("another home server holds the lease");
-      return tenure;
+      StoreLease storeLease = postgres.claim();
+      if (storeLease == null) say("another home server holds the lease");
+      return storeLease;
     } catch (StorageException e) {
       boolean mayPass =
           switch (e.reason()) {

@@ -1,13 +1,13 @@
 package harbor.lab.air;
 
-import harbor.sync.frame.Traffic;
+import harbor.sync.frame.TrafficClass;
 
 /**
  * One end of a connection across an internet cell, for bytes that the air cannot read: those of a
  * real TLS stream. The rules are those of a {@link Pipe}.
  */
 public final class Circuit {
-  private static final Load BARE_PACKET = Load.of(Traffic.UPKEEP, 60);
+  private static final Load BARE_PACKET = Load.of(TrafficClass.UPKEEP, 60);
 
   private final Pipe out;
   private final Pipe in;
@@ -27,7 +27,7 @@ public final class Circuit {
   }
 
   public void carry(int bytes, Runnable onArrival) {
-    out.carry(Load.of(Traffic.UNREADABLE, bytes), onArrival);
+    out.carry(Load.of(TrafficClass.UNREADABLE, bytes), onArrival);
   }
 
   Pipe out() {

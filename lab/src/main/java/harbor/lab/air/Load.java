@@ -1,15 +1,15 @@
 package harbor.lab.air;
 
 import harbor.node.link.lan.Lan;
-import harbor.sync.frame.Traffic;
+import harbor.sync.frame.TrafficClass;
 import harbor.sync.link.Link;
 import java.util.Arrays;
 
 /** What something costs on the air, and what those bytes are spent on. */
 record Load(int bytes, long[] bytesByKind) {
-  static final int KINDS = Traffic.values().length;
+  static final int KINDS = TrafficClass.values().length;
 
-  static Load of(Traffic kind, int bytes) {
+  static Load of(TrafficClass kind, int bytes) {
     long[] bytesByKind = new long[KINDS];
     bytesByKind[kind.ordinal()] = bytes;
     return new Load(bytes, bytesByKind);
@@ -28,10 +28,10 @@ record Load(int bytes, long[] bytesByKind) {
     long[] bytesByKind = new long[KINDS];
     int offset = medium == Link.Medium.WIFI ? Lan.frameOffset(frame) : 0;
     if (medium == Link.Medium.WIFI && offset == frame.length)
-      return of(Traffic.UPKEEP, frame.length + overhead);
-    Traffic.tally(
+      return of(TrafficClass.UPKEEP, frame.length + overhead);
+    TrafficClass.tally(
         offset == 0 ? frame : Arrays.copyOfRange(frame, offset, frame.length), bytesByKind);
-    bytesByKind[Traffic.HEADER.ordinal()] += offset + overhead;
+    bytesByKind[TrafficClass.HEADER.ordinal()] += offset + overhead;
     return new Load(frame.length + overhead, bytesByKind);
   }
 }

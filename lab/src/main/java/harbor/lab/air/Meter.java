@@ -1,7 +1,7 @@
 package harbor.lab.air;
 
 import harbor.lab.record.Line;
-import harbor.sync.frame.Traffic;
+import harbor.sync.frame.TrafficClass;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -30,8 +30,8 @@ final class Meter {
   /** Reports what was counted since the last reading, if anything was. */
   void read(double seconds, Consumer<? super Line.Air> reader) {
     if (frames == 0) return;
-    Map<Traffic, Long> kinds = new EnumMap<>(Traffic.class);
-    for (Traffic kind : Traffic.values()) {
+    Map<TrafficClass, Long> kinds = new EnumMap<>(TrafficClass.class);
+    for (TrafficClass kind : TrafficClass.values()) {
       if (bytesByKind[kind.ordinal()] > 0) kinds.put(kind, bytesByKind[kind.ordinal()]);
     }
     reader.accept(new Line.Air(seconds, cell, bytes, frames, kinds, senders));

@@ -3,7 +3,7 @@ package harbor.lab.air;
 import harbor.lab.scenario.CellSpec;
 import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
-import harbor.sync.frame.Traffic;
+import harbor.sync.frame.TrafficClass;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,7 @@ final class Modem extends Radio {
    */
   private static final int[] FLIGHT_BYTES = {60, 60, 400, 900, 700, 300};
 
-  private static final Load CLOSING = Load.of(Traffic.UPKEEP, 60);
+  private static final Load CLOSING = Load.of(TrafficClass.UPKEEP, 60);
 
   /** One end of a stream, and the numbers by which both ends know it. */
   private record End(Pipe out, long number, long farNumber) {
@@ -71,7 +71,7 @@ final class Modem extends Radio {
 
   private void shakeHands(int flight, End sender, End hearer, long deadlineMicros) {
     sender.out.carry(
-        Load.of(Traffic.UPKEEP, FLIGHT_BYTES[flight]),
+        Load.of(TrafficClass.UPKEEP, FLIGHT_BYTES[flight]),
         () -> {
           if (agenda.nowMicros() >= deadlineMicros || hearer.near().station.isPaused()) return;
           boolean toCaller = flight % 2 == 1;

@@ -3,7 +3,7 @@ package harbor.lab.air;
 import harbor.lab.record.Activity;
 import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
-import harbor.sync.frame.Traffic;
+import harbor.sync.frame.TrafficClass;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
   private static final int CONNECTIONS_MAX = 7;
   private static final double DIAL_FAILURE_CHANCE = 0.3;
-  private static final Load DIAL = Load.of(Traffic.UPKEEP, 200);
+  private static final Load DIAL = Load.of(TrafficClass.UPKEEP, 200);
   private static final long ADVERTISE_MILLIS_MIN = 100;
 
   private record Advertiser(PhoneRadio radio) implements Address {}

@@ -4,7 +4,7 @@ import harbor.room.event.Event;
 import harbor.room.event.Notary;
 import harbor.room.identity.DeviceId;
 import harbor.room.wire.Malformed;
-import harbor.sync.coding.Assembler;
+import harbor.sync.coding.Reassembler;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Piece;
@@ -35,7 +35,7 @@ final class Hearsay {
   @Nullable Piece lastPiece;
 
   private final Map<Integer, Event> byHint = new HashMap<>();
-  private final Assembler assembler = new Assembler(Notary.PLAIN, this::withHint);
+  private final Reassembler reassembler = new Reassembler(Notary.PLAIN, this::withHint);
 
   Hearsay(List<Event> onDisk) {
     onDisk.forEach(this::learn);
@@ -57,8 +57,8 @@ final class Hearsay {
     frames.add(Frame.decode(bytes));
     for (Item item : items) {
       if (item instanceof Item.Slice slice && slice.first() != null) lastPiece = slice.first();
-      if (item instanceof Item.Slice slice) assembler.add(slice).forEach(this::learn);
-      else if (item instanceof Item.Bead bead) assembler.add(bead.asSlice()).forEach(this::learn);
+      if (item instanceof Item.Slice slice) reassembler.add(slice).forEach(this::learn);
+      else if (item instanceof Item.Bead bead) reassembler.add(bead.asSlice()).forEach(this::learn);
       else if (item instanceof Item.Index index)
         index.names().forEach(name -> hints.add(name.hint()));
     }

@@ -3,8 +3,8 @@ package harbor.lab.attack;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.wire.WireWriter;
-import harbor.sync.coding.Beads;
-import harbor.sync.coding.Tape;
+import harbor.sync.coding.CodingWindow;
+import harbor.sync.coding.PieceVerifier;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Piece;
@@ -69,7 +69,7 @@ final class Noise {
       return;
     }
     Event target = means.oneOf(targets.subList(Math.max(0, targets.size() - 3), targets.size()));
-    Item.Bead real = means.oneOf(Beads.of(target, false));
+    Item.Bead real = means.oneOf(PieceVerifier.of(target, false));
     Item.Bead bead =
         new Item.Bead(real.piece(), means.randomBytes(real.bytes().length), real.next(), false);
     means.transmitter().say(means.alias(), number % 2 == 0 ? bead : bead.asSlice());
@@ -92,10 +92,12 @@ final class Noise {
     Item item =
         switch (number % 3) {
           case 0 ->
-              new Item.Mix(last.from(), end, number & 0xff, means.randomBytes(Tape.ROW_BYTES));
+              new Item.Mix(
+                  last.from(), end, number & 0xff, means.randomBytes(CodingWindow.ROW_BYTES));
           case 1 -> new Item.Index(end + 16, List.of(madeUpName(), madeUpName()), true);
           default ->
-              new Item.Index(end + means.random().nextInt(Tape.SPAN_CELLS_MAX), List.of(), true);
+              new Item.Index(
+                  end + means.random().nextInt(CodingWindow.SPAN_CELLS_MAX), List.of(), true);
         };
     means.transmitter().say(means.hub(), item);
   }
@@ -129,7 +131,7 @@ final class Noise {
   }
 
   private Item.Name madeUpName() {
-    return new Item.Name(means.random().nextInt(), Tape.COLUMNS);
+    return new Item.Name(means.random().nextInt(), CodingWindow.COLUMNS);
   }
 
   private byte[] heardFrame() {

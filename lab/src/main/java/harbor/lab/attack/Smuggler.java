@@ -4,7 +4,7 @@ import harbor.room.event.Event;
 import harbor.room.identity.DeviceId;
 import harbor.room.wire.WireWriter;
 import harbor.sync.frame.Item;
-import harbor.sync.parcel.Parcel;
+import harbor.sync.parcel.FecBlock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,7 +33,7 @@ final class Smuggler {
     Item.Share real = heard.get().item();
     int index =
         number % 2 == 0
-            ? Parcel.SHARES_MAX - 1 - random.nextInt(16)
+            ? FecBlock.SHARES_MAX - 1 - random.nextInt(16)
             : real.size() - 1 - random.nextInt(real.size() / 2 + 1);
     byte[] poison = means.randomBytes(real.bytes().length);
     Item share = new Item.Share(real.parcel(), real.size(), Math.max(0, index), poison);
@@ -46,7 +46,7 @@ final class Smuggler {
     if (number % 2 == 0) {
       byte[] unsigned = shortEvent().bytes().clone();
       for (int i = 2; i < 6; i++) unsigned[unsigned.length - i] = (byte) random.nextInt();
-      shares.add(new Item.Share(label(), Parcel.SIZE_MAX, 0, shareOf(unsigned)));
+      shares.add(new Item.Share(label(), FecBlock.SIZE_MAX, 0, shareOf(unsigned)));
     } else {
       while (shares.size() < 36) {
         int label = label();
@@ -60,8 +60,8 @@ final class Smuggler {
   void shortage() {
     Item shortage =
         lastShare()
-            .map(said -> new Item.Shortage(said.by(), said.item().parcel(), Parcel.SIZE_MAX))
-            .orElseGet(() -> new Item.Shortage(means.hub(), label(), Parcel.SIZE_MAX));
+            .map(said -> new Item.Shortage(said.by(), said.item().parcel(), FecBlock.SIZE_MAX))
+            .orElseGet(() -> new Item.Shortage(means.hub(), label(), FecBlock.SIZE_MAX));
     means.transmitter().say(means.madeUpName(), shortage);
   }
 

@@ -14,7 +14,7 @@ import harbor.node.postgres.Keys;
 import harbor.node.postgres.Postgres;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
-import harbor.node.store.Tenure;
+import harbor.node.store.StoreLease;
 import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.event.Device;
@@ -125,40 +125,40 @@ public final class IngestBenchmark {
       file.force(true);
       report.line("On SQLite, with %,d events in %,d MB", events, file.size() / 1_000_000);
     }
-    try (Tenure tenure = copy.occupy(Sqlite.NO_QUOTA)) {
-      send(tenure, sends, 3_000);
+    try (StoreLease storeLease = copy.occupy(Sqlite.NO_QUOTA)) {
+      send(storeLease, sends, 3_000);
     }
   }
 
   private void sendToPostgres(DataFolder copy, DatabaseUrl url, int sends)
       throws IOException, InterruptedException, Refused {
     try (Postgres postgres = new Postgres(url, new Keys(UUID.randomUUID().toString(), ""));
-        Tenure tenure = Objects.requireNonNull(postgres.claim())) {
+        StoreLease storeLease = Objects.requireNonNull(postgres.claim())) {
       try (Store from = copy.openStore(Sqlite.NO_QUOTA)) {
         int[] copied = {0};
         from.events()
             .forEachEvent(
                 event -> {
                   Placed placed = Objects.requireNonNull(from.events().placed(event.id()));
-                  tenure.store().events().putPlaced(placed);
-                  if (++copied[0] % COPIED_AT_ONCE == 0) tenure.store().commit();
+                  storeLease.store().events().putPlaced(placed);
+                  if (++copied[0] % COPIED_AT_ONCE == 0) storeLease.store().commit();
                 });
-        tenure.store().commit();
+        storeLease.store().commit();
       }
       report.line("On PostgreSQL, with %,d events", events);
-      send(tenure, sends, 1_500);
+      send(storeLease, sends, 1_500);
     }
   }
 
   /** The first third also pays for opening the rooms and for validating the keys. */
-  private void send(Tenure tenure, int sends, int perSecondMin)
+  private void send(StoreLease storeLease, int sends, int perSecondMin)
       throws IOException, InterruptedException, Refused {
     Random random = new Random();
     int third = sends / 3;
-    List<RoomEvent> signed = congress.signMore(tenure.store(), 2 * third, random);
+    List<RoomEvent> signed = congress.signMore(storeLease.store(), 2 * third, random);
     List<Request> requests =
         Stream.generate(() -> congress.nextMessage(random)).limit(third).toList();
-    try (Assembly server = new Assembly(home, false, tenure, harbor.node.time.Clock.SYSTEM)) {
+    try (Assembly server = new Assembly(home, false, storeLease, harbor.node.time.Clock.SYSTEM)) {
       server.start();
       Node node = server.node();
       while (node.ask(replica -> replica.isStarting()).join()) Thread.sleep(100);

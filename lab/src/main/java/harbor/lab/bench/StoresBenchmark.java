@@ -7,7 +7,7 @@ import harbor.node.postgres.Postgres;
 import harbor.node.store.MemoryStore;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
-import harbor.node.store.Tenure;
+import harbor.node.store.StoreLease;
 import harbor.node.time.Clock;
 import harbor.room.Admission;
 import harbor.room.History;
@@ -74,9 +74,9 @@ public final class StoresBenchmark {
     try (Scratch scratch = new Scratch(folder);
         Store sqlite = Sqlite.open(scratch.newFile(), Sqlite.NO_QUOTA);
         Postgres postgres = new Postgres(url, new Keys(UUID.randomUUID().toString(), ""));
-        Tenure tenure = Objects.requireNonNull(postgres.claim())) {
+        StoreLease storeLease = Objects.requireNonNull(postgres.claim())) {
       List<Contender> both =
-          List.of(new Contender("SQLite", sqlite), new Contender("PostgreSQL", tenure.store()));
+          List.of(new Contender("SQLite", sqlite), new Contender("PostgreSQL", storeLease.store()));
       List<byte[]> setUp = conference.drain();
       for (Contender each : both) each.takeIn(setUp);
       held = setUp.size();

@@ -1,6 +1,6 @@
 package harbor.lab.record;
 
-import harbor.sync.frame.Traffic;
+import harbor.sync.frame.TrafficClass;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +72,7 @@ public sealed interface Line {
       String cell,
       long bytes,
       long frames,
-      Map<Traffic, Long> kinds,
+      Map<TrafficClass, Long> kinds,
       Map<String, Long> senders)
       implements Line {
     public Air {

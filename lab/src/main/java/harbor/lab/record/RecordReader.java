@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import harbor.lab.json.BadFile;
 import harbor.lab.json.Fields;
 import harbor.lab.json.JsonFiles;
-import harbor.sync.frame.Traffic;
+import harbor.sync.frame.TrafficClass;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -132,11 +132,11 @@ public final class RecordReader {
         line.text("state"));
   }
 
-  private static Map<Traffic, Long> kinds(Fields line) {
-    Map<Traffic, Long> bytes = new EnumMap<>(Traffic.class);
+  private static Map<TrafficClass, Long> kinds(Fields line) {
+    Map<TrafficClass, Long> bytes = new EnumMap<>(TrafficClass.class);
     if (!line.has("kinds")) return bytes;
     Fields kinds = line.object("kinds");
-    for (Traffic kind : Traffic.values()) {
+    for (TrafficClass kind : TrafficClass.values()) {
       if (kinds.has(Fields.nameOf(kind))) bytes.put(kind, kinds.whole(Fields.nameOf(kind)));
     }
     return bytes;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import harbor.lab.json.Fields;
 import harbor.lab.json.JsonFiles;
-import harbor.sync.frame.Traffic;
+import harbor.sync.frame.TrafficClass;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -106,7 +106,7 @@ public final class RecordWriter implements Consumer<Line>, Closeable {
     json.writeNumberField("bytes", air.bytes());
     json.writeNumberField("frames", air.frames());
     json.writeObjectFieldStart("kinds");
-    for (Map.Entry<Traffic, Long> kind : air.kinds().entrySet()) {
+    for (Map.Entry<TrafficClass, Long> kind : air.kinds().entrySet()) {
       json.writeNumberField(Fields.nameOf(kind.getKey()), kind.getValue());
     }
     json.writeEndObject();

@@ -4,7 +4,7 @@ import harbor.lab.json.Fields;
 import harbor.lab.record.Line;
 import harbor.lab.report.Chart.Point;
 import harbor.lab.scenario.CellSpec;
-import harbor.sync.frame.Traffic;
+import harbor.sync.frame.TrafficClass;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -32,7 +32,8 @@ final class CellAir {
     this.durationSeconds = Math.max(1, durationSeconds);
     this.sliceSeconds = (int) Math.ceil(this.durationSeconds / SLICES_MAX);
     this.slices = (int) Math.ceil(this.durationSeconds / sliceSeconds);
-    for (Traffic kind : Traffic.values()) bytesByKind.put(Fields.nameOf(kind), new long[slices]);
+    for (TrafficClass kind : TrafficClass.values())
+      bytesByKind.put(Fields.nameOf(kind), new long[slices]);
     lines.stream().filter(air -> air.t() > 0 && air.t() <= durationSeconds).forEach(this::count);
     bytesByKind.values().removeIf(series -> Arrays.stream(series).sum() == 0);
   }

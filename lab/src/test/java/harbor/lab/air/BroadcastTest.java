@@ -8,7 +8,7 @@ import harbor.lab.record.Line;
 import harbor.lab.scenario.CellSpec;
 import harbor.lab.scenario.Conditions;
 import harbor.lab.scenario.Step;
-import harbor.sync.frame.Traffic;
+import harbor.sync.frame.TrafficClass;
 import harbor.sync.link.Link;
 import harbor.sync.link.Link.Medium;
 import harbor.sync.link.Link.Mode;
@@ -110,7 +110,7 @@ class BroadcastTest {
     assertThat(lines).extracting(Line.Air::bytes).containsExactly(120L, 296L);
     assertThat(lines).extracting(Line.Air::frames).containsExactly(1L, 2L);
     assertThat(lines.get(1).senders()).containsOnlyKeys("ben").containsValue(2L);
-    assertThat(lines.get(1).kinds().get(Traffic.HEADER)).isGreaterThanOrEqualTo(96);
+    assertThat(lines.get(1).kinds().get(TrafficClass.HEADER)).isGreaterThanOrEqualTo(96);
     assertThat(lines.get(1).kinds().values().stream().mapToLong(b -> b).sum()).isEqualTo(296);
     assertThat(bench.bytesSent()).as("a reading resets the meters").isEmpty();
   }

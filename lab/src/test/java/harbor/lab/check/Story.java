@@ -10,7 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.lab.record.Line;
 import harbor.lab.scenario.Scenario;
 import harbor.room.wire.Sha256;
-import harbor.sync.frame.Traffic;
+import harbor.sync.frame.TrafficClass;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -247,7 +247,12 @@ public final class Story {
 
   static Line air(double t, String cell, long bytes) {
     return new Line.Air(
-        t, cell, bytes, 4, Map.of(Traffic.HEADER, 80L, Traffic.EVENTS, bytes - 80), Map.of());
+        t,
+        cell,
+        bytes,
+        4,
+        Map.of(TrafficClass.HEADER, 80L, TrafficClass.EVENTS, bytes - 80),
+        Map.of());
   }
 
   private void send(

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harbor.lab.json.BadFile;
-import harbor.sync.frame.Traffic;
+import harbor.sync.frame.TrafficClass;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +34,7 @@ class RecordTest {
                 "hall",
                 120,
                 1,
-                Map.of(Traffic.HEADER, 20L, Traffic.EVENTS, 100L),
+                Map.of(TrafficClass.HEADER, 20L, TrafficClass.EVENTS, 100L),
                 Map.of("ana", 1L)),
             new Line.View(9, "p2", "r", List.of("m1"), "ab", 2, List.of("p1"), "質問 🎉", "cd"),
             new Line.Cost(10, 1.5, 200, 3));

@@ -12,7 +12,7 @@ import harbor.lab.record.RecordWriter;
 import harbor.lab.record.Usage;
 import harbor.lab.scenario.Scenario;
 import harbor.lab.sim.Simulation;
-import harbor.sync.frame.Traffic;
+import harbor.sync.frame.TrafficClass;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,7 +62,7 @@ class FloorReportTest {
                 + usage.total("ben", Activity.BLUETOOTH_BYTES_SENT))
         .isEqualTo((double) air.stream().mapToLong(Line.Air::bytes).sum());
     for (Line.Air second : air) {
-      assertThat(second.kinds()).doesNotContainKey(Traffic.UNREADABLE);
+      assertThat(second.kinds()).doesNotContainKey(TrafficClass.UNREADABLE);
       assertThat(second.kinds().values().stream().mapToLong(b -> b).sum())
           .isEqualTo(second.bytes());
     }

@@ -7,7 +7,7 @@ import harbor.lab.check.Evidence;
 import harbor.lab.check.Story;
 import harbor.lab.json.Fields;
 import harbor.lab.record.Line;
-import harbor.sync.frame.Traffic;
+import harbor.sync.frame.TrafficClass;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,7 +48,7 @@ class ReportTest {
   void everyKindOfFrameHasAColourInTheStyleSheet() throws IOException {
     String report = report(new Story().evidence());
 
-    for (Traffic kind : Traffic.values()) {
+    for (TrafficClass kind : TrafficClass.values()) {
       assertThat(report).containsPattern("\\." + Fields.nameOf(kind) + "\\b.*\\{ --hue");
     }
   }

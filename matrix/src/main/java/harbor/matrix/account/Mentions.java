@@ -2,7 +2,7 @@ package harbor.matrix.account;
 
 import harbor.matrix.view.Ids;
 import harbor.room.Entry;
-import harbor.room.Folding;
+import harbor.room.TextFolding;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
@@ -122,7 +122,7 @@ public final class Mentions {
   private static String folded(String text) {
     String bounded =
         EXCESS_MARKS.matcher(APOSTROPHE.matcher(text).replaceAll("'")).replaceAll("$1");
-    return Folding.lower(Normalizer.normalize(bounded, Normalizer.Form.NFKC));
+    return TextFolding.lower(Normalizer.normalize(bounded, Normalizer.Form.NFKC));
   }
 
   private static MessageOptions optionsOf(Placed message) {

@@ -2,7 +2,7 @@ package harbor.matrix.account;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.view.Glob;
-import harbor.room.Folding;
+import harbor.room.TextFolding;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +109,7 @@ public final class PushEvaluator {
           facts ->
               Glob.containsWords(
                   lower(facts.event().path("content").path("body").asText()),
-                  Folding.lower(facts.displayName()));
+                  TextFolding.lower(facts.displayName()));
       case "room_member_count" -> memberCount(json.path("is").asText());
       case "sender_notification_permission" -> Facts::senderMayNotifyRoom;
       default -> facts -> false;
@@ -164,7 +164,7 @@ public final class PushEvaluator {
   private String lower(String text) {
     Map.Entry<String, String> last = lastLowered;
     if (!text.equals(last.getKey())) {
-      last = Map.entry(text, Folding.lower(text));
+      last = Map.entry(text, TextFolding.lower(text));
       lastLowered = last;
     }
     return last.getValue();

@@ -11,7 +11,7 @@ import harbor.matrix.feed.Syncs;
 import harbor.matrix.http.Call;
 import harbor.matrix.http.Routes;
 import harbor.matrix.session.AccountData;
-import harbor.matrix.session.Reception;
+import harbor.matrix.session.BadgeSignIn;
 import harbor.matrix.session.Session;
 import harbor.matrix.session.Sessions;
 import harbor.matrix.view.ReadCache;
@@ -61,7 +61,7 @@ public final class Api {
         new Api(new ReadQueue(node, cache, throttle, timer), sessions, new KeyGranter(node, timer));
     api.routes.add("GET", CLIENT + "/versions", call -> completedFuture(ServerApi.versions()));
     ServerApi.addTo(api);
-    new LoginApi(sessions, new Reception(node)).addTo(api);
+    new LoginApi(sessions, new BadgeSignIn(node)).addTo(api);
     api.signing.addTo(api);
     Syncs syncs = new Syncs(node, cache, throttle, timer);
     new SyncApi(syncs, sessions).addTo(api);

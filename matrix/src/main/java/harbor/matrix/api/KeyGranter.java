@@ -17,7 +17,7 @@ import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
-import harbor.room.seal.Grants;
+import harbor.room.seal.KeyGrants;
 import harbor.room.seal.KeyShare;
 import harbor.room.seal.Sealing;
 import harbor.room.state.Member;
@@ -27,7 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Signs the {@link Grants} that are due from the node's own device, and from those it hosts. */
+/** Signs the {@link KeyGrants} that are due from the node's own device, and from those it hosts. */
 final class KeyGranter implements Listener {
   /** Any member can grant, so each waits a little, and most then see that another has. */
   private static final int PAUSE_MILLIS_PER_MEMBER = 250;
@@ -90,12 +90,12 @@ final class KeyGranter implements Listener {
     scheduled.remove(id);
     Room room = now.history().sealedRoom(id);
     if (room == null) return;
-    Grants grants = Sealing.of(now.history()).grants;
+    KeyGrants keyGrants = Sealing.of(now.history()).keyGrants;
     for (Member member : room.members()) {
       Device device = Devices.of(now, member.user());
       if (device == null) continue;
-      for (Grants.Due due : grants.dueFrom(device.id(), room)) {
-        Action grant = grants.actionFor(device, due);
+      for (KeyGrants.Due due : keyGrants.dueFrom(device.id(), room)) {
+        Action grant = keyGrants.actionFor(device, due);
         if (grant != null) now.submit(new Request(device, id, grant, null), retrying(id));
       }
     }

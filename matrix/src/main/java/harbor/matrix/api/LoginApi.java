@@ -10,7 +10,7 @@ import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.http.RateLimit;
-import harbor.matrix.session.Reception;
+import harbor.matrix.session.BadgeSignIn;
 import harbor.matrix.session.Secrets;
 import harbor.matrix.session.Session;
 import harbor.matrix.session.Sessions;
@@ -49,23 +49,23 @@ final class LoginApi {
 
   private final StrangersQueue checks = new StrangersQueue("harbor-sign-ins");
   private final Sessions sessions;
-  private final Reception reception;
+  private final BadgeSignIn badgeSignIn;
   private final RateLimit calls = new RateLimit(CALLS_AT_ONCE, CALL_GAP_MILLIS, Clock.SYSTEM);
   private final RateLimit wrongGuesses =
       new RateLimit(GUESSES_AT_ONCE, GUESS_GAP_MILLIS, Clock.SYSTEM);
 
-  LoginApi(Sessions sessions, Reception reception) {
+  LoginApi(Sessions sessions, BadgeSignIn badgeSignIn) {
     this.sessions = sessions;
-    this.reception = reception;
+    this.badgeSignIn = badgeSignIn;
   }
 
   void addTo(Api api) {
     api.addOpen("GET", "/login", call -> completedFuture(flows()));
     api.addOpen("POST", "/login", this::logIn);
     api.addOpenExtension("POST", "/badge/challenge", this::challenge);
-    api.addOpenExtension("POST", "/badge/login", call -> admit(call, reception::admit));
+    api.addOpenExtension("POST", "/badge/login", call -> admit(call, badgeSignIn::admit));
     api.addOpenExtension("POST", "/device/challenge", this::challengeDevice);
-    api.addOpenExtension("POST", "/device/login", call -> admit(call, reception::admitBrowser));
+    api.addOpenExtension("POST", "/device/login", call -> admit(call, badgeSignIn::admitBrowser));
     api.addOpenExtension("POST", "/device/logout", this::logOutDevice);
     api.addExtension("POST", "/password", this::drawPassword);
     api.add("POST", "/logout", this::logOut);
@@ -104,7 +104,7 @@ final class LoginApi {
   }
 
   private CompletableFuture<JsonNode> challenge(Call call) {
-    return reception
+    return badgeSignIn
         .invite(decode(call.body(), "badge", LoginApi::badgeIn), checks.forCaller(call.peer()))
         .thenApply(
             invitation ->
@@ -116,7 +116,7 @@ final class LoginApi {
   }
 
   private CompletableFuture<JsonNode> challengeDevice(Call call) {
-    byte[] challenge = reception.challengeFor(enrolmentIn(call.body()));
+    byte[] challenge = badgeSignIn.challengeFor(enrolmentIn(call.body()));
     return completedFuture(Json.object().put("challenge", Secrets.text(challenge)));
   }
 
@@ -180,7 +180,7 @@ final class LoginApi {
   private CompletableFuture<JsonNode> logOutDevice(Call call) {
     Enrolment enrolment = enrolmentIn(call.body());
     byte[] proof = Secrets.bytes(call.body().text("proof"));
-    return reception
+    return badgeSignIn
         .verifyLogout(enrolment, proof, checks.forCaller(call.peer()))
         .thenCompose(proved -> sessions.closeAll(enrolment.device()))
         .thenApply(done -> Json.object());

@@ -18,8 +18,8 @@ import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.seal.Audience;
-import harbor.room.seal.Grants;
 import harbor.room.seal.Invitations;
+import harbor.room.seal.KeyGrants;
 import harbor.room.seal.Opener;
 import harbor.room.seal.Sealing;
 import harbor.room.state.Membership;
@@ -64,7 +64,7 @@ final class SealingApi {
                   ? Json.object().put("unchanged", true)
                   : describe(audience, device, room, replica.history());
           return json.set(
-              "grants", grants(sealing.grants.dueFrom(device, room), replica.history()));
+              "grants", grants(sealing.keyGrants.dueFrom(device, room), replica.history()));
         },
         json -> json);
   }
@@ -118,9 +118,9 @@ final class SealingApi {
     return json;
   }
 
-  private static ArrayNode grants(List<Grants.Due> all, History history) {
+  private static ArrayNode grants(List<KeyGrants.Due> all, History history) {
     ArrayNode grants = Json.array();
-    for (Grants.Due due : all) {
+    for (KeyGrants.Due due : all) {
       ObjectNode grant = grants.addObject().put("follows", Ids.event(due.follows()));
       grant.put("source", Secrets.text(due.source().event().bytes()));
       addAll(due.devices(), grant.putArray("enrolments"));

@@ -24,9 +24,9 @@ final class Fanout {
   private final ScheduledExecutorService loop;
   private final SyncJson json;
   private final Streams.Host host;
-  private final Audience<Subscriber> audience = new Audience<>();
+  private final SubscriberIndex<Subscriber> subscriberIndex = new SubscriberIndex<>();
   private final SlicedQueue writes;
-  private Edition.@Nullable Cursor cursor;
+  private EncodedCommit.@Nullable Cursor cursor;
 
   private byte[] hostLine = new byte[0];
   private long hostDueAt = Long.MIN_VALUE;
@@ -40,19 +40,19 @@ final class Fanout {
 
   // The node's thread calls these three, and the loop keeps their order.
 
-  void admit(Subscriber subscriber, Batch batch, Edition.Cursor at, List<EventId> rooms) {
+  void admit(Subscriber subscriber, Batch batch, EncodedCommit.Cursor at, List<EventId> rooms) {
     loop.execute(
         () -> {
           try {
             Batch answer = batch.withSynthetics(at.token(), List.of());
-            subscriber.addLine(Edition.line(json.write(answer, subscriber.session())));
+            subscriber.addLine(EncodedCommit.line(json.write(answer, subscriber.session())));
           } catch (RuntimeException fault) {
             subscriber.end();
             throw fault;
           }
           subscriber.writeSoon();
           subscriber.setAdmittedAt(at);
-          audience.add(subscriber, subscriber.session().user(), rooms);
+          subscriberIndex.add(subscriber, subscriber.session().user(), rooms);
         });
   }
 
@@ -60,40 +60,40 @@ final class Fanout {
     loop.execute(
         () -> {
           subscriber.setAdmittedAt(null);
-          audience.remove(subscriber);
+          subscriberIndex.remove(subscriber);
         });
   }
 
-  void distribute(Edition edition) {
+  void distribute(EncodedCommit encodedCommit) {
     loop.execute(
         () -> {
           try {
-            hand(edition);
+            hand(encodedCommit);
           } catch (RuntimeException fault) {
             // No later cursor may pass over what they have missed.
-            audience.all().forEach(Subscriber::end);
+            subscriberIndex.all().forEach(Subscriber::end);
             throw fault;
           }
         });
   }
 
-  private void hand(Edition edition) {
+  private void hand(EncodedCommit encodedCommit) {
     Consumer<Subscriber> write =
-        edition.cursor() != null || audience.all().size() <= FEW
+        encodedCommit.cursor() != null || subscriberIndex.all().size() <= FEW
             ? Subscriber::writeSoon
             : Subscriber::writeInTime;
-    if (edition.cursor() != null) cursor = edition.cursor();
-    for (Edition.Part part : edition.parts()) {
+    if (encodedCommit.cursor() != null) cursor = encodedCommit.cursor();
+    for (EncodedCommit.Part part : encodedCommit.parts()) {
       byte[] bytes = null;
-      for (Subscriber each : audience.in(part.room())) {
+      for (Subscriber each : subscriberIndex.in(part.room())) {
         if (bytes == null) bytes = part.bytes(json, each.session());
-        each.addPart(edition, bytes);
+        each.addPart(encodedCommit, bytes);
         write.accept(each);
       }
     }
-    byte[] notice = edition.notice();
+    byte[] notice = encodedCommit.notice();
     if (notice == null) return;
-    for (Subscriber each : audience.all()) {
+    for (Subscriber each : subscriberIndex.all()) {
       each.addLine(notice);
       write.accept(each);
     }
@@ -117,18 +117,18 @@ final class Fanout {
    * ten kilobytes do. It is about the time that one write to every stream takes.
    */
   long writeGapMillis() {
-    return Math.min(WRITE_GAP_MILLIS_MAX, audience.all().size() / WRITES_PER_MILLISECOND);
+    return Math.min(WRITE_GAP_MILLIS_MAX, subscriberIndex.all().size() / WRITES_PER_MILLISECOND);
   }
 
   /** Of the last edition. */
-  Edition.@Nullable Cursor cursor() {
+  EncodedCommit.@Nullable Cursor cursor() {
     return cursor;
   }
 
   byte[] hostLine() {
     if (nowMillis() >= hostDueAt) {
       hostDueAt = nowMillis() + HOST_GAP_MILLIS;
-      hostLine = Edition.line("chat.harbor.host", host.description().get());
+      hostLine = EncodedCommit.line("chat.harbor.host", host.description().get());
     }
     return hostLine;
   }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Gaps {
   private final StockSync sync;
-  private final Readings readings;
+  private final TimelineReloads timelineReloads;
   private final UnsentMarks marks;
   private final Withdrawals withdrawals;
 
@@ -38,9 +38,9 @@ final class Gaps {
 
   private final Map<EventId, RoomBatch> newsOfOwed = new HashMap<>();
 
-  Gaps(StockSync sync, Readings readings, UnsentMarks marks) {
+  Gaps(StockSync sync, TimelineReloads timelineReloads, UnsentMarks marks) {
     this.sync = sync;
-    this.readings = readings;
+    this.timelineReloads = timelineReloads;
     this.marks = marks;
     this.withdrawals = new Withdrawals(sync);
     this.owed =
@@ -70,17 +70,17 @@ final class Gaps {
     EventId id = news.id();
     withdrawals.addWithdrawals(news);
     boolean gap = hasGap(news);
-    boolean spoilsTheOrder = readings.spoilsTheOrder(news);
+    boolean spoilsTheOrder = timelineReloads.spoilsTheOrder(news);
     // The news of a room that is behind is dropped if the room has no turn in this sync.
     if (gap || (owed.containsKey(id) && !news.returned().isEmpty()))
       sync.gapStarts.add(sync.cursor.number());
     // nheko takes any limited timeline for a reading.
     if (gap && sync.query.clientKind() != ClientKind.NHEKO) {
       long from = owed.merge(id, lastArrivalGiven(id), Math::min);
-      if (marks.isMarked(id) || readings.mayHideALateEvent(id, from)) {
-        readings.readInTheNextSync(id);
+      if (marks.isMarked(id) || timelineReloads.mayHideALateEvent(id, from)) {
+        timelineReloads.readInTheNextSync(id);
       } else {
-        readings.readNow(id);
+        timelineReloads.readNow(id);
         owed.remove(id);
         leaveBehind(id, from);
       }
@@ -89,9 +89,9 @@ final class Gaps {
     } else {
       sync.given.add(gap || spoilsTheOrder ? news : withinLimit(news));
       marks.markOwnMessages(news, news.limited());
-      if (gap) readings.readInTheNextSync(id);
+      if (gap) timelineReloads.readInTheNextSync(id);
     }
-    if (spoilsTheOrder) readings.readWhenQuiet(id);
+    if (spoilsTheOrder) timelineReloads.readWhenQuiet(id);
   }
 
   private void giveOther(RoomBatch news) {
@@ -157,10 +157,10 @@ final class Gaps {
         isLast
             && news == null
             && !marks.isMarked(room.id())
-            && !readings.isReadInTheNextSync(room.id());
+            && !timelineReloads.isReadInTheNextSync(room.id());
     RoomBatch page = withEnd ? reader.endWith(ids) : reader.only(ids);
     if (page.timeline().size() > (withEnd ? sync.query.filter().timelineLimit() : 0))
-      readings.readWhenQuiet(room.id());
+      timelineReloads.readWhenQuiet(room.id());
     marks.markOwnMessages(page, true);
     if (isLast) withdrawals.addRecentWithdrawals(room);
     return page;
@@ -239,7 +239,7 @@ final class Gaps {
         new RoomReader(sync.view(room), sync.query, new TimelineBudget(1))
             .afterAReading()
             .only(all));
-    readings.readWhenQuiet(room.id());
+    timelineReloads.readWhenQuiet(room.id());
   }
 
   /** A disk can have gained most of a room before the user's join comes back to it. */

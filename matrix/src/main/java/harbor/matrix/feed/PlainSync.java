@@ -14,14 +14,15 @@ final class PlainSync {
   private final PlainTalk talk;
   private final SyncQuery query;
   final PlainTalk.Present present;
-  final Bookmark bookmark;
+  final SyncCursor syncCursor;
   private final Map<EventId, List<TalkTail.Part>> news = new LinkedHashMap<>();
 
-  private PlainSync(PlainTalk talk, SyncQuery query, PlainTalk.Present present, Bookmark bookmark) {
+  private PlainSync(
+      PlainTalk talk, SyncQuery query, PlainTalk.Present present, SyncCursor syncCursor) {
     this.talk = talk;
     this.query = query;
     this.present = present;
-    this.bookmark = bookmark;
+    this.syncCursor = syncCursor;
   }
 
   /** Whether a client that asks in this way can be answered so. */
@@ -39,23 +40,23 @@ final class PlainSync {
   /** Null if the node must answer. */
   static @Nullable PlainSync of(PlainTalk talk, SyncQuery query) {
     PlainTalk.Present present = talk.present();
-    Bookmark bookmark = talk.bookmarkOf(query.user());
-    if (bookmark == null
-        || !bookmark.since().equals(query.since())
-        || bookmark.position() > present.position()) return null;
+    SyncCursor syncCursor = talk.bookmarkOf(query.user());
+    if (syncCursor == null
+        || !syncCursor.since().equals(query.since())
+        || syncCursor.position() > present.position()) return null;
 
-    PlainSync sync = new PlainSync(talk, query, present, bookmark);
+    PlainSync sync = new PlainSync(talk, query, present, syncCursor);
     return query.token().owesNothingNow() && sync.gather() ? sync : null;
   }
 
   private boolean gather() {
     int bytesMax = 0;
-    for (EventId room : bookmark.rooms()) {
+    for (EventId room : syncCursor.rooms()) {
       TalkTail tail = talk.tailOf(room);
-      if (tail == null || tail.wholeFrom() > bookmark.position()) return false;
-      List<TalkTail.Part> parts = tail.between(bookmark.position(), present.position());
+      if (tail == null || tail.wholeFrom() > syncCursor.position()) return false;
+      List<TalkTail.Part> parts = tail.between(syncCursor.position(), present.position());
       if (parts.isEmpty()) continue;
-      if (!bookmark.unread().byRoom().containsKey(room)) return false;
+      if (!syncCursor.unread().byRoom().containsKey(room)) return false;
 
       news.put(room, parts);
       bytesMax = Math.max(bytesMax, parts.stream().mapToInt(TalkTail.Part::weightBytes).sum());
@@ -68,7 +69,7 @@ final class PlainSync {
   }
 
   private boolean hasStatusChanged() {
-    return present.statusPosition() >= bookmark.position();
+    return present.statusPosition() >= syncCursor.position();
   }
 
   /** Moves the bookmark past it. */
@@ -76,11 +77,11 @@ final class PlainSync {
     int limit = query.filter().timeline().limit();
     List<RoomBatch> rooms = new ArrayList<>();
     Map<EventId, Map<String, UnreadCounter.Counts>> counts = new HashMap<>();
-    UnreadCounter.Snapshot unread = bookmark.unread();
+    UnreadCounter.Snapshot unread = syncCursor.unread();
     for (List<TalkTail.Part> parts : news.values()) {
       RoomBatch room = TalkTail.join(parts);
       int members = parts.get(0).facts().get(0).joinedCount();
-      room = room.asJoined(bookmark.followed().contains(room.id()) ? members + 1 : members);
+      room = room.asJoined(syncCursor.followed().contains(room.id()) ? members + 1 : members);
       boolean mayCut =
           room.timeline().size() > limit && !SyncToken.names(query.token().marked(), room.id());
       rooms.add(mayCut ? room.limitedTo(limit) : room);
@@ -92,7 +93,7 @@ final class PlainSync {
     }
 
     String next = query.token().at(present.token(), present.arrival()).text();
-    talk.move(query.user(), bookmark, bookmark.movedTo(next, present.position(), unread));
+    talk.move(query.user(), syncCursor, syncCursor.movedTo(next, present.position(), unread));
     return new Batch(
         next,
         false,

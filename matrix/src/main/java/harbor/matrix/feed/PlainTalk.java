@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What lets a stock client's long poll be answered without the node's thread, as long as all its
  * news is plain talk. The node reads that once into each room's {@link TalkTail}, and leaves a
- * {@link Bookmark} after each sync that it answers. Any other news ends the tail, or takes the
+ * {@link SyncCursor} after each sync that it answers. Any other news ends the tail, or takes the
  * bookmark away, and the next sync is the node's again. {@link PlainSync} is the reader.
  *
  * <p>Only the node's thread writes, except where noted. It moves the {@link Present} last, so
@@ -56,7 +56,7 @@ final class PlainTalk {
   private final ReadCache cache;
   private final Feed feed;
   private final UnreadCounter unread;
-  private final Map<UserId, Bookmark> bookmarks = new ConcurrentHashMap<>();
+  private final Map<UserId, SyncCursor> bookmarks = new ConcurrentHashMap<>();
   private final Map<EventId, TalkTail> tails = new ConcurrentHashMap<>();
   private volatile Present present;
   private long sweepAt = Clock.SYSTEM.steadyMillis() + SWEEP_GAP_MILLIS;
@@ -75,7 +75,7 @@ final class PlainTalk {
     return present;
   }
 
-  @Nullable Bookmark bookmarkOf(UserId user) {
+  @Nullable SyncCursor bookmarkOf(UserId user) {
     return bookmarks.get(user);
   }
 
@@ -84,7 +84,7 @@ final class PlainTalk {
   }
 
   /** It stays away if it has been taken meanwhile. */
-  void move(UserId user, Bookmark from, Bookmark to) {
+  void move(UserId user, SyncCursor from, SyncCursor to) {
     bookmarks.replace(user, from, to);
   }
 
@@ -99,12 +99,12 @@ final class PlainTalk {
     Set<EventId> followed = new HashSet<>(rooms);
     followed.removeIf(room -> !viewOf(room, user).isOnlyFollowed());
     bookmarks.put(
-        user, new Bookmark(next, feed.end(), rooms, followed, unread.snapshot(user, rooms)));
+        user, new SyncCursor(next, feed.end(), rooms, followed, unread.snapshot(user, rooms)));
   }
 
   /** What was counted elsewhere need not be counted again. */
   void takeBookmark(UserId user) {
-    Bookmark last = bookmarks.remove(user);
+    SyncCursor last = bookmarks.remove(user);
     if (last != null) unread.adopt(user, last.unread(), last.position());
   }
 
@@ -193,8 +193,8 @@ final class PlainTalk {
 
     Set<EventId> wanted = new HashSet<>();
     bookmarks.forEach(
-        (user, bookmark) -> {
-          if (isWaiting.test(user)) wanted.addAll(bookmark.rooms());
+        (user, syncCursor) -> {
+          if (isWaiting.test(user)) wanted.addAll(syncCursor.rooms());
           else takeBookmark(user);
         });
     tails.keySet().retainAll(wanted);

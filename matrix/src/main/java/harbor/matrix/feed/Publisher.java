@@ -36,23 +36,23 @@ final class Publisher {
   private final ReadCache cache;
   private final Feed feed;
   private final Resumption resumption;
-  private final Audience<Subscriber> subscribers = new Audience<>();
-  private final Audience<Subscriber> ignorers = new Audience<>();
-  private final Map<Subscriber, Edition.Cursor> admittedAt = new HashMap<>();
+  private final SubscriberIndex<Subscriber> subscribers = new SubscriberIndex<>();
+  private final SubscriberIndex<Subscriber> ignorers = new SubscriberIndex<>();
+  private final Map<Subscriber, EncodedCommit.Cursor> admittedAt = new HashMap<>();
   private final Set<Fanout> fanouts = new LinkedHashSet<>();
 
   /** The crowded rooms that have only gained members since their last news. */
   private final Map<EventId, RoomBatch> countsOwed = new LinkedHashMap<>();
 
   private long countsDueAt = Long.MIN_VALUE;
-  private Edition.Cursor published;
+  private EncodedCommit.Cursor published;
 
   Publisher(Replica replica, ReadCache cache, Feed feed, Resumption resumption) {
     this.resumption = resumption;
     this.replica = replica;
     this.cache = cache;
     this.feed = feed;
-    this.published = new Edition.Cursor(feed.end(), feed.token());
+    this.published = new EncodedCommit.Cursor(feed.end(), feed.token());
   }
 
   boolean isIdle() {
@@ -65,7 +65,7 @@ final class Publisher {
 
   void admit(Subscriber subscriber, Batch batch, List<EventId> rooms) {
     UserId user = subscriber.session().user();
-    Edition.Cursor cursor = present();
+    EncodedCommit.Cursor cursor = present();
     if (isIdle()) published = cursor;
     admittedAt.put(subscriber, cursor);
     subscribers.add(subscriber, user, rooms);
@@ -75,8 +75,8 @@ final class Publisher {
   }
 
   /** For a stream that has ended. Returns how far it had come, if it was up to date. */
-  Edition.@Nullable Cursor remove(Subscriber subscriber) {
-    Edition.Cursor cursor = admittedAt.remove(subscriber);
+  EncodedCommit.@Nullable Cursor remove(Subscriber subscriber) {
+    EncodedCommit.Cursor cursor = admittedAt.remove(subscriber);
     if (cursor == null) return null;
     subscribers.remove(subscriber);
     ignorers.remove(subscriber);
@@ -108,7 +108,7 @@ final class Publisher {
       else if (!replica.readers().run(() -> read(room, parts))) dismiss(subscribers.in(room));
     }
     published = present();
-    if (!parts.isEmpty()) distribute(Edition.ofRooms(published, parts));
+    if (!parts.isEmpty()) distribute(EncodedCommit.ofRooms(published, parts));
   }
 
   private void read(EventId room, List<RoomBatch> parts) {
@@ -130,7 +130,7 @@ final class Publisher {
   private @Nullable RoomBatch readForAll(RoomView view) {
     if (view.room().isSealed()) return null;
     RoomReader reader =
-        new RoomReader(view, ANY_MEMBER, new TimelineBudget(Edition.ROOMS_PER_PAGE));
+        new RoomReader(view, ANY_MEMBER, new TimelineBudget(EncodedCommit.ROOMS_PER_PAGE));
     for (FeedItem item : feed.about(view.room().id(), published.position())) {
       if (!(item instanceof FeedItem.Touched news)) return null;
       reader.note(news);
@@ -154,19 +154,19 @@ final class Publisher {
   void publishCounts(long nowMillis) {
     if (countsOwed.isEmpty() || nowMillis < countsDueAt) return;
     countsDueAt = nowMillis + COUNTS_GAP_MILLIS;
-    distribute(Edition.ofRooms(null, countsOwed.values()));
+    distribute(EncodedCommit.ofRooms(null, countsOwed.values()));
     countsOwed.clear();
   }
 
   void publish(Status status) {
-    if (!isIdle()) distribute(Edition.ofStatus(status));
+    if (!isIdle()) distribute(EncodedCommit.ofStatus(status));
   }
 
-  private Edition.Cursor present() {
-    return new Edition.Cursor(feed.end(), SyncToken.of(feed.token(), resumption.arrivals()));
+  private EncodedCommit.Cursor present() {
+    return new EncodedCommit.Cursor(feed.end(), SyncToken.of(feed.token(), resumption.arrivals()));
   }
 
-  private void distribute(Edition edition) {
-    for (Fanout fanout : fanouts) fanout.distribute(edition);
+  private void distribute(EncodedCommit encodedCommit) {
+    for (Fanout fanout : fanouts) fanout.distribute(encodedCommit);
   }
 }

@@ -26,15 +26,16 @@ final class StockClientAdapter {
 
   Batch adapt(Batch batch) {
     UnsentMarks marks = new UnsentMarks(sync);
-    Readings readings = new Readings(sync, marks, races, batch.afresh(), nowMillis);
-    Batch reading = readings.insteadOf(batch);
+    TimelineReloads timelineReloads =
+        new TimelineReloads(sync, marks, races, batch.afresh(), nowMillis);
+    Batch reading = timelineReloads.insteadOf(batch);
     if (reading != null) return reading;
 
     if (!batch.afresh()) marks.addOwedMarks();
-    new Gaps(sync, readings, marks).give(batch.rooms());
+    new Gaps(sync, timelineReloads, marks).give(batch.rooms());
     marks.unmarkDelivered(batch.deliveries().keySet());
-    Restatements restatements = new Restatements(sync);
-    restatements.restate();
+    StateResender stateResender = new StateResender(sync);
+    stateResender.restate();
     List<EventId> owedTexts = new Edits(sync).follow();
     sync.synthetics.removeIf(synthetic -> !isWanted(synthetic));
 
@@ -42,11 +43,11 @@ final class StockClientAdapter {
     SyncToken next =
         new SyncToken(
             batch.next(),
-            readings.schedule(),
+            timelineReloads.schedule(),
             marks.owed(),
             owedTexts,
             marks.markedAfterwards(),
-            restatements.setBack(),
+            stateResender.setBack(),
             new SyncToken.Cursor(sync.arrivals.latestArrival(), sync.cursor.followedOtherDisk()),
             RoomPositions.from(sync.behind),
             RoomPositions.from(sync.searching),

@@ -3,7 +3,7 @@ package harbor.matrix.feed;
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.http.Call;
 import harbor.matrix.http.MatrixError;
-import harbor.matrix.http.Outflow;
+import harbor.matrix.http.ResponseStream;
 import harbor.matrix.session.Session;
 import harbor.matrix.session.Sessions;
 import harbor.matrix.view.ClientEvent;
@@ -84,14 +84,19 @@ public final class Streams {
    *
    * @param token the session's
    */
-  public void open(Call call, Session session, String token, int heartbeatMillis, Outflow outflow) {
+  public void open(
+      Call call,
+      Session session,
+      String token,
+      int heartbeatMillis,
+      ResponseStream responseStream) {
     Consumer<Replica> check = host.sessions().checkOf(token);
     Fanout fanout = fanouts.computeIfAbsent(call.loop(), loop -> new Fanout(loop, json, host));
     Subscriber subscriber =
         new Subscriber(
             session,
             fanout,
-            outflow,
+            responseStream,
             heartbeatMillis,
             (behind, since) -> catchUp(followers, behind, since, check));
     enter(subscriber);

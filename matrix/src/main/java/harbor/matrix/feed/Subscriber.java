@@ -2,7 +2,7 @@ package harbor.matrix.feed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import harbor.matrix.http.Outflow;
+import harbor.matrix.http.ResponseStream;
 import harbor.matrix.session.Session;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +21,7 @@ final class Subscriber {
 
   private final Session session;
   private final Fanout fanout;
-  private final Outflow outflow;
+  private final ResponseStream responseStream;
   private final long heartbeatMillis;
   private final BiConsumer<Subscriber, String> catchUp;
   private final List<byte[]> unwritten = new ArrayList<>();
@@ -32,27 +32,27 @@ final class Subscriber {
   private byte[] hostTold = new byte[0];
 
   /** Null while it is not up to date. */
-  private Edition.@Nullable Cursor admittedAt;
+  private EncodedCommit.@Nullable Cursor admittedAt;
 
   /** The edition whose line is the last of what is unwritten. */
-  private @Nullable Edition open;
+  private @Nullable EncodedCommit open;
 
   Subscriber(
       Session session,
       Fanout fanout,
-      Outflow outflow,
+      ResponseStream responseStream,
       long heartbeatMillis,
       BiConsumer<Subscriber, String> catchUp) {
     this.session = session;
     this.fanout = fanout;
-    this.outflow = outflow;
+    this.responseStream = responseStream;
     this.heartbeatMillis = heartbeatMillis;
     this.catchUp = catchUp;
   }
 
   void start() {
     writtenAt = fanout.nowMillis() - fanout.writeGapMillis();
-    outflow.onReady(this::writeSoon);
+    responseStream.onReady(this::writeSoon);
     fanout.loop().schedule(this::beat, heartbeatMillis, MILLISECONDS);
   }
 
@@ -75,7 +75,7 @@ final class Subscriber {
     catchUp.accept(this, since);
   }
 
-  void setAdmittedAt(Edition.@Nullable Cursor cursor) {
+  void setAdmittedAt(EncodedCommit.@Nullable Cursor cursor) {
     admittedAt = cursor;
   }
 
@@ -86,17 +86,17 @@ final class Subscriber {
 
   /** An edition's parts are one line, so that its cursor never comes without one of them. */
   @SuppressWarnings("ReferenceEquality")
-  void addPart(Edition edition, byte[] part) {
+  void addPart(EncodedCommit encodedCommit, byte[] part) {
     if (!hasRoom()) return;
-    if (open == edition) unwritten.set(unwritten.size() - 1, Edition.COMMA);
-    else add(edition.head());
+    if (open == encodedCommit) unwritten.set(unwritten.size() - 1, EncodedCommit.COMMA);
+    else add(encodedCommit.head());
     add(part);
-    add(Edition.TAIL);
-    open = edition;
+    add(EncodedCommit.TAIL);
+    open = encodedCommit;
   }
 
   private boolean hasRoom() {
-    if (unwrittenBytes > UNWRITTEN_BYTES_MAX && !outflow.isReady()) end();
+    if (unwrittenBytes > UNWRITTEN_BYTES_MAX && !responseStream.isReady()) end();
     return !hasEnded;
   }
 
@@ -121,11 +121,11 @@ final class Subscriber {
   /** Its turn has come. */
   void write() {
     isDue = false;
-    if (hasEnded || !outflow.isReady()) return;
+    if (hasEnded || !responseStream.isReady()) return;
     byte[] host = fanout.hostLine();
     if (!Arrays.equals(host, hostTold)) add(host);
     hostTold = host;
-    outflow.write(unwritten);
+    responseStream.write(unwritten);
     writtenAt = fanout.nowMillis();
     drop();
   }
@@ -135,7 +135,7 @@ final class Subscriber {
     long waitMillis = writtenAt + heartbeatMillis - fanout.nowMillis();
     if (waitMillis <= 0) {
       waitMillis = heartbeatMillis;
-      if (unwritten.isEmpty() && outflow.isReady())
+      if (unwritten.isEmpty() && responseStream.isReady())
         addLine(admittedAt == null ? BARE_HEARTBEAT : admittedAt.orLater(fanout.cursor()).line());
       writeSoon();
     }
@@ -147,7 +147,7 @@ final class Subscriber {
   void end() {
     if (hasEnded) return;
     noteHangUp();
-    outflow.end();
+    responseStream.end();
   }
 
   void noteHangUp() {

@@ -44,7 +44,7 @@ final class SyncNotifier implements Listener {
   private final Resumption resumption;
   private final Publisher publisher;
   private final PlainTalk plainTalk;
-  private final Waiters waiters = new Waiters();
+  private final LongPolls longPolls = new LongPolls();
   // The news since the waiters were last looked at.
   private final Set<EventId> roomsTouched = new HashSet<>();
   private final Set<UserId> usersChanged = new HashSet<>();
@@ -164,7 +164,7 @@ final class SyncNotifier implements Listener {
     accounts.note(replica, user, items);
     cache.forgetAccount(user);
     unread.note(user, items);
-    wake(waiters.takeOf(user));
+    wake(longPolls.takeOf(user));
     publisher.dismiss(user);
   }
 
@@ -181,7 +181,7 @@ final class SyncNotifier implements Listener {
 
   /** Runs {@code wake} once, when there may be more for the user than was just {@link #read}. */
   void await(UserId user, Runnable wake) {
-    waiters.add(wake, user, memberships.joinedBy(user));
+    longPolls.add(wake, user, memberships.joinedBy(user));
   }
 
   /** Lets the client's next polls be answered elsewhere, after the sync that was just read. */
@@ -200,16 +200,16 @@ final class SyncNotifier implements Listener {
 
   /** As {@link #await}. Returns false, and does not, if there may be more already. */
   boolean awaitMoreThan(PlainSync read, UserId user, Runnable wake) {
-    waiters.add(wake, user, read.bookmark.rooms());
+    longPolls.add(wake, user, read.syncCursor.rooms());
     boolean isCurrent =
         plainTalk.present().position() == read.present.position()
-            && read.bookmark.equals(plainTalk.bookmarkOf(user));
-    if (!isCurrent) waiters.remove(wake);
+            && read.syncCursor.equals(plainTalk.bookmarkOf(user));
+    if (!isCurrent) longPolls.remove(wake);
     return isCurrent;
   }
 
   void forget(Runnable wake) {
-    waiters.remove(wake);
+    longPolls.remove(wake);
   }
 
   @Override
@@ -297,7 +297,9 @@ final class SyncNotifier implements Listener {
         memberships.findChanges(
             replica,
             user ->
-                plainTalk.bookmarkOf(user) != null || waiters.has(user) || publisher.serves(user));
+                plainTalk.bookmarkOf(user) != null
+                    || longPolls.has(user)
+                    || publisher.serves(user));
     users.addAll(sendersDelivered);
     if (isHeard())
       for (UserId user : usersChanged) roomsTouched.addAll(replica.history().roomsConcerning(user));
@@ -306,8 +308,8 @@ final class SyncNotifier implements Listener {
     plainTalk.publish(
         roomsTouched, plainTalk.isIdle() ? statusWatch.status() : replica.status(), statusPosition);
 
-    for (UserId user : users) wake(waiters.takeOf(user));
-    for (EventId room : roomsTouched) wake(waiters.takeIn(room));
+    for (UserId user : users) wake(longPolls.takeOf(user));
+    for (EventId room : roomsTouched) wake(longPolls.takeIn(room));
     users.forEach(publisher::dismiss);
     publisher.publish(roomsTouched);
     roomsTouched.clear();
@@ -335,19 +337,19 @@ final class SyncNotifier implements Listener {
     if (!isHeard()) return Long.MAX_VALUE;
     refreshStatus();
     publisher.publishCounts(Clock.SYSTEM.steadyMillis());
-    plainTalk.sweep(waiters::has, Clock.SYSTEM.steadyMillis());
+    plainTalk.sweep(longPolls::has, Clock.SYSTEM.steadyMillis());
     return Clock.SYSTEM.steadyMillis() + StatusWatch.GAP_MILLIS;
   }
 
   private boolean isHeard() {
-    return !plainTalk.isIdle() || !waiters.isEmpty() || !publisher.isIdle();
+    return !plainTalk.isIdle() || !longPolls.isEmpty() || !publisher.isIdle();
   }
 
   private void refreshStatus() {
     if (!statusWatch.see(replica.status(), Clock.SYSTEM.steadyMillis())) return;
     statusPosition = feed.mark();
     plainTalk.publish(Set.of(), statusWatch.status(), statusPosition);
-    wake(waiters.takeAll());
+    wake(longPolls.takeAll());
     publisher.publish(statusWatch.status());
   }
 

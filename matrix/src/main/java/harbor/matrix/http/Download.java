@@ -13,8 +13,8 @@ import java.util.List;
 
 /**
  * A large file that a whole hall may fetch at once over a crowded network. It goes out a slice at a
- * time, so that each client costs one slice of the {@link Backlog}, and has as long as it needs
- * while it keeps taking them.
+ * time, so that each client costs one slice of the {@link BufferBudget}, and has as long as it
+ * needs while it keeps taking them.
  */
 final class Download extends DefaultFullHttpResponse {
   private static final int SLICE_BYTES = 32 << 10;

@@ -110,7 +110,7 @@ public final class HttpServer implements AutoCloseable {
     private final IdleConnections idle = new IdleConnections();
     private final StrangersQueue handshakes = new StrangersQueue("harbor-handshakes");
     private final FailureLog failures = new FailureLog(LOG::warn, Clock.SYSTEM::steadyMillis);
-    private final Backlog backlog;
+    private final BufferBudget bufferBudget;
     private final RateLimit requests;
 
     Greeter(
@@ -125,7 +125,7 @@ public final class HttpServer implements AutoCloseable {
       this.limits = limits;
       this.connections = connections;
       this.served = new ConnectionCounter(limits.connections(), limits.connectionsPerAddress());
-      this.backlog = new Backlog(limits.backlogBytes());
+      this.bufferBudget = new BufferBudget(limits.backlogBytes());
       this.requests =
           new RateLimit(limits.requestBurst(), HttpLimits.REQUEST_GAP_MILLIS, Clock.SYSTEM);
     }
@@ -145,7 +145,7 @@ public final class HttpServer implements AutoCloseable {
           .pipeline()
           .addLast(
               new HttpServerCodec(decoding()),
-              backlog.meter(),
+              bufferBudget.meter(),
               new BoundedBody(),
               welcome ? serve(channel, peer) : turnAway(channel, peer));
     }

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The head of an {@link Outflow}. The body has no length and no chunks, and ends with the
+ * The head of an {@link ResponseStream}. The body has no length and no chunks, and ends with the
  * connection, which also suits a proxy that speaks HTTP/1.0, as nginx does by default.
  */
 final class StreamedResponse extends DefaultFullHttpResponse {
@@ -28,10 +28,10 @@ final class StreamedResponse extends DefaultFullHttpResponse {
     void stopWaiting();
   }
 
-  private final Consumer<Outflow> source;
+  private final Consumer<ResponseStream> source;
   private final boolean isGzipped;
 
-  StreamedResponse(Consumer<Outflow> source, boolean isGzipped) {
+  StreamedResponse(Consumer<ResponseStream> source, boolean isGzipped) {
     super(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, Unpooled.EMPTY_BUFFER);
     this.source = source;
     this.isGzipped = isGzipped;
@@ -49,7 +49,7 @@ final class StreamedResponse extends DefaultFullHttpResponse {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A listener has no result.
-  private static final class Body implements Outflow {
+  private static final class Body implements ResponseStream {
     private final Channel channel;
     private final Carrier carrier;
     private final @Nullable GzipFraming gzip;

@@ -67,7 +67,7 @@ public final class Sessions {
   private final Node node;
   private final byte[] passwordHash;
   private final CompletableFuture<Session> owner;
-  private final Attendance attendance = new Attendance(Clock.SYSTEM);
+  private final ActiveUsers activeUsers = new ActiveUsers(Clock.SYSTEM);
   // By hash. Written on the node's thread alone, so a logout cannot race with a look-up.
   private final Map<String, Session> known = new ConcurrentHashMap<>();
 
@@ -152,8 +152,8 @@ public final class Sessions {
     String hash = hash(token);
     Session session = known.get(hash);
     return session != null
-        ? completedFuture(attendance.note(session))
-        : node.ask(replica -> attendance.note(load(replica, user, parts.group(2), hash)));
+        ? completedFuture(activeUsers.note(session))
+        : node.ask(replica -> activeUsers.note(load(replica, user, parts.group(2), hash)));
   }
 
   /**
@@ -167,7 +167,7 @@ public final class Sessions {
     String tag = parts.group(2);
     String hash = hash(token);
     return replica -> {
-      if (!known.containsKey(hash)) attendance.note(load(replica, user, tag, hash));
+      if (!known.containsKey(hash)) activeUsers.note(load(replica, user, tag, hash));
     };
   }
 
@@ -178,17 +178,17 @@ public final class Sessions {
 
   /** Counts a client as present that only listens. */
   public void notePresence(Session session) {
-    attendance.note(session);
+    activeUsers.note(session);
   }
 
   /** About how many have called lately. */
   public int userCount() {
-    return attendance.roughCount();
+    return activeUsers.roughCount();
   }
 
   /** How many people with a hosted device have called lately. */
   public int guestCount() {
-    return attendance.countWithout(owner.getNow(null));
+    return activeUsers.countWithout(owner.getNow(null));
   }
 
   private Session load(Replica replica, UserId user, @Nullable String tag, String hash) {

@@ -3,8 +3,8 @@ package harbor.matrix.view;
 import harbor.node.Listener;
 import harbor.node.Replica;
 import harbor.room.Change;
-import harbor.room.Folding;
 import harbor.room.History;
+import harbor.room.TextFolding;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
@@ -75,7 +75,7 @@ public final class Names implements Listener {
    */
   public List<UserId> find(String term, int limit) {
     load();
-    String folded = Folding.plain(term).trim();
+    String folded = TextFolding.plain(term).trim();
     if (folded.isEmpty()) return List.of();
     List<String> words = List.of(folded.split("\\s+", -1));
     int number =
@@ -165,7 +165,7 @@ public final class Names implements Listener {
             user,
             Confusables.tidy(name),
             Confusables.skeleton(name),
-            Folding.plain(name),
+            TextFolding.plain(name),
             history.isStaff(user));
     bearers.put(user, bearer);
     if (bearer.staff()) staff.add(user);

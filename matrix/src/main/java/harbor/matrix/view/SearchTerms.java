@@ -2,7 +2,7 @@ package harbor.matrix.view;
 
 import harbor.matrix.http.MatrixError;
 import harbor.room.Entry;
-import harbor.room.Folding;
+import harbor.room.TextFolding;
 import harbor.room.event.Body;
 import harbor.room.event.Legibility;
 import java.util.ArrayList;
@@ -39,7 +39,7 @@ public record SearchTerms(List<String> all) {
   }
 
   private static String plain(String text) {
-    return SPACE.matcher(Folding.plain(text)).replaceAll(" ");
+    return SPACE.matcher(TextFolding.plain(text)).replaceAll(" ");
   }
 
   /** What was withdrawn, deleted or edited away must not be found. */

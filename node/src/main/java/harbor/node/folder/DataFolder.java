@@ -6,7 +6,7 @@ import harbor.node.postgres.DatabaseUrl;
 import harbor.node.store.Space;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
-import harbor.node.store.Tenure;
+import harbor.node.store.StoreLease;
 import harbor.node.time.OrderMarks;
 import harbor.room.event.Device;
 import harbor.room.identity.Venue;
@@ -177,10 +177,10 @@ public final class DataFolder implements Closeable {
   }
 
   /** The caller closes it, before this. */
-  public Tenure occupy(long quotaBytes) throws IOException {
+  public StoreLease occupy(long quotaBytes) throws IOException {
     Store store = openStore(quotaBytes);
     noteOwner();
-    return new Tenure() {
+    return new StoreLease() {
       @Override
       public Store store() {
         return store;

@@ -48,7 +48,7 @@ public final class Network implements AutoCloseable {
 
   /** Add it first to a socket's pipeline. */
   public ChannelHandler muzzle() {
-    return new Muzzle(maySpeak);
+    return new LeaseFence(maySpeak);
   }
 
   public EventLoop loop() {

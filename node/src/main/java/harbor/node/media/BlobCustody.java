@@ -15,7 +15,7 @@ import harbor.room.identity.Role;
 import harbor.sync.SideChannel;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,7 +47,7 @@ final class BlobCustody {
   private final Disk disk;
   private final Random random;
   private final BiConsumer<BlobId, Neighbour> fetch;
-  private final Map<EventId, Pending> pending = new Latest<>(1_024);
+  private final Map<EventId, Pending> pending = new BoundedMap<>(1_024);
   private final Timers.Alarm retry;
   private final Timers.Alarm sweep;
   private long retryMillis = RETRY_MIN_MILLIS;
@@ -166,7 +166,7 @@ final class BlobCustody {
     Collections.shuffle(lanes, random);
     lanes.sort((one, other) -> Boolean.compare(one.isBroadcast(), other.isBroadcast()));
     for (Lane lane : lanes) {
-      List<Neighbour> found = lane.crowd.latest(1, each -> hasRole(each, role));
+      List<Neighbour> found = lane.neighbourTable.latest(1, each -> hasRole(each, role));
       if (!found.isEmpty()) return found.get(0);
     }
     return null;

@@ -10,7 +10,7 @@ import harbor.node.media.RouteDiscovery.Route;
 import harbor.room.event.BlobId;
 import harbor.room.identity.DeviceId;
 import harbor.sync.lane.Neighbour;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,7 +45,7 @@ final class Download {
   private final RouteDiscovery discovery;
   private final Consumer<Download> onEnd;
   private final Timers.Alarm overdue;
-  private final Map<DeviceId, Long> failedAt = new Latest<>(16);
+  private final Map<DeviceId, Long> failedAt = new BoundedMap<>(16);
   private @Nullable Route source;
   private long wantedAt = Timers.LONG_AGO;
   private long soughtAt = Timers.LONG_AGO;

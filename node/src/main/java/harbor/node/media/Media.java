@@ -23,7 +23,7 @@ import harbor.room.wire.Malformed;
 import harbor.sync.SideChannel;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Power;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,7 +54,7 @@ public final class Media implements Listener {
   private final BlobCustody custody;
 
   /** A stub does not name its blob. Any that this has forgotten leaves the cache within a day. */
-  private final Map<EventId, BlobId> blobsOfMessages = new Latest<>(4_096);
+  private final Map<EventId, BlobId> blobsOfMessages = new BoundedMap<>(4_096);
 
   private final Map<BlobId, Download> downloads = new LinkedHashMap<>();
   private final Map<BlobId, List<Runnable>> waiters = new LinkedHashMap<>();

@@ -7,8 +7,8 @@ import harbor.sync.SideChannel;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Link;
-import harbor.sync.time.Fading;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
+import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,7 +38,7 @@ final class RouteDiscovery {
 
   private static final class Search {
     /** The lanes that are owed an answer, and since when. */
-    final Map<Lane, Long> askers = new Latest<>(FAN_OUT_MAX);
+    final Map<Lane, Long> askers = new BoundedMap<>(FAN_OUT_MAX);
 
     long sentAt = Timers.LONG_AGO;
     int reach;
@@ -49,17 +49,17 @@ final class RouteDiscovery {
   private final Timers timers;
   private final BlobStore store;
   private final Random random;
-  private final Map<BlobId, Search> searches = new Latest<>(SEARCHES_MAX);
-  private final Fading sentOverBluetooth;
-  private final Fading sentOtherwise;
+  private final Map<BlobId, Search> searches = new BoundedMap<>(SEARCHES_MAX);
+  private final DecayingCounter sentOverBluetooth;
+  private final DecayingCounter sentOtherwise;
 
   RouteDiscovery(SideChannel channel, BlobStore store, Random random) {
     this.channel = channel;
     this.timers = channel.timers;
     this.store = store;
     this.random = random;
-    this.sentOverBluetooth = new Fading(timers, MEMORY_MILLIS);
-    this.sentOtherwise = new Fading(timers, MEMORY_MILLIS);
+    this.sentOverBluetooth = new DecayingCounter(timers, MEMORY_MILLIS);
+    this.sentOtherwise = new DecayingCounter(timers, MEMORY_MILLIS);
   }
 
   static boolean isBluetooth(Lane lane) {
@@ -151,7 +151,7 @@ final class RouteDiscovery {
   }
 
   private boolean affords(Lane lane) {
-    Fading sent = isBluetooth(lane) ? sentOverBluetooth : sentOtherwise;
+    DecayingCounter sent = isBluetooth(lane) ? sentOverBluetooth : sentOtherwise;
     if (sent.count() >= (isBluetooth(lane) ? BLUETOOTH_DATAGRAMS_MAX : OTHER_DATAGRAMS_MAX))
       return false;
     sent.add(1);

@@ -8,8 +8,8 @@ import harbor.node.media.BlobMessage.Run;
 import harbor.room.event.BlobId;
 import harbor.sync.SideChannel;
 import harbor.sync.lane.Lane;
-import harbor.sync.time.Fading;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
+import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 import java.io.IOException;
 import java.util.Arrays;
@@ -42,15 +42,15 @@ final class Uploads {
   private final Timers timers;
   private final BlobStore store;
   private final Function<BlobId, @Nullable Download> underway;
-  private final Map<Key, Request> requests = new Latest<>(REQUESTS_MAX);
-  private final Fading bluetoothBytes;
+  private final Map<Key, Request> requests = new BoundedMap<>(REQUESTS_MAX);
+  private final DecayingCounter bluetoothBytes;
   private final Timers.Alarm poll;
 
   Uploads(Timers timers, BlobStore store, Function<BlobId, @Nullable Download> underway) {
     this.timers = timers;
     this.store = store;
     this.underway = underway;
-    this.bluetoothBytes = new Fading(timers, BLUETOOTH_SPAN_MILLIS);
+    this.bluetoothBytes = new DecayingCounter(timers, BLUETOOTH_SPAN_MILLIS);
     this.poll = timers.alarm(this::sendAll);
   }
 

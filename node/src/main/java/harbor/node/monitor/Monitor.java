@@ -40,12 +40,12 @@ public final class Monitor {
   private final Node node;
   private final Clock clock;
   private final Supplier<Space> space;
-  private final Roster roster;
+  private final ServerRoster serverRoster;
   private final Attendance attendance;
   private final Streams streams;
   private final Reports reports;
   private final MeteredInbox inbox;
-  private final Trail trail = new Trail();
+  private final TimeSeries timeSeries = new TimeSeries();
   private final long startedAt;
   private volatile Supplier<Reading.Clients> clients = () -> new Reading.Clients(0, 0, 0, Map.of());
 
@@ -67,8 +67,8 @@ public final class Monitor {
     this.node = node;
     this.clock = clock;
     this.space = space;
-    roster = new Roster(clock);
-    streams = new Streams(clock, roster);
+    serverRoster = new ServerRoster(clock);
+    streams = new Streams(clock, serverRoster);
     reports = new Reports(clock);
     inbox = new MeteredInbox(node, streams, reports);
     startedAt = clock.wallMillis();
@@ -100,7 +100,7 @@ public final class Monitor {
     this.report = report;
     // Twice a step, so that no step is missed.
     network.every(
-        Trail.Span.QUARTER_HOUR.stepMillis / 2,
+        TimeSeries.Span.QUARTER_HOUR.stepMillis / 2,
         () -> {
           var unused = read();
         });
@@ -110,8 +110,8 @@ public final class Monitor {
     return reports;
   }
 
-  public Trail trail() {
-    return trail;
+  public TimeSeries trail() {
+    return timeSeries;
   }
 
   /** Unix time. */
@@ -144,11 +144,11 @@ public final class Monitor {
   }
 
   private void load(Replica replica) {
-    roster.load(replica);
-    isServer = Roster.isServers(replica.device().enrolment());
+    serverRoster.load(replica);
+    isServer = ServerRoster.isServers(replica.device().enrolment());
     if (!isServer) return;
     for (UserId user : replica.history().users())
-      if (!roster.has(user) && !user.equals(replica.device().user())) attendance.enter(user);
+      if (!serverRoster.has(user) && !user.equals(replica.device().user())) attendance.enter(user);
   }
 
   private Reading take(Replica replica) {
@@ -163,7 +163,7 @@ public final class Monitor {
     Status status = replica.status();
     lastStatus = status;
     if (status.role() == Role.GATEWAY)
-      roster.markOnly(replica.gatewaysNear(), replica.device().user());
+      serverRoster.markOnly(replica.gatewaysNear(), replica.device().user());
     Reading reading =
         new Reading(
             clock.steadyMillis(),
@@ -171,7 +171,7 @@ public final class Monitor {
             status,
             streams.changedAt(),
             links,
-            roster.gateways(replica.history()),
+            serverRoster.gateways(replica.history()),
             replica.underway(),
             status.online() ? 0 : streams.messagesSinceCut(),
             replica.unknownItems(),
@@ -182,12 +182,12 @@ public final class Monitor {
             attendance.count(),
             replica.isTimeConfirmed(),
             outdatedNear(replica));
-    trail.add(reading);
+    timeSeries.add(reading);
     Function<Reading, String> words = report;
     if (words != null)
       reports.offer(
           replica.device().user(), () -> words.apply(reading), Reports.rolesIn(replica.history()));
-    if (reading.canStore()) roster.save(replica);
+    if (reading.canStore()) serverRoster.save(replica);
     return reading;
   }
 

@@ -1,7 +1,7 @@
 package harbor.node.monitor;
 
 import harbor.node.Status;
-import harbor.node.Underway;
+import harbor.node.UndeliveredCounts;
 import harbor.node.store.Space;
 import harbor.room.identity.UserId;
 import harbor.sync.link.Link;
@@ -28,7 +28,7 @@ public record Reading(
     long onlineChangedAt,
     List<Traffic> links,
     List<Gateway> gateways,
-    Underway underway,
+    UndeliveredCounts underway,
     int messagesSinceCut,
     long unknownItems,
     long readerFaults,

@@ -12,15 +12,15 @@ import java.util.Set;
 /** Who is at the other end of the node's one internet link. On the node's thread. */
 final class Streams {
   private final Clock clock;
-  private final Roster roster;
+  private final ServerRoster serverRoster;
   private final Map<Long, UserId> open = new HashMap<>();
   private Set<UserId> atSiblings = Set.of();
   private long changedAt;
   private int messagesSinceCut;
 
-  Streams(Clock clock, Roster roster) {
+  Streams(Clock clock, ServerRoster serverRoster) {
     this.clock = clock;
-    this.roster = roster;
+    this.serverRoster = serverRoster;
     this.changedAt = clock.wallMillis();
   }
 
@@ -49,14 +49,14 @@ final class Streams {
 
   /** A gateway's first stream opens before its enrolment has come through it. */
   void enrolled(Enrolment enrolment) {
-    if (roster.enter(enrolment)) mark(enrolment.author());
+    if (serverRoster.enter(enrolment)) mark(enrolment.author());
   }
 
   void closed(long peer) {
     UserId user = open.remove(peer);
     if (user == null) return;
     if (open.isEmpty()) changedAt = clock.wallMillis();
-    if (roster.has(user)) mark(user);
+    if (serverRoster.has(user)) mark(user);
   }
 
   /** The gateways that have their streams to other home servers. */
@@ -69,6 +69,6 @@ final class Streams {
 
   /** A stream that stalled may end after the one that replaced it has begun. */
   private void mark(UserId gateway) {
-    roster.mark(gateway, open.containsValue(gateway) || atSiblings.contains(gateway));
+    serverRoster.mark(gateway, open.containsValue(gateway) || atSiblings.contains(gateway));
   }
 }

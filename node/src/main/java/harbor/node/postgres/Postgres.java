@@ -4,7 +4,7 @@ import harbor.node.store.SqlStore;
 import harbor.node.store.StorageException;
 import harbor.node.store.StorageException.Reason;
 import harbor.node.store.Store;
-import harbor.node.store.Tenure;
+import harbor.node.store.StoreLease;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -48,14 +48,14 @@ public final class Postgres implements AutoCloseable {
   /**
    * Tries once to become the writer. Null while another is. After a failure it may be called again.
    */
-  public @Nullable Tenure claim() {
+  public @Nullable StoreLease claim() {
     PostgresDatabase database = control != null ? control : connect();
     control = null;
     try {
       if (!prepared) prepare(database);
       long askedAtNanos = System.nanoTime();
       Lease.Grant grant = new Lease(database).claim(name, keys);
-      if (grant != null) return new Term(url, database, grant, askedAtNanos);
+      if (grant != null) return new PostgresStoreLease(url, database, grant, askedAtNanos);
       control = database;
       return null;
     } catch (StorageException e) {

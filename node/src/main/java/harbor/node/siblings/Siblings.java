@@ -3,7 +3,7 @@ package harbor.node.siblings;
 import harbor.room.event.EventId;
 import harbor.room.graph.ArrivalOrder;
 import harbor.room.identity.UserId;
-import harbor.sync.custody.Recall;
+import harbor.sync.custody.OwnEventQuery;
 import harbor.sync.time.Timers;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +23,7 @@ import java.util.stream.LongStream;
  */
 public final class Siblings {
   /** How long a server that has met no other waits for one, before it serves alone. */
-  static final long SEARCH_MILLIS = Recall.HOLD_MAX_MILLIS;
+  static final long SEARCH_MILLIS = OwnEventQuery.HOLD_MAX_MILLIS;
 
   /** A sibling may name an event that it never gives, and must not close this server for good. */
   static final long STALL_MILLIS = 60_000;

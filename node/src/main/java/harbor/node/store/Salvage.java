@@ -78,7 +78,7 @@ public final class Salvage {
 
   private final Set<DeviceId> owners = new HashSet<>();
 
-  /** The highest number of a commit so far: see {@link WitnessedDatabase}. */
+  /** The highest number of a commit so far: see {@link CommitMarkingDatabase}. */
   private @Nullable Integer newest;
 
   /** By the row's number. */
@@ -110,7 +110,7 @@ public final class Salvage {
         RandomAccessFile log = openIfThere(Sqlite.logOf(database))) {
       if (file == null && log == null) throw new NoSuchFileException(database.toString());
       if (file != null) salvage.takeFile(file);
-      if (log != null) salvage.takeLog(log, new Witness(Sqlite.witnessOf(database)).read());
+      if (log != null) salvage.takeLog(log, new CommitMarker(Sqlite.witnessOf(database)).read());
       return salvage.finds();
     }
   }

@@ -57,10 +57,10 @@ public final class Sqlite {
     if (!Files.exists(absolute)) create(driver, absolute);
     // SQLite would take a file of one byte or none for a new database, and delete its log.
     if (absolute.toFile().length() <= 1) throw StorageException.damaged(absolute + " is empty");
-    WitnessedDatabase.inspect(driver, absolute);
+    CommitMarkingDatabase.inspect(driver, absolute);
     SqliteDatabase database = driver.open(absolute);
     try {
-      WitnessedDatabase witnessed = new WitnessedDatabase(database, absolute);
+      CommitMarkingDatabase witnessed = new CommitMarkingDatabase(database, absolute);
       SqlStore.checkSupported(database);
       boolean isSmall = absolute.toFile().length() <= CHECKED_BYTES_MAX;
       if (isSmall || database.schemaVersion() < Schema.VERSION) checkIntegrity(database);

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each frame's checksum continues that of the frame before, and nothing is written after a
  * commit until it is synced. So a frame that continues a commit proves that all before it was once
- * whole on the disk. The last commit has no such proof, and is left to {@link WitnessedDatabase}.
+ * whole on the disk. The last commit has no such proof, and is left to {@link
+ * CommitMarkingDatabase}.
  */
 final class WriteAheadLog {
   static final int HEADER_BYTES = 32;

@@ -3,7 +3,7 @@ package harbor.node.time;
 import harbor.node.store.Store;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,7 +39,7 @@ final class LateEvents {
    * When an event last leapt ahead, or was late and doubtful. Its successors only seem to be on
    * time.
    */
-  private final Map<EventId, Long> disturbedAt = new Latest<>(DISTURBED_ROOMS_MAX);
+  private final Map<EventId, Long> disturbedAt = new BoundedMap<>(DISTURBED_ROOMS_MAX);
 
   LateEvents(Store store, Clock clock) {
     this.store = store;

@@ -12,7 +12,7 @@ import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
 import harbor.sync.RoomTimeExchange;
 import harbor.sync.RoomTimePoll;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -71,7 +71,7 @@ final class OrderClock implements RoomTimeExchange.Source {
   /** The marks as earlier runs left them, for the rooms in which this run has signed. */
   private final Map<EventId, Long> floors = new HashMap<>();
 
-  private final Map<EventId, Unjudged> unjudged = new Latest<>(UNJUDGED_ROOMS_MAX);
+  private final Map<EventId, Unjudged> unjudged = new BoundedMap<>(UNJUDGED_ROOMS_MAX);
 
   /** The rooms in which an event has agreed with this clock, in this run. */
   private final Set<EventId> borneOut = new HashSet<>();

@@ -5,7 +5,7 @@ import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.sync.TimeExchange;
 import harbor.sync.lane.Arrival;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.Map;
 
@@ -55,7 +55,7 @@ final class VenueClock implements TimeExchange.Source {
   private final Role role;
   private final OrderMarks marks;
   private final Clock clock;
-  private final Map<UserId, Vote> votes = new Latest<>(VOTES_MAX);
+  private final Map<UserId, Vote> votes = new BoundedMap<>(VOTES_MAX);
   private final boolean ranOn;
   private final long stoppedMillis;
 

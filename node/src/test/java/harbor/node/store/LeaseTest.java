@@ -55,7 +55,7 @@ class LeaseTest {
 
   @Test
   void anIdleHolderKeepsItLongerThanOneLeaseAndHandsItBackAtOnce() throws Exception {
-    Tenure first = take();
+    StoreLease first = take();
     Thread.sleep(5_000);
     assertThat(claim(KEYS)).isNull();
     assertThat(first.holds()).isTrue();
@@ -68,7 +68,7 @@ class LeaseTest {
   /** Nothing else stops it here: its connection is left open, and it is sure of its lease. */
   @Test
   void theFenceAloneStopsACommitUnderAnOldEpoch() {
-    Tenure old = take();
+    StoreLease old = take();
     old.store().putNote("late", "write");
     // Its keeper must go on believing, so the lease stays, and the fence is shown a later one.
     database.run(
@@ -114,7 +114,7 @@ class LeaseTest {
 
   @Test
   void aSuccessorSeesOnlyWhatWasCommitted() throws Exception {
-    Tenure old = take();
+    StoreLease old = take();
     old.store().putNote("shared", "confirmed");
     old.store().commit();
     old.store().putNote("shared", "never confirmed");
@@ -134,7 +134,7 @@ class LeaseTest {
 
   @Test
   void aSuccessorIsNotHeldUpByTheLocksOfAFrozenTransaction() throws Exception {
-    Tenure old = take();
+    StoreLease old = take();
     try (Connection frozen = database.connect();
         Statement statement = frozen.createStatement()) {
       statement.execute("SELECT set_config('application_name', holder, false) FROM lease");
@@ -164,7 +164,7 @@ class LeaseTest {
           CREATE TRIGGER slow BEFORE UPDATE ON lease EXECUTE FUNCTION dawdle()
           """);
 
-      Tenure next = standby.claim();
+      StoreLease next = standby.claim();
       for (; next == null; next = standby.claim()) Thread.sleep(50);
       opened.add(next);
       next.store().putNote("shared", "newer");
@@ -183,7 +183,7 @@ class LeaseTest {
 
   @Test
   void aHolderWhoseNodeIsStuckHandsTheLeaseOn() throws Exception {
-    Tenure stuck = take();
+    StoreLease stuck = take();
     stuck.keepOnlyWhile(() -> false);
 
     assertThat(stuck.lost().get()).contains("does not answer");
@@ -193,14 +193,14 @@ class LeaseTest {
   @Test
   void aStoreIsUnbrokenOnlyAfterAHolderThatHadSettledAndNoRestore() throws Exception {
     take().close();
-    Tenure second = take();
+    StoreLease second = take();
     assertThat(second.isUnbroken()).isFalse();
     second.settle();
     while (database.run("SELECT 1 FROM lease WHERE settled_in IS NOT NULL").isEmpty()) {
       Thread.sleep(50);
     }
     second.close();
-    try (Tenure third = take()) {
+    try (StoreLease third = take()) {
       assertThat(third.isUnbroken()).isTrue();
     }
 
@@ -214,7 +214,7 @@ class LeaseTest {
 
   @Test
   void aStandbyWithOtherKeysIsRefusedButAPasswordMayChangeWhileNobodyRuns() {
-    Tenure first = take();
+    StoreLease first = take();
     assertFails(Reason.IN_USE, () -> claim(new Keys("another device", "password")));
     assertFails(Reason.IN_USE, () -> claim(new Keys("device", "another password")));
 
@@ -287,15 +287,15 @@ class LeaseTest {
         .withMessageNotContaining("cret");
   }
 
-  private Tenure take() {
+  private StoreLease take() {
     return requireNonNull(claim(KEYS));
   }
 
-  private @Nullable Tenure claim(Keys keys) {
+  private @Nullable StoreLease claim(Keys keys) {
     Postgres server = new Postgres(database.url(), keys);
     opened.add(server);
-    Tenure tenure = server.claim();
-    if (tenure != null) opened.add(tenure);
-    return tenure;
+    StoreLease storeLease = server.claim();
+    if (storeLease != null) opened.add(storeLease);
+    return storeLease;
   }
 }

@@ -41,14 +41,14 @@ class LiveLogTest {
           public void publish(Path draft, Path unused) {}
         };
 
-    assertFails(reason, () -> WitnessedDatabase.inspect(overtaken, file));
+    assertFails(reason, () -> CommitMarkingDatabase.inspect(overtaken, file));
   }
 
   private static void confirm(Path file, int commit) {
-    Witness witness = new Witness(Sqlite.witnessOf(file));
+    CommitMarker commitMarker = new CommitMarker(Sqlite.witnessOf(file));
     try {
-      witness.write(commit);
-      witness.close();
+      commitMarker.write(commit);
+      commitMarker.close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

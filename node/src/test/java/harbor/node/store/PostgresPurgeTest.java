@@ -12,15 +12,15 @@ import org.junit.jupiter.api.AfterEach;
 class PostgresPurgeTest extends PurgeContract {
   private final ScratchPostgres database = new ScratchPostgres();
   private final Postgres postgres = new Postgres(database.url(), new Keys("a", "b"));
-  private @Nullable Tenure tenure;
+  private @Nullable StoreLease storeLease;
 
   @Override
   protected Store open() {
     handBack();
     database.run("ALTER SYSTEM SET wal_recycle = off");
     database.run("SELECT pg_reload_conf()");
-    tenure = requireNonNull(postgres.claim());
-    return tenure.store();
+    storeLease = requireNonNull(postgres.claim());
+    return storeLease.store();
   }
 
   /**
@@ -38,6 +38,6 @@ class PostgresPurgeTest extends PurgeContract {
 
   @AfterEach
   void handBack() {
-    if (tenure != null) tenure.close();
+    if (storeLease != null) storeLease.close();
   }
 }

@@ -27,13 +27,13 @@ import org.junit.jupiter.api.Test;
 class PostgresStoreTest extends StoreContract {
   private final ScratchPostgres database = new ScratchPostgres();
   private final Postgres postgres = new Postgres(database.url(), new Keys("a", "b"));
-  private @Nullable Tenure tenure;
+  private @Nullable StoreLease storeLease;
 
   @Override
   protected Store open() {
     handBack();
-    tenure = requireNonNull(postgres.claim());
-    return tenure.store();
+    storeLease = requireNonNull(postgres.claim());
+    return storeLease.store();
   }
 
   /** As on a full disk, no file can grow, while the pages of the notes still have room. */
@@ -150,6 +150,6 @@ class PostgresStoreTest extends StoreContract {
 
   @AfterEach
   void handBack() {
-    if (tenure != null) tenure.close();
+    if (storeLease != null) storeLease.close();
   }
 }

@@ -79,7 +79,7 @@ class SavedStoresTest {
     ScratchPostgres database = new ScratchPostgres();
     SavedFolder saved = SavedFolder.ofSchema(5);
     try (Postgres server = new Postgres(database.url(), KEYS)) {
-      try (Tenure unused = requireNonNull(server.claim())) {
+      try (StoreLease unused = requireNonNull(server.claim())) {
         load(saved.unpackInto(folder), saved.schema(), database);
       }
       // Longer than the lease, while the events are locked.
@@ -90,10 +90,10 @@ class SavedStoresTest {
           CREATE EVENT TRIGGER slow ON ddl_command_end WHEN TAG IN ('ALTER TABLE')
             EXECUTE FUNCTION dawdle()
           """);
-      Tenure tenure;
-      while ((tenure = server.claim()) == null) Thread.sleep(100);
-      assertThat(saved.audit(tenure.store())).isEqualTo(SavedFolder.GROUPS);
-      tenure.close();
+      StoreLease storeLease;
+      while ((storeLease = server.claim()) == null) Thread.sleep(100);
+      assertThat(saved.audit(storeLease.store())).isEqualTo(SavedFolder.GROUPS);
+      storeLease.close();
     }
   }
 
@@ -116,14 +116,14 @@ class SavedStoresTest {
     ScratchPostgres database = new ScratchPostgres();
     try (Postgres old = new Postgres(database.url(), KEYS);
         Postgres upgraded = new Postgres(database.url(), KEYS)) {
-      try (Tenure unused = requireNonNull(old.claim())) {
+      try (StoreLease unused = requireNonNull(old.claim())) {
         load(saved.unpackInto(folder), saved.schema(), database);
         assertThat(upgraded.claim()).isNull();
         assertThat(database.run("SELECT number FROM version")).isEqualTo("" + saved.schema());
       }
-      try (Tenure tenure = requireNonNull(upgraded.claim())) {
-        assertThat(saved.audit(tenure.store())).isEqualTo(SavedFolder.GROUPS);
-        Ledger.append(tenure.store());
+      try (StoreLease storeLease = requireNonNull(upgraded.claim())) {
+        assertThat(saved.audit(storeLease.store())).isEqualTo(SavedFolder.GROUPS);
+        Ledger.append(storeLease.store());
       }
     }
   }
@@ -140,11 +140,11 @@ class SavedStoresTest {
   class AnOldHistoryInPostgres extends OldHistoryContract {
     private final ScratchPostgres database = new ScratchPostgres();
     private final Postgres server = new Postgres(database.url(), KEYS);
-    private final List<Tenure> tenures = new ArrayList<>();
+    private final List<StoreLease> tenures = new ArrayList<>();
 
     @Override
     protected Store open(Path file) throws SQLException, InterruptedException {
-      try (Tenure unused = awaitLease()) {
+      try (StoreLease unused = awaitLease()) {
         load(file, 5, database);
       }
       tenures.add(awaitLease());
@@ -152,15 +152,15 @@ class SavedStoresTest {
     }
 
     /** On a busy machine the last holder may have left it to run out. */
-    private Tenure awaitLease() throws InterruptedException {
-      Tenure tenure;
-      while ((tenure = server.claim()) == null) Thread.sleep(100);
-      return tenure;
+    private StoreLease awaitLease() throws InterruptedException {
+      StoreLease storeLease;
+      while ((storeLease = server.claim()) == null) Thread.sleep(100);
+      return storeLease;
     }
 
     @AfterEach
     void disconnect() {
-      tenures.forEach(Tenure::close);
+      tenures.forEach(StoreLease::close);
       server.close();
     }
   }

@@ -3,9 +3,9 @@ package harbor.node.story;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Ending;
 import harbor.node.Replica;
 import harbor.node.Request;
+import harbor.node.StoreWiper;
 import harbor.node.carry.CarryingSpace;
 import harbor.node.link.bluetooth.Radio;
 import harbor.node.store.Delivery;
@@ -240,7 +240,7 @@ final class Peer implements Clock {
     long next;
     try {
       next = replica.advance();
-    } catch (Ending.StoreEmptied e) {
+    } catch (StoreWiper.StoreEmptied e) {
       restart();
       return;
     }

@@ -13,6 +13,6 @@ public final class Parcels {
   public static List<byte[]> contentsOf(List<Item.Share> shares) {
     NavigableMap<Integer, byte[]> byIndex = new TreeMap<>();
     for (Item.Share share : shares) byIndex.put(share.index(), share.bytes());
-    return Parcel.from(shares.get(0).size(), byIndex).contents();
+    return FecBlock.from(shares.get(0).size(), byIndex).contents();
   }
 }

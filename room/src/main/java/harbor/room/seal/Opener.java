@@ -37,14 +37,14 @@ public final class Opener {
 
   private final History history;
   private final Shares shares;
-  private final Grants grants;
+  private final KeyGrants keyGrants;
   private final Map<EventId, Map<Use, Key>> keysByRoom = new HashMap<>();
   private int keyCount;
 
-  Opener(History history, Shares shares, Grants grants) {
+  Opener(History history, Shares shares, KeyGrants keyGrants) {
     this.history = history;
     this.shares = shares;
-    this.grants = grants;
+    this.keyGrants = keyGrants;
   }
 
   /** A share or a join may be what a device was waiting for. */
@@ -133,6 +133,6 @@ public final class Opener {
     for (Shares.Found grant :
         shares.grantsTo(reader, room.id(), parts.get(0).share().header().epoch()))
       listing.add(grant.placed());
-    return new Given(listing, grants.isOwed(reader, room, parts));
+    return new Given(listing, keyGrants.isOwed(reader, room, parts));
   }
 }

@@ -11,7 +11,7 @@ import harbor.room.graph.Placed;
 public final class Sealing implements KeyTracker {
   public final Sealer sealer;
   public final Opener opener;
-  public final Grants grants;
+  public final KeyGrants keyGrants;
 
   private final History history;
   private final Shares shares;
@@ -20,8 +20,8 @@ public final class Sealing implements KeyTracker {
     this.history = history;
     shares = new Shares(history);
     sealer = new Sealer(history, store, shares);
-    grants = new Grants(history, store, shares);
-    opener = new Opener(history, shares, grants);
+    keyGrants = new KeyGrants(history, store, shares);
+    opener = new Opener(history, shares, keyGrants);
   }
 
   public static Sealing of(History history) {
@@ -34,7 +34,7 @@ public final class Sealing implements KeyTracker {
     if (isShare) shares.placed(placed);
     if (!isShare && !placed.kind().isState()) return;
     opener.reconsider(placed.room());
-    grants.reconsider(placed.room());
+    keyGrants.reconsider(placed.room());
   }
 
   @Override

@@ -130,9 +130,10 @@ final class Hall {
 
   /** Returns how many it signed. */
   int grant(Device granter) throws Refused {
-    Grants grants = Sealing.of(history).grants;
-    List<Grants.Due> due = grants.dueFrom(granter.id(), room());
-    for (Grants.Due each : due) sign(granter, requireNonNull(grants.actionFor(granter, each)));
+    KeyGrants keyGrants = Sealing.of(history).keyGrants;
+    List<KeyGrants.Due> due = keyGrants.dueFrom(granter.id(), room());
+    for (KeyGrants.Due each : due)
+      sign(granter, requireNonNull(keyGrants.actionFor(granter, each)));
     return due.size();
   }
 

@@ -257,10 +257,10 @@ class SealingTest {
         new KeyShare.Header(old.header().epoch(), old.header().audience(), List.of(eve.user()));
     hall.sign(eve, new KeyShare(header, old.wraps()).asAction(hall.roomId, hall.roomId));
 
-    Grants grants = Sealing.of(hall.history).grants;
-    assertThat(grants.dueFrom(ana.id(), hall.room()))
+    KeyGrants keyGrants = Sealing.of(hall.history).keyGrants;
+    assertThat(keyGrants.dueFrom(ana.id(), hall.room()))
         .isNotEmpty()
-        .allMatch(due -> grants.actionFor(ana, due) == null);
+        .allMatch(due -> keyGrants.actionFor(ana, due) == null);
     assertThat(hall.read(eve, secret)).isEqualTo("NO_KEY");
   }
 
@@ -377,8 +377,8 @@ class SealingTest {
     hall.history = new History(ana.venue(), counted, Notary.PLAIN, new History.Observer() {});
 
     assertThat(hall.read(ben, post)).isEqualTo("first");
-    assertThat(Sealing.of(hall.history).grants.dueFrom(ben.id(), hall.room()))
-        .hasSizeBetween(1, Grants.FAVOURS_MAX);
+    assertThat(Sealing.of(hall.history).keyGrants.dueFrom(ben.id(), hall.room()))
+        .hasSizeBetween(1, KeyGrants.FAVOURS_MAX);
 
     assertThat(calls[0]).isLessThan(2 * flood);
   }

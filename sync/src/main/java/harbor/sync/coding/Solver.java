@@ -1,6 +1,6 @@
 package harbor.sync.coding;
 
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -14,7 +14,7 @@ final class Solver<K extends Comparable<K>> {
   private static final int EQUATIONS_MAX = 768;
   private static final int UNKNOWNS_MAX = 128;
 
-  private final Map<K, Equation<K>> byPivot = new Latest<>(EQUATIONS_MAX);
+  private final Map<K, Equation<K>> byPivot = new BoundedMap<>(EQUATIONS_MAX);
 
   void add(Equation<K> equation) {
     for (K unknown : new ArrayList<>(equation.factors.keySet())) {

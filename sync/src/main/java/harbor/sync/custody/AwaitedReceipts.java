@@ -4,7 +4,7 @@ import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.SignedIds;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
@@ -59,8 +59,8 @@ public final class AwaitedReceipts {
     }
   }
 
-  private final Local local;
-  private final Supplier<List<Porter.Way>> ways;
+  private final SyncContext context;
+  private final Supplier<List<CargoForwarder.Way>> ways;
   private final BooleanSupplier mayReachServer;
   private final Timers.Alarm round;
   private final Timers.Alarm passOn;
@@ -75,13 +75,15 @@ public final class AwaitedReceipts {
   private int asked;
 
   public AwaitedReceipts(
-      Local local, Supplier<List<Porter.Way>> ways, BooleanSupplier mayReachServer) {
-    this.local = local;
-    this.freeAt = local.timers.now();
+      SyncContext context,
+      Supplier<List<CargoForwarder.Way>> ways,
+      BooleanSupplier mayReachServer) {
+    this.context = context;
+    this.freeAt = context.timers.now();
     this.ways = ways;
     this.mayReachServer = mayReachServer;
-    this.round = local.timers.alarm(this::runRound);
-    this.passOn = local.timers.alarm(() -> ask(waysUp()));
+    this.round = context.timers.alarm(this::runRound);
+    this.passOn = context.timers.alarm(() -> ask(waysUp()));
   }
 
   /**
@@ -89,7 +91,7 @@ public final class AwaitedReceipts {
    * @param isOverdue none is on its way
    */
   public void add(EventId id, boolean needsHome, boolean isOverdue) {
-    long now = local.timers.now();
+    long now = context.timers.now();
     Wait wait = new Wait(id.hint(), now, isOverdue ? now : now + PATIENCE_MILLIS);
     waits.computeIfAbsent(id, same -> wait).needsHome |= needsHome;
     round.within(ROUND_MILLIS);
@@ -127,7 +129,7 @@ public final class AwaitedReceipts {
       receipted.add(new Receipted(id, byHome));
       if (wait.needsHome && !byHome) continue;
       waits.remove(id);
-      Placed placed = local.holdings.placed(id);
+      Placed placed = context.holdings.placed(id);
       if (placed != null) open.addAll(ReceiptRouter.coveredBy(placed));
     }
   }
@@ -158,14 +160,14 @@ public final class AwaitedReceipts {
   private void runRound() {
     if (waits.isEmpty()) return;
     round.after(ROUND_MILLIS);
-    List<Porter.Way> up = waysUp();
+    List<CargoForwarder.Way> up = waysUp();
     boolean isBesideServer = up.stream().anyMatch(AwaitedReceipts::endsAtServer);
     if (up.isEmpty()
         || !(isBesideServer
             || up.stream().anyMatch(AwaitedReceipts::endsOnline)
             || hasHeardReceipt
             || mayReachServer.getAsBoolean())) return;
-    long now = local.timers.now();
+    long now = context.timers.now();
     waits.entrySet().removeIf(each -> each.getValue().dueAt <= now && isMoot(each.getKey()));
     List<Wait> due = new ArrayList<>(waits.values());
     due.removeIf(wait -> wait.dueAt > now);
@@ -190,17 +192,17 @@ public final class AwaitedReceipts {
   }
 
   private boolean isMoot(EventId id) {
-    return !local.held.hasHint(id.hint()) || local.holdings.isVoid(id);
+    return !context.held.hasHint(id.hint()) || context.holdings.isVoid(id);
   }
 
-  private void ask(List<Porter.Way> up) {
+  private void ask(List<CargoForwarder.Way> up) {
     for (boolean needsHome : new boolean[] {true, false}) {
       List<Integer> hints = new ArrayList<>(unasked.keySet());
       hints.removeIf(hint -> unasked.getOrDefault(hint, false) != needsHome);
       int count = Math.min(hints.size(), hintsMax(up));
       for (int at = 0; at < count; at += Item.Offer.HINTS_MAX) {
         List<Integer> some = hints.subList(at, Math.min(count, at + Item.Offer.HINTS_MAX));
-        for (Porter.Way way : up)
+        for (CargoForwarder.Way way : up)
           if (ReceiptRouter.hasRoom(way.lane()))
             way.lane()
                 .send(Priority.RECONCILIATION, new Item.Awaited(way.address(), needsHome, some));
@@ -210,25 +212,25 @@ public final class AwaitedReceipts {
     asked++;
   }
 
-  private List<Porter.Way> waysUp() {
-    List<Porter.Way> up = ways.get();
+  private List<CargoForwarder.Way> waysUp() {
+    List<CargoForwarder.Way> up = ways.get();
     up.removeIf(way -> !way.lane().hasCompany());
     if (up.stream().anyMatch(way -> way.lane().isStream()))
       up.removeIf(way -> !way.lane().isStream());
-    else if (local.isServer) return withOneMorePeer(up);
-    else if (up.stream().anyMatch(Porter.Way::leadsUp)) up.removeIf(way -> !way.leadsUp());
+    else if (context.isServer) return withOneMorePeer(up);
+    else if (up.stream().anyMatch(CargoForwarder.Way::leadsUp)) up.removeIf(way -> !way.leadsUp());
     else if (up.stream().anyMatch(AwaitedReceipts::endsAtServer))
       up.removeIf(way -> !endsAtServer(way));
-    else if (!up.isEmpty()) return List.of(up.get(local.random.nextInt(up.size())));
+    else if (!up.isEmpty()) return List.of(up.get(context.random.nextInt(up.size())));
     // A backlog needs the line more, and the events may well be in it.
-    if (up.stream().noneMatch(way -> way.lane().isBusy())) freeAt = local.timers.now();
-    else if (local.timers.since(freeAt) < GAP_MAX_MILLIS) up.clear();
+    if (up.stream().noneMatch(way -> way.lane().isBusy())) freeAt = context.timers.now();
+    else if (context.timers.since(freeAt) < GAP_MAX_MILLIS) up.clear();
     return up;
   }
 
   /** Any peer of a gateway that is offline may be the one that is not, so each is asked in turn. */
-  private List<Porter.Way> withOneMorePeer(List<Porter.Way> all) {
-    List<Porter.Way> up = new ArrayList<>(all);
+  private List<CargoForwarder.Way> withOneMorePeer(List<CargoForwarder.Way> all) {
+    List<CargoForwarder.Way> up = new ArrayList<>(all);
     up.removeIf(way -> !way.leadsUp() && !endsAtServer(way));
     all.removeAll(up);
     if (!all.isEmpty()) up.add(all.get(Math.floorMod(asked, all.size())));
@@ -237,20 +239,20 @@ public final class AwaitedReceipts {
 
   /** Among so few a hub has no others to ask, and a leaf may have brought word. */
   public static boolean isMeeting(Lane lane) {
-    return lane.isBroadcast() && lane.crowd.size() <= MEETING_MAX;
+    return lane.isBroadcast() && lane.neighbourTable.size() <= MEETING_MAX;
   }
 
-  private static boolean endsAtServer(Porter.Way way) {
-    Neighbour last = way.lane().crowd.lastHeard();
+  private static boolean endsAtServer(CargoForwarder.Way way) {
+    Neighbour last = way.lane().neighbourTable.lastHeard();
     return way.lane().isStream() || (last != null && last.saysServer());
   }
 
-  private static boolean endsOnline(Porter.Way way) {
-    Neighbour last = way.lane().crowd.lastHeard();
+  private static boolean endsOnline(CargoForwarder.Way way) {
+    Neighbour last = way.lane().neighbourTable.lastHeard();
     return last != null && last.saysOnline();
   }
 
-  private static int hintsMax(List<Porter.Way> up) {
+  private static int hintsMax(List<CargoForwarder.Way> up) {
     boolean onStreams = !up.isEmpty() && up.get(0).lane().isStream();
     return Item.Offer.HINTS_MAX * (onStreams ? QUESTIONS_ON_STREAMS_MAX : QUESTIONS_ON_AIR_MAX);
   }

@@ -8,12 +8,12 @@ import harbor.room.graph.Placed;
 import harbor.sync.fetch.Fetcher;
 import harbor.sync.frame.Item;
 import harbor.sync.held.HeldSet;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
-import harbor.sync.reconcile.Appetites;
-import harbor.sync.time.Latest;
+import harbor.sync.reconcile.ReconciliationPolicy;
+import harbor.sync.time.BoundedMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -36,35 +36,35 @@ public final class Custodian {
   /** In a crowd, the claimant has by then tried others who may have the past already. */
   private static final long CROWD_PATIENCE_MILLIS = 20_000;
 
-  private final Local local;
-  private final Seals seals;
-  private final Map<Integer, Integer> answers = new Latest<>(64);
-  private final Map<Integer, Neighbour> pending = new Latest<>(PENDING_MAX);
+  private final SyncContext context;
+  private final PairwiseMac pairwiseMac;
+  private final Map<Integer, Integer> answers = new BoundedMap<>(64);
+  private final Map<Integer, Neighbour> pending = new BoundedMap<>(PENDING_MAX);
 
   /** What is being fetched so that a claim can be answered, and from whom. */
-  private final Map<Integer, Neighbour> sought = new Latest<>(PENDING_MAX);
+  private final Map<Integer, Neighbour> sought = new BoundedMap<>(PENDING_MAX);
 
   private final AwaitedReceipts awaited;
   private final Fetcher fetcher;
-  private final Appetites appetites;
-  private final Appetites.Air air;
-  private final Map<Integer, Long> pressedAt = new Latest<>(64);
+  private final ReconciliationPolicy reconciliationPolicy;
+  private final ReconciliationPolicy.Air air;
+  private final Map<Integer, Long> pressedAt = new BoundedMap<>(64);
 
   private final Set<EventId> unpledged = new LinkedHashSet<>();
   private Predicate<EventId> isPledged = id -> true;
 
   public Custodian(
-      Local local,
+      SyncContext context,
       Fetcher fetcher,
-      Appetites appetites,
-      Appetites.Air air,
+      ReconciliationPolicy reconciliationPolicy,
+      ReconciliationPolicy.Air air,
       AwaitedReceipts awaited) {
     this.awaited = awaited;
     this.fetcher = fetcher;
-    this.appetites = appetites;
+    this.reconciliationPolicy = reconciliationPolicy;
     this.air = air;
-    this.local = local;
-    this.seals = new Seals(local.device);
+    this.context = context;
+    this.pairwiseMac = new PairwiseMac(context.device);
   }
 
   /** It is asked just before a receipt is given, and may make the pledge then. */
@@ -89,8 +89,8 @@ public final class Custodian {
   public void claimed(int hint, Neighbour claimant) {
     pending.put(hint, claimant);
     // Only the claimant can tell which of two events with one hint it means.
-    for (Event event : local.withHint(hint)) {
-      if (local.holdings.holdsWithItsPast(event.id())) answer(claimant, event.id());
+    for (Event event : context.withHint(hint)) {
+      if (context.holdings.holdsWithItsPast(event.id())) answer(claimant, event.id());
     }
   }
 
@@ -99,13 +99,13 @@ public final class Custodian {
    * not in its room fetches that past for no other reason.
    */
   public void pressed(int hint, Neighbour claimant) {
-    for (Event event : local.withHint(hint)) local.held.raise(event, HeldSet.Stage.CARGO);
+    for (Event event : context.withHint(hint)) context.held.raise(event, HeldSet.Stage.CARGO);
     claimed(hint, claimant);
-    if (!pending.containsKey(hint) || !appetites.isPartial()) return;
+    if (!pending.containsKey(hint) || !reconciliationPolicy.isPartial()) return;
     Lane lane = claimant.lane;
     if (lane.isBroadcast() && !air.servesAllAtOnce(lane)) return;
     long pressedMillis =
-        local.timers.since(pressedAt.computeIfAbsent(hint, each -> local.timers.now()));
+        context.timers.since(pressedAt.computeIfAbsent(hint, each -> context.timers.now()));
     if (air.copies(lane) < CROWD_FROM || pressedMillis >= CROWD_PATIENCE_MILLIS)
       seekPast(hint, claimant);
   }
@@ -121,13 +121,13 @@ public final class Custodian {
         !open.isEmpty() && seen.size() < STEPS_MAX; ) {
       int hint = open.remove();
       if (!seen.add(hint)) continue;
-      if (!local.held.hasHint(hint)) {
+      if (!context.held.hasHint(hint)) {
         sought.put(hint, claimant);
         if (hint != first) fetcher.wantIfReal(hint, claimant, true, 0);
       }
-      for (Event event : local.withHint(hint)) {
-        if (local.holdings.holdsWithItsPast(event.id())) continue;
-        open.addAll(local.holdings.missingNeeds(event));
+      for (Event event : context.withHint(hint)) {
+        if (context.holdings.holdsWithItsPast(event.id())) continue;
+        open.addAll(context.holdings.missingNeeds(event));
         for (EventId need : event.needs()) open.add(need.hint());
         if (event instanceof RoomEvent linked) linked.previousHint().ifPresent(open::add);
       }
@@ -136,30 +136,30 @@ public final class Custodian {
 
   public void placed(EventId id) {
     Neighbour claimant = pending.get(id.hint());
-    if (claimant != null && local.holdings.holdsWithItsPast(id)) answer(claimant, id);
+    if (claimant != null && context.holdings.holdsWithItsPast(id)) answer(claimant, id);
   }
 
   /** However it came. Near a server, the earlier events of its chain are left to be asked for. */
   private void carry(EventId id) {
     if (awaited.size() < AWAITED_MAX) awaited.add(id, false, false);
-    Placed placed = local.holdings.placed(id);
+    Placed placed = context.holdings.placed(id);
     for (int left = air.reachesNetwork() ? 1 : STEPS_MAX; placed != null && left > 0; left--) {
-      if (!local.held.takeAsCargo(placed.event()) && !placed.id().equals(id)) return;
-      placed = placed.previous() == null ? null : local.holdings.placed(placed.previous());
+      if (!context.held.takeAsCargo(placed.event()) && !placed.id().equals(id)) return;
+      placed = placed.previous() == null ? null : context.holdings.placed(placed.previous());
     }
   }
 
   private void answer(Neighbour claimant, EventId id) {
-    if (local.canStore() && !isPledged.test(id)) {
+    if (context.canStore() && !isPledged.test(id)) {
       unpledged.add(id);
       return;
     }
     pending.remove(id.hint());
-    if (!local.canStore()) return;
-    if (!local.isServer) carry(id);
-    if (local.holdings.enrolments(claimant.device).isEmpty()) claimant.askWhoItIs();
-    for (Enrolment enrolment : local.trustedEnrolments(claimant.device)) {
-      Item receipt = new Item.Receipt(id.hint(), seals.issue(enrolment, id));
+    if (!context.canStore()) return;
+    if (!context.isServer) carry(id);
+    if (context.holdings.enrolments(claimant.device).isEmpty()) claimant.askWhoItIs();
+    for (Enrolment enrolment : context.trustedEnrolments(claimant.device)) {
+      Item receipt = new Item.Receipt(id.hint(), pairwiseMac.issue(enrolment, id));
       // A claim that is repeated has lost a receipt already, and two in one frame are lost
       // together.
       boolean repeated = answers.merge(id.hint(), 1, Integer::sum) > 2;

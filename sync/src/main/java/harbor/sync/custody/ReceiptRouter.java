@@ -10,12 +10,12 @@ import harbor.sync.fetch.Fetcher;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.SignedIds;
 import harbor.sync.held.LatestHints;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -77,7 +77,7 @@ public final class ReceiptRouter {
     }
   }
 
-  private final Local local;
+  private final SyncContext context;
   private final Fetcher fetcher;
   private final AwaitedReceipts awaited;
   private final BooleanSupplier hasStream;
@@ -88,20 +88,20 @@ public final class ReceiptRouter {
   private final LatestHints<Route> routes;
 
   /** Those whose signer's enrolment has been asked for. */
-  private final Map<SignedIds, Neighbour> unchecked = new Latest<>(UNCHECKED_MAX);
+  private final Map<SignedIds, Neighbour> unchecked = new BoundedMap<>(UNCHECKED_MAX);
 
   public ReceiptRouter(
-      Local local, Fetcher fetcher, AwaitedReceipts awaited, BooleanSupplier hasStream) {
+      SyncContext context, Fetcher fetcher, AwaitedReceipts awaited, BooleanSupplier hasStream) {
     this.fetcher = fetcher;
-    this.local = local;
+    this.context = context;
     this.hasStream = hasStream;
     this.awaited = awaited;
-    this.signer = new ReceiptSigner(local);
-    this.deferred = new DeferredReceipts(local.timers);
-    this.isHome = local.device.enrolment().badge().role() == Role.HOME;
-    this.routes = new LatestHints<>(local.isServer ? SERVER_ROUTES_MAX : PHONE_ROUTES_MAX);
+    this.signer = new ReceiptSigner(context);
+    this.deferred = new DeferredReceipts(context.timers);
+    this.isHome = context.device.enrolment().badge().role() == Role.HOME;
+    this.routes = new LatestHints<>(context.isServer ? SERVER_ROUTES_MAX : PHONE_ROUTES_MAX);
     this.tidy =
-        local.timers.alarm(
+        context.timers.alarm(
             () -> {
               unchecked.clear();
               routes.forEach(Route::forgetClosedLanes);
@@ -127,22 +127,23 @@ public final class ReceiptRouter {
     if (from.lane.isStream()) return false;
     // A gateway that is offline reaches home through any neighbour that is not.
     if (from.saysServer()) return hasStream.getAsBoolean();
-    return local.isServer || from.lane.isSpeaker() || from.lane.isToChild();
+    return context.isServer || from.lane.isSpeaker() || from.lane.isToChild();
   }
 
   private boolean hasRole(Neighbour neighbour, Role role) {
-    return local.holdings.enrolments(neighbour.device).stream()
+    return context.holdings.enrolments(neighbour.device).stream()
         .anyMatch(each -> each.badge().role() == role);
   }
 
   public void placed(Placed placed) {
     Route route = isHome ? routes.get(placed.id().hint()) : null;
     Lane lane = route == null ? null : route.asker != null ? route.asker : route.source;
-    if (lane != null && local.holdings.holdsWithItsPast(placed.id())) signer.signSoon(placed, lane);
+    if (lane != null && context.holdings.holdsWithItsPast(placed.id()))
+      signer.signSoon(placed, lane);
   }
 
   public void heard(SignedIds ids, Neighbour from) {
-    if (isHome || ids.signer().equals(local.self())) return;
+    if (isHome || ids.signer().equals(context.self())) return;
     boolean isOfUse = false;
     for (int hint : ids.hints()) {
       Route route = routes.get(hint);
@@ -150,21 +151,21 @@ public final class ReceiptRouter {
         take(route.receipt, from.lane);
         return;
       }
-      isOfUse |= route != null || awaited.has(hint) || local.held.hasHint(hint);
+      isOfUse |= route != null || awaited.has(hint) || context.held.hasHint(hint);
     }
     Checked receipt = isOfUse ? check(ids, from) : null;
     if (receipt != null) take(receipt, from.lane);
   }
 
   private @Nullable Checked check(SignedIds ids, Neighbour from) {
-    if (local.holdings.enrolments(ids.signer()).isEmpty()) {
+    if (context.holdings.enrolments(ids.signer()).isEmpty()) {
       unchecked.put(ids, from);
       from.askWhoIs(ids.signer());
     }
-    for (Enrolment enrolment : local.trustedEnrolments(ids.signer())) {
+    for (Enrolment enrolment : context.trustedEnrolments(ids.signer())) {
       Role role = enrolment.badge().role();
       if ((role == Role.HOME || role == Role.GATEWAY)
-          && ids.isSignedBy(enrolment, local.device.venue()))
+          && ids.isSignedBy(enrolment, context.device.venue()))
         return new Checked(ids, role == Role.HOME);
     }
     return null;
@@ -173,7 +174,7 @@ public final class ReceiptRouter {
   private void take(Checked receipt, Lane from) {
     Set<Lane> onwards = new LinkedHashSet<>();
     for (int hint : receipt.ids.hints()) {
-      Route route = local.held.hasHint(hint) ? routeOf(hint) : routes.get(hint);
+      Route route = context.held.hasHint(hint) ? routeOf(hint) : routes.get(hint);
       if (route == null) continue;
       if (receipt.byHome || route.receipt == null || !route.receipt.byHome) route.receipt = receipt;
       if (route.asker != null && (receipt.byHome || !route.askerNeedsHome)) {
@@ -188,7 +189,7 @@ public final class ReceiptRouter {
     }
     for (Lane lane : onwards) if (!deferred.takes(receipt.ids, lane)) air(receipt, lane);
     awaited.take(receipt.ids, receipt.byHome);
-    if (!local.isServer) local.held.deliver(receipt.ids.hints());
+    if (!context.isServer) context.held.deliver(receipt.ids.hints());
   }
 
   public void heard(Item.Awaited question, Neighbour from) {
@@ -196,12 +197,14 @@ public final class ReceiptRouter {
       Route route = routeOf(hint);
       // No server has it, and a false word of delivery may have ended its carrier's offers.
       boolean isStuck = !question.needsHome() && from.isApart() && ++route.unanswered >= STUCK_FROM;
-      if (isStuck && local.canStore() && !local.held.hasHint(hint) && !local.spurned.contains(hint))
-        fetcher.wantIfReal(hint, from, true, 0);
+      if (isStuck
+          && context.canStore()
+          && !context.held.hasHint(hint)
+          && !context.refusedIds.contains(hint)) fetcher.wantIfReal(hint, from, true, 0);
       route.asker = from.lane;
       route.askerNeedsHome = question.needsHome();
-      if (isHome || local.timers.since(route.passedOnAt) < PASS_ON_GAP_MILLIS) continue;
-      route.passedOnAt = local.timers.now();
+      if (isHome || context.timers.since(route.passedOnAt) < PASS_ON_GAP_MILLIS) continue;
+      route.passedOnAt = context.timers.now();
       awaited.askForAnother(hint, question.needsHome());
     }
   }
@@ -222,15 +225,15 @@ public final class ReceiptRouter {
         if (!isRepeat) continue;
       }
       int before = held.size();
-      if (isHome || (local.isServer && !needsHome))
-        for (Event event : local.withHint(hint))
-          if (local.holdings.holdsWithItsPast(event.id())) held.add(event.id());
+      if (isHome || (context.isServer && !needsHome))
+        for (Event event : context.withHint(hint))
+          if (context.holdings.holdsWithItsPast(event.id())) held.add(event.id());
       if (held.size() == before) open.add(hint);
     }
     Lane lane = asker.lane;
     for (Checked receipt : cached) {
       boolean hasCrossed =
-          receipt.airedOn == lane && local.timers.since(receipt.airedAt) < lane.roundTripMillis();
+          receipt.airedOn == lane && context.timers.since(receipt.airedAt) < lane.roundTripMillis();
       if (!hasCrossed && lane.budget.affordsNames(receipt.ids.toBytes().length)) air(receipt, lane);
     }
     if (!held.isEmpty()
@@ -241,7 +244,7 @@ public final class ReceiptRouter {
 
   private void air(Checked receipt, Lane lane) {
     receipt.airedOn = lane;
-    receipt.airedAt = local.timers.now();
+    receipt.airedAt = context.timers.now();
     if (hasRoom(lane)) send(receipt.ids, lane);
   }
 

@@ -3,7 +3,7 @@ package harbor.sync.custody;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
 import harbor.sync.frame.SignedIds;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ final class ReceiptSigner {
   private final class Batch {
     final Lane lane;
     final Set<EventId> tips = new LinkedHashSet<>();
-    final Timers.Alarm due = local.timers.alarm(this::flush);
+    final Timers.Alarm due = context.timers.alarm(this::flush);
     long paidUntil = Timers.LONG_AGO;
 
     Batch(Lane lane) {
@@ -36,20 +36,20 @@ final class ReceiptSigner {
     }
 
     void flush() {
-      long early = paidUntil - (BURST - 1) * GAP_MILLIS - local.timers.now();
+      long early = paidUntil - (BURST - 1) * GAP_MILLIS - context.timers.now();
       int odd = tips.size() % SignedIds.COUNT_MAX;
       if (odd > 0 && early > 0) due.after(early);
-      else if (odd > 0) paidUntil = Math.max(paidUntil, local.timers.now()) + GAP_MILLIS;
+      else if (odd > 0) paidUntil = Math.max(paidUntil, context.timers.now()) + GAP_MILLIS;
       sign(new ArrayList<>(tips).subList(0, tips.size() - (early > 0 ? odd : 0)), lane);
     }
   }
 
-  private final Local local;
+  private final SyncContext context;
   private final Map<Lane, Batch> batches = new HashMap<>();
   private int pruneFrom;
 
-  ReceiptSigner(Local local) {
-    this.local = local;
+  ReceiptSigner(SyncContext context) {
+    this.context = context;
   }
 
   void signSoon(Placed placed, Lane lane) {
@@ -68,7 +68,7 @@ final class ReceiptSigner {
     if (batch != null) ids.forEach(batch.tips::remove);
     for (int at = 0; at < ids.size() && ReceiptRouter.hasRoom(lane); at += SignedIds.COUNT_MAX) {
       List<EventId> some = ids.subList(at, Math.min(ids.size(), at + SignedIds.COUNT_MAX));
-      ReceiptRouter.send(new SignedIds(local.device, some), lane);
+      ReceiptRouter.send(new SignedIds(context.device, some), lane);
     }
   }
 }

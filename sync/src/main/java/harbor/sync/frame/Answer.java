@@ -31,7 +31,7 @@ public record Answer(
     List<Integer> lacks,
     long from,
     @Nullable PageEnd end,
-    List<Finding> findings,
+    List<SearchHit> findings,
     List<DeviceId> helpers) {
   public static final int HINTS_MAX = 4_096;
   public static final int HELPERS_MAX = 7;
@@ -69,9 +69,9 @@ public record Answer(
   /**
    * @param whole a server has searched
    */
-  public static Answer of(List<Finding> findings, boolean whole) {
+  public static Answer of(List<SearchHit> findings, boolean whole) {
     List<Integer> names = new ArrayList<>();
-    for (Finding each : findings) names.addAll(each.hints());
+    for (SearchHit each : findings) names.addAll(each.hints());
     return new Answer(
         Form.FINDINGS, whole, 0, List.of(), names, List.of(), 0, null, findings, List.of());
   }
@@ -94,17 +94,17 @@ public record Answer(
     int count = in.varint();
     Answer answer =
         form == Form.FINDINGS
-            ? of(in.list(Finding.PER_ANSWER_MAX, Finding::read), whole)
+            ? of(in.list(SearchHit.PER_ANSWER_MAX, SearchHit::read), whole)
             : isBare(form)
                 ? bare(form, whole, count)
                 : new Answer(
                     form,
                     whole,
                     count,
-                    Fields.hints(in),
-                    Fields.hints(in),
-                    Fields.hints(in),
-                    form == Form.LISTING ? Fields.range(0, in).from() : 0,
+                    FieldCodec.hints(in),
+                    FieldCodec.hints(in),
+                    FieldCodec.hints(in),
+                    form == Form.LISTING ? FieldCodec.range(0, in).from() : 0,
                     form == Form.PAGE ? PageEnd.read(in) : null,
                     List.of(),
                     form == Form.LISTING ? in.list(HELPERS_MAX, DeviceId::read) : List.of());
@@ -115,9 +115,9 @@ public record Answer(
   public byte[] encode() {
     WireWriter out = new WireWriter().u8(form.ordinal()).bool(whole).varint(count);
     if (isBare(form)) return out.toBytes();
-    if (form == Form.FINDINGS) return out.list(findings, Finding::write).toBytes();
-    for (List<Integer> hints : List.of(needs, names, lacks)) Fields.hints(hints, out);
-    if (form == Form.LISTING) Fields.range(0, new Range(from, Long.MAX_VALUE), out);
+    if (form == Form.FINDINGS) return out.list(findings, SearchHit::write).toBytes();
+    for (List<Integer> hints : List.of(needs, names, lacks)) FieldCodec.hints(hints, out);
+    if (form == Form.LISTING) FieldCodec.range(0, new Range(from, Long.MAX_VALUE), out);
     if (end != null) end.write(out);
     if (form == Form.LISTING) out.list(helpers, DeviceId::write);
     return out.toBytes();

@@ -39,38 +39,39 @@ final class CargoCodec {
     WireWriter out = new WireWriter();
     if (item instanceof Item.Manifest manifest) {
       head(manifest.to(), (manifest.cutOff() ? CUT_OFF : 0) | (manifest.reply() ? REPLY : 0), out);
-      Fields.range(0, manifest.range(), out);
-      Fields.hints(manifest.sums(), out);
+      FieldCodec.range(0, manifest.range(), out);
+      FieldCodec.hints(manifest.sums(), out);
       return new Item.Extension(MANIFEST, out.toBytes());
     }
     if (item instanceof Item.Offer offer) {
       head(offer.to(), offer.cutOff() ? CUT_OFF : 0, out);
-      Fields.hints(offer.hints(), out);
+      FieldCodec.hints(offer.hints(), out);
       return new Item.Extension(OFFER, out.toBytes());
     }
     if (item instanceof Item.Awaited awaited) {
       head(awaited.to(), awaited.needsHome() ? NEEDS_HOME : 0, out);
-      Fields.hints(awaited.hints(), out);
+      FieldCodec.hints(awaited.hints(), out);
       return new Item.Extension(AWAITED, out.toBytes());
     }
-    Fields.hints(((Item.Delivered) item).hints(), out);
+    FieldCodec.hints(((Item.Delivered) item).hints(), out);
     return new Item.Extension(DELIVERED, out.toBytes());
   }
 
   private static Item read(int kind, WireReader in) {
-    if (kind == DELIVERED) return new Item.Delivered(Fields.hints(in));
+    if (kind == DELIVERED) return new Item.Delivered(FieldCodec.hints(in));
     if (kind == SERVER_RECEIPT) return new Item.ServerReceipt(new SignedIds(in));
     int flags = in.u8();
     int known =
         NAMES_DEVICE | (kind == AWAITED ? NEEDS_HOME : CUT_OFF) | (kind == MANIFEST ? REPLY : 0);
     Malformed.unless((flags & ~known) == 0, Flaw.BAD_SHAPE);
     DeviceId to = (flags & NAMES_DEVICE) != 0 ? DeviceId.read(in) : null;
-    if (kind == AWAITED) return new Item.Awaited(to, (flags & NEEDS_HOME) != 0, Fields.hints(in));
+    if (kind == AWAITED)
+      return new Item.Awaited(to, (flags & NEEDS_HOME) != 0, FieldCodec.hints(in));
     boolean cutOff = (flags & CUT_OFF) != 0;
     return kind == OFFER
-        ? new Item.Offer(to, cutOff, Fields.hints(in))
+        ? new Item.Offer(to, cutOff, FieldCodec.hints(in))
         : new Item.Manifest(
-            to, cutOff, (flags & REPLY) != 0, Fields.range(0, in), Fields.hints(in));
+            to, cutOff, (flags & REPLY) != 0, FieldCodec.range(0, in), FieldCodec.hints(in));
   }
 
   private static void head(@Nullable DeviceId to, int flags, WireWriter out) {

@@ -3,7 +3,7 @@ package harbor.sync.frame;
 import harbor.room.wire.Sha256;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,7 +41,7 @@ public final class Fragments {
   /** The fragments of a frame are sent together, so few frames can come between them. */
   private static final int INCOMPLETE_MAX = 64;
 
-  private final Map<Integer, byte[][]> incompleteByHash = new Latest<>(INCOMPLETE_MAX);
+  private final Map<Integer, byte[][]> incompleteByHash = new BoundedMap<>(INCOMPLETE_MAX);
 
   /** The largest frame to build for a link: its MTU, or else what fills the fewest fragments. */
   public static int frameBytesMax(int mtu, boolean isStream) {

@@ -519,7 +519,7 @@ public sealed interface Item {
     public static final int UNREACHABLE = 15;
 
     public static int rootOf(DeviceId device) {
-      return (int) Scramble.of(device) & 0xffffff;
+      return (int) SplitMix.of(device) & 0xffffff;
     }
   }
 

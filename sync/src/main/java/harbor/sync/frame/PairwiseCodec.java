@@ -44,7 +44,7 @@ final class PairwiseCodec {
       case INDEXED -> new Item.Indexed(in.u8(), in.u8(), in.u8());
       case UNREADABLE -> new Item.Unreadable(in.u8());
       case FOREIGN_ORIGIN, NATIVE_ORIGIN ->
-          new Item.Origin(Fields.hint(in), (int) in.fixed(ROOT_BYTES), kind == FOREIGN_ORIGIN);
+          new Item.Origin(FieldCodec.hint(in), (int) in.fixed(ROOT_BYTES), kind == FOREIGN_ORIGIN);
       case ROUTES -> new Item.Routes(in.list(LIST_MAX, PairwiseCodec::route));
       case STAND -> stand(in);
       case SUBSCRIBE -> subscribe(in);
@@ -95,7 +95,7 @@ final class PairwiseCodec {
     int beat = mode == AirPlan.Mode.LISTENERS_FEED ? 0 : in.u8();
     List<Integer> path = in.list(Item.Stand.DEPTH_MAX, each -> (int) each.fixed(2));
     List<Integer> aired =
-        mode == AirPlan.Mode.BUSY_ROOMS ? in.list(AirPlan.ROOMS_MAX, Fields::hint) : List.of();
+        mode == AirPlan.Mode.BUSY_ROOMS ? in.list(AirPlan.ROOMS_MAX, FieldCodec::hint) : List.of();
     boolean hasPartition = (flags & HAS_PARTITION) != 0;
     int partition = hasPartition ? (int) in.fixed(ROOT_BYTES) : Item.Stand.NO_PARTITION;
     Malformed.unless(hasPartition == (partition != Item.Stand.NO_PARTITION), Flaw.BAD_SHAPE);
@@ -120,19 +120,19 @@ final class PairwiseCodec {
     out.fixed(ROOT_BYTES, stand.root().name());
     if (stand.plan().spansAll()) out.u8(stand.beat());
     out.list(stand.path(), (step, each) -> each.fixed(2, step));
-    if (stand.plan().isSelective()) Fields.hints(stand.plan().rooms(), out);
+    if (stand.plan().isSelective()) FieldCodec.hints(stand.plan().rooms(), out);
     if (hasPartition) out.fixed(ROOT_BYTES, stand.partition());
   }
 
   private static Item.Subscribe subscribe(WireReader in) {
     Map<Integer, Integer> readers = new LinkedHashMap<>();
-    for (int room : in.list(Item.Subscribe.ROOMS_MAX, Fields::hint))
+    for (int room : in.list(Item.Subscribe.ROOMS_MAX, FieldCodec::hint))
       Malformed.unless(readers.put(room, in.varint()) == null, Flaw.BAD_SHAPE);
-    return new Item.Subscribe(readers, in.bool(), Fields.hint(in));
+    return new Item.Subscribe(readers, in.bool(), FieldCodec.hint(in));
   }
 
   private static void subscribe(Item.Subscribe change, WireWriter out) {
-    Fields.hints(List.copyOf(change.readers().keySet()), out);
+    FieldCodec.hints(List.copyOf(change.readers().keySet()), out);
     for (int count : change.readers().values()) out.varint(count);
     out.bool(change.all()).fixed(4, change.checksum());
   }

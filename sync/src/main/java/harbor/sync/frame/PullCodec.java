@@ -50,8 +50,8 @@ final class PullCodec {
                   in.u8(),
                   in.u8(),
                   in.bytes(in.remaining()));
-          case GET -> new Item.Get(to, urgent, Fields.hints(in));
-          default -> new Item.Lack(to, Fields.hints(in));
+          case GET -> new Item.Get(to, urgent, FieldCodec.hints(in));
+          default -> new Item.Lack(to, FieldCodec.hints(in));
         };
     in.expectEnd();
     return item;
@@ -73,11 +73,11 @@ final class PullCodec {
     }
     if (item instanceof Item.Get get) {
       WireWriter out = head(item, get.urgent() ? URGENT : 0);
-      Fields.hints(get.hints(), out);
+      FieldCodec.hints(get.hints(), out);
       return new Item.Extension(GET, out.toBytes());
     }
     WireWriter out = head(item, 0);
-    Fields.hints(((Item.Lack) item).hints(), out);
+    FieldCodec.hints(((Item.Lack) item).hints(), out);
     return new Item.Extension(LACK, out.toBytes());
   }
 
@@ -101,17 +101,17 @@ final class PullCodec {
   private static Question question(WireReader in) {
     int kind = in.u8();
     return switch (kind) {
-      case COMPARE, BARE_COMPARE -> compare(Fields.hint(in), kind == COMPARE, in);
+      case COMPARE, BARE_COMPARE -> compare(FieldCodec.hint(in), kind == COMPARE, in);
       case PAGE -> new Question.PageOf(PageQuery.read(in));
-      case MINE -> new Question.Mine(DeviceId.read(in), Fields.hint(in));
+      case MINE -> new Question.Mine(DeviceId.read(in), FieldCodec.hint(in));
       case SEARCH ->
           new Question.Search(
               in.choice(Question.Search.Subject.values()),
               in.text(in.varint()),
               in.varlong(),
-              Fields.hint(in));
-      case INTRODUCTION -> new Question.Introduction(Fields.hint(in), Fields.hints(in));
-      case SURPLUS -> new Question.Surplus(Fields.hint(in), Fields.hints(in));
+              FieldCodec.hint(in));
+      case INTRODUCTION -> new Question.Introduction(FieldCodec.hint(in), FieldCodec.hints(in));
+      case SURPLUS -> new Question.Surplus(FieldCodec.hint(in), FieldCodec.hints(in));
       default -> throw new Malformed(Flaw.UNKNOWN_KIND);
     };
   }
@@ -119,9 +119,9 @@ final class PullCodec {
   private static Question compare(int topic, boolean withNeeds, WireReader in) {
     return new Question.Compare(
         topic,
-        Fields.range(0, in),
+        FieldCodec.range(0, in),
         in.varint(),
-        Fields.hints(in),
+        FieldCodec.hints(in),
         in.varint(),
         withNeeds,
         topic == Question.STORE ? in.fixed(Question.Compare.CHECK_BYTES) : 0);
@@ -129,11 +129,11 @@ final class PullCodec {
 
   private static void question(Question question, WireWriter out) {
     if (question instanceof Question.Compare compare) {
-      Fields.range(
+      FieldCodec.range(
           0,
           compare.range(),
           out.u8(compare.withNeeds() ? COMPARE : BARE_COMPARE).fixed(4, compare.topic()));
-      Fields.hints(compare.sums(), out.varint(compare.count()));
+      FieldCodec.hints(compare.sums(), out.varint(compare.count()));
       out.varint(compare.listed());
       if (compare.topic() == Question.STORE)
         out.fixed(Question.Compare.CHECK_BYTES, compare.check());
@@ -146,9 +146,9 @@ final class PullCodec {
       out.u8(SEARCH).u8(search.subject().ordinal()).sizedText(search.term());
       out.varlong(search.afterRank()).fixed(4, search.afterKey());
     } else if (question instanceof Question.Introduction news) {
-      Fields.hints(news.hints(), out.u8(INTRODUCTION).fixed(4, news.topic()));
+      FieldCodec.hints(news.hints(), out.u8(INTRODUCTION).fixed(4, news.topic()));
     } else if (question instanceof Question.Surplus surplus) {
-      Fields.hints(surplus.hints(), out.u8(SURPLUS).fixed(4, surplus.topic()));
+      FieldCodec.hints(surplus.hints(), out.u8(SURPLUS).fixed(4, surplus.topic()));
     }
   }
 

@@ -73,7 +73,7 @@ public sealed interface Question {
 
   /**
    * Name the first public rooms, or people, that fit this term and are listed after a {@link
-   * Finding}. With no reach it goes only towards a server, and with any it goes to everyone.
+   * SearchHit}. With no reach it goes only towards a server, and with any it goes to everyone.
    */
   record Search(Subject subject, String term, long afterRank, int afterKey) implements Question {
     public static final int TERM_BYTES_MAX = 64;
@@ -88,7 +88,7 @@ public sealed interface Question {
       Limits.text(term, TERM_BYTES_MAX);
     }
 
-    public Search after(Finding last) {
+    public Search after(SearchHit last) {
       return new Search(subject, term, last.rank(), last.key());
     }
 

@@ -37,14 +37,14 @@ public final class SignedIds {
     byte[] secret =
         device.key().derive(PURPOSE, new WireWriter().list(ids, EventId::write).toBytes());
     signer = device.id();
-    salt = Fields.hint(new WireReader(secret));
+    salt = FieldCodec.hint(new WireReader(secret));
     entries = ids.stream().mapToLong(this::entryOf).toArray();
     signature = device.key().sign(statement(device.venue()));
   }
 
   SignedIds(WireReader in) {
     signer = DeviceId.read(in);
-    salt = Fields.hint(in);
+    salt = FieldCodec.hint(in);
     entries =
         in.list(COUNT_MAX, each -> each.fixed(Long.BYTES)).stream()
             .mapToLong(Long::longValue)
@@ -77,7 +77,7 @@ public final class SignedIds {
 
   private long entryOf(EventId id) {
     byte[] hash = Sha256.of(new WireWriter().fixed(Integer.BYTES, salt).toBytes(), id.toBytes());
-    return (long) id.hint() << 32 | Integer.toUnsignedLong(Fields.hint(new WireReader(hash)));
+    return (long) id.hint() << 32 | Integer.toUnsignedLong(FieldCodec.hint(new WireReader(hash)));
   }
 
   private byte[] statement(Venue venue) {

@@ -1,7 +1,7 @@
 package harbor.sync.held;
 
-import harbor.sync.frame.Finding;
 import harbor.sync.frame.Question;
+import harbor.sync.frame.SearchHit;
 import java.util.List;
 
 /** What sync needs of its node to find rooms and people, for the node's users and for others. */
@@ -9,8 +9,8 @@ public interface Catalogue {
   /** For a node that finds nothing, and looks for nothing. */
   Catalogue NONE = search -> List.of();
 
-  /** Among what this node holds, in order: at most {@link Finding#PER_ANSWER_MAX}. */
-  List<Finding> find(Question.Search search);
+  /** Among what this node holds, in order: at most {@link SearchHit#PER_ANSWER_MAX}. */
+  List<SearchHit> find(Question.Search search);
 
   /** What users are waiting for, the latest first. */
   default List<Question.Search> wanted() {
@@ -22,5 +22,5 @@ public interface Catalogue {
    *
    * @param whole a server was among them
    */
-  default void found(Question.Search search, List<Finding> findings, boolean whole) {}
+  default void found(Question.Search search, List<SearchHit> findings, boolean whole) {}
 }

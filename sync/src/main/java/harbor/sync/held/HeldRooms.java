@@ -62,18 +62,18 @@ public final class HeldRooms {
 
   private final Holdings holdings;
   private final HeldSet held;
-  private final Proofs proofs;
+  private final OverdraftProofs overdraftProofs;
   private final Timers.Alarm read;
   private final Map<Integer, RoomHints> ready = new HashMap<>();
   private final Map<Integer, Reading> readings = new LinkedHashMap<>();
   private int hurried = Question.STORE;
   private @Nullable Map<Integer, List<EventId>> idsByRoom;
 
-  HeldRooms(Holdings holdings, HeldSet held, Proofs proofs, Timers timers) {
+  HeldRooms(Holdings holdings, HeldSet held, OverdraftProofs overdraftProofs, Timers timers) {
     this.held = held;
     this.holdings = holdings;
     this.names = new NameTopics(holdings);
-    this.proofs = proofs;
+    this.overdraftProofs = overdraftProofs;
     this.read = timers.alarm(this::readPage);
   }
 
@@ -195,7 +195,8 @@ public final class HeldRooms {
     if (reading.sources.isEmpty()) {
       reading.unpaged.forEach((id, position) -> reading.hints.add(position, id.hint()));
       if (room == VENUE)
-        for (int marker : proofs.markers()) reading.hints.add(Range.positionOf(0, marker), marker);
+        for (int marker : overdraftProofs.markers())
+          reading.hints.add(Range.positionOf(0, marker), marker);
       readings.remove(room);
       ready.put(room, reading.hints);
     }

@@ -3,8 +3,8 @@ package harbor.sync.held;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.sync.frame.Range;
-import harbor.sync.frame.Scramble;
-import harbor.sync.time.Fading;
+import harbor.sync.frame.SplitMix;
+import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -61,7 +61,7 @@ public final class HeldSet extends RoomHints {
 
   private long oldestCargoClock = Long.MAX_VALUE;
   private long deliveryAt = Timers.LONG_AGO;
-  private final Fading caughtUp;
+  private final DecayingCounter caughtUp;
   private long stepCount;
   private long cargoEvictedAt = Timers.LONG_AGO;
   private long evictedCount;
@@ -73,7 +73,7 @@ public final class HeldSet extends RoomHints {
 
   public HeldSet(Holdings holdings, Timers timers) {
     this.timers = timers;
-    this.caughtUp = new Fading(timers, RECENT_MILLIS / 2);
+    this.caughtUp = new DecayingCounter(timers, RECENT_MILLIS / 2);
     reload(holdings);
   }
 
@@ -259,11 +259,11 @@ public final class HeldSet extends RoomHints {
 
   private long sum(int from, int to, int salt) {
     stepCount += Math.max(0, to - from);
-    long key = Scramble.of(salt + 1L);
+    long key = SplitMix.of(salt + 1L);
     long sum = 0;
     for (int i = from; i < to; i++)
       sum +=
-          (Scramble.of((middles[i] ^ key) + hints[i] * key) << 32)
+          (SplitMix.of((middles[i] ^ key) + hints[i] * key) << 32)
               + Integer.toUnsignedLong(hints[i]);
     return sum;
   }

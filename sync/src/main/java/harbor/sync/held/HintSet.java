@@ -1,6 +1,6 @@
 package harbor.sync.held;
 
-import harbor.sync.frame.Scramble;
+import harbor.sync.frame.SplitMix;
 
 /** A set of ints without boxing: it is asked about every name in every frame. */
 public final class HintSet {
@@ -55,7 +55,7 @@ public final class HintSet {
 
   private int slotOf(int hint) {
     int mask = slots.length - 1;
-    int slot = (int) Scramble.of(hint) & mask;
+    int slot = (int) SplitMix.of(hint) & mask;
     while (slots[slot] != 0 && slots[slot] != hint) slot = (slot + 1) & mask;
     return slot;
   }

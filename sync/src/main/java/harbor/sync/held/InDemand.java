@@ -1,7 +1,7 @@
 package harbor.sync.held;
 
 import harbor.room.event.Event;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import java.util.List;
 import java.util.Map;
 
@@ -13,7 +13,7 @@ public final class InDemand {
   private static final int EVENTS_MAX = 12_000;
   private static final int EVENT_BYTES_MAX = 600;
 
-  private final Map<Integer, List<Event>> byHint = new Latest<>(EVENTS_MAX);
+  private final Map<Integer, List<Event>> byHint = new BoundedMap<>(EVENTS_MAX);
   private final Holdings holdings;
   private final HeldSet held;
 
@@ -22,7 +22,7 @@ public final class InDemand {
     this.held = held;
   }
 
-  /** As {@link Local#withHint}. */
+  /** As {@link SyncContext#withHint}. */
   public List<Event> withHint(int hint) {
     if (!held.hasHint(hint)) return List.of();
     // Events never change or go, but another may come that has the same hint.

@@ -1,15 +1,15 @@
 package harbor.sync.held;
 
-import harbor.sync.frame.Scramble;
-import harbor.sync.time.Latest;
+import harbor.sync.frame.SplitMix;
+import harbor.sync.time.BoundedMap;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Like {@link Latest}, for hints, in arrays: it is looked up for every name in every frame, and a
- * map of boxes is four reads from cold memory. Names chosen to collide cost at most one walk
+ * Like {@link BoundedMap}, for hints, in arrays: it is looked up for every name in every frame, and
+ * a map of boxes is four reads from cold memory. Names chosen to collide cost at most one walk
  * through an array of ints.
  */
 public final class LatestHints<V> {
@@ -81,7 +81,7 @@ public final class LatestHints<V> {
 
   /** Where the hint is, or else where it would go. */
   private int slotOf(int hint) {
-    int slot = (int) Scramble.of(hint) & hints.length - 1;
+    int slot = (int) SplitMix.of(hint) & hints.length - 1;
     while (values[slot] != null && hints[slot] != hint) slot = next(slot);
     return slot;
   }

@@ -4,10 +4,10 @@ import harbor.room.event.Event;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Piece;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.link.Link;
-import harbor.sync.time.Fading;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
+import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 import java.util.Arrays;
 import java.util.List;
@@ -37,7 +37,7 @@ public final class AnswerBudget {
   private static final long SLEEPER_MILLIS = 60_000;
 
   private final class Reserve {
-    private final Fading drawn = new Fading(local.timers, RESERVE_SPAN_MILLIS);
+    private final DecayingCounter drawn = new DecayingCounter(context.timers, RESERVE_SPAN_MILLIS);
     private final LongSupplier forHistory;
 
     Reserve(LongSupplier forHistory) {
@@ -49,7 +49,7 @@ public final class AnswerBudget {
     }
   }
 
-  private final Local local;
+  private final SyncContext context;
   private final boolean shared;
 
   /** Three airings of everything. */
@@ -61,22 +61,22 @@ public final class AnswerBudget {
   /** Copies for phones that hardly listen: three times everything, with all its copies. */
   private final Reserve repeats;
 
-  private final Map<Integer, Long> firstHeardAt = new Latest<>(256);
+  private final Map<Integer, Long> firstHeardAt = new BoundedMap<>(256);
   private long sleeperAt = Timers.LONG_AGO;
   private double paidPerItem;
   private double purse;
 
-  AnswerBudget(Local local, Link.Mode mode) {
-    this.local = local;
+  AnswerBudget(SyncContext context, Link.Mode mode) {
+    this.context = context;
     this.shared = mode == Link.Mode.BROADCAST;
     this.events =
         new Reserve(
             () ->
                 AIRINGS
-                    * ((long) USUAL_EVENT_BYTES * local.held.size()
-                        + local.longEvents.excessBytes()));
+                    * ((long) USUAL_EVENT_BYTES * context.held.size()
+                        + context.longEvents.excessBytes()));
     this.repeats = new Reserve(() -> Repeater.COPIES * events.forHistory.getAsLong());
-    this.names = new Reserve(() -> 100L * local.held.size());
+    this.names = new Reserve(() -> 100L * context.held.size());
   }
 
   /** A frame's items share what it pays, or one frame could buy an answer from everyone. */
@@ -102,17 +102,17 @@ public final class AnswerBudget {
 
   /** A phone that hardly listens is near, and answers to it come in many copies. */
   void expectRepeats() {
-    sleeperAt = local.timers.now();
+    sleeperAt = context.timers.now();
   }
 
   /** The copies are paid from their sender's reserve for repeats, and are one answer here. */
   private boolean isRepeat(Item item) {
-    if (local.timers.since(sleeperAt) > SLEEPER_MILLIS) return false;
+    if (context.timers.since(sleeperAt) > SLEEPER_MILLIS) return false;
     if (!(item instanceof Item.Slice || item instanceof Item.Reply)) return false;
     int hash = Arrays.hashCode(Frame.encode(item));
     Long firstAt = firstHeardAt.get(hash);
-    if (firstAt != null && local.timers.since(firstAt) <= Repeater.PERIOD_MILLIS) return true;
-    firstHeardAt.put(hash, local.timers.now());
+    if (firstAt != null && context.timers.since(firstAt) <= Repeater.PERIOD_MILLIS) return true;
+    firstHeardAt.put(hash, context.timers.now());
     return false;
   }
 
@@ -124,7 +124,7 @@ public final class AnswerBudget {
   /** A held event has been asked for. If it is long, the reserve grows by that much, once. */
   public void allowFor(Event event) {
     int bytes = event.bytes().length;
-    local.longEvents.note(event, bytes + FRAME_BYTES * Piece.countFor(bytes) - USUAL_EVENT_BYTES);
+    context.longEvents.note(event, bytes + FRAME_BYTES * Piece.countFor(bytes) - USUAL_EVENT_BYTES);
   }
 
   /** For listings and digests. If so, it is spent. */
@@ -156,7 +156,7 @@ public final class AnswerBudget {
       return true;
     }
     // The change buys a chance, so that the smallest request is answered in the end.
-    boolean lucky = purse > 0 && local.random.nextDouble() * bytes < purse;
+    boolean lucky = purse > 0 && context.random.nextDouble() * bytes < purse;
     purse = 0;
     return lucky;
   }
@@ -164,7 +164,7 @@ public final class AnswerBudget {
   /** The length of an event that is not held is anyone's claim, so it counts as a usual one. */
   private void overheard(Item.Slice slice) {
     Piece first = slice.first();
-    List<Event> held = first == null ? List.of() : local.withHint(first.hint());
+    List<Event> held = first == null ? List.of() : context.withHint(first.hint());
     // Poison is nobody's answer, and must not use up what its victims will need.
     if (first != null
         && !held.isEmpty()

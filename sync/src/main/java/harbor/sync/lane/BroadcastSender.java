@@ -3,15 +3,15 @@ package harbor.sync.lane;
 import harbor.room.wire.WireWriter;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
-import harbor.sync.time.Fading;
+import harbor.sync.held.SyncContext;
+import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends on a broadcast link. Whoever sends much keeps to its {@link Pacer}. The others answer
- * {@link Congestion} by starting things only once in a cycle.
+ * {@link CongestionEstimator} by starting things only once in a cycle.
  */
 final class BroadcastSender extends Sender {
   private static final long STAMP_GAP_BUSY_MILLIS = 100;
@@ -21,21 +21,21 @@ final class BroadcastSender extends Sender {
   private static final byte[] ASLEEP = Frame.encode(new Item.Asleep());
 
   final QueueGauge queue;
-  final Congestion congestion;
+  final CongestionEstimator congestionEstimator;
   Lane.@Nullable Trailer trailer;
   boolean hub;
 
   /** Frames that were heard with a cycle. */
-  private final Fading heldBack;
+  private final DecayingCounter heldBack;
 
   private long stampedAt = Timers.LONG_AGO;
 
-  BroadcastSender(Lane lane, Local local) {
-    super(lane, local);
+  BroadcastSender(Lane lane, SyncContext context) {
+    super(lane, context);
     this.queue = new QueueGauge(timers);
-    this.congestion = new Congestion(timers, lane.crowd, queue);
+    this.congestionEstimator = new CongestionEstimator(timers, lane.neighbourTable, queue);
 
-    this.heldBack = new Fading(timers, 1_500);
+    this.heldBack = new DecayingCounter(timers, 1_500);
   }
 
   @Override
@@ -48,11 +48,11 @@ final class BroadcastSender extends Sender {
       else if (item instanceof Item.Cycle cycle) sendersCycleMillis = cycle.millis();
     }
     if (sendersCycleMillis > 0) heldBack.add(1);
-    if (from.isSpeaker() || frame.backlogged()) congestion.countPaced(bytesOnAir);
-    else congestion.countUnpaced(bytesOnAir, sendersCycleMillis);
-    pacer.noteUnpaced(congestion.unpacedBytesPerSecond());
+    if (from.isSpeaker() || frame.backlogged()) congestionEstimator.countPaced(bytesOnAir);
+    else congestionEstimator.countUnpaced(bytesOnAir, sendersCycleMillis);
+    pacer.noteUnpaced(congestionEstimator.unpacedBytesPerSecond());
     // A full channel has shown what it carries, which may be far less than the first guess.
-    if (isCongested()) pacer.expect(congestion.peakLoad() / 1_000);
+    if (isCongested()) pacer.expect(congestionEstimator.peakLoad() / 1_000);
     return frame.items();
   }
 
@@ -68,8 +68,8 @@ final class BroadcastSender extends Sender {
    */
   private double shareOfRush() {
     if (!hub || !hasBacklog() || !lane.rush.mayFillTheChannel()) return 0;
-    int others = lane.crowd.latest(HUBS_COUNTED, Neighbour::isParcellingRush).size();
-    return others == 0 ? 0 : congestion.peakLoad() / 1_000 / 2 / (1 + others);
+    int others = lane.neighbourTable.latest(HUBS_COUNTED, Neighbour::isParcellingRush).size();
+    return others == 0 ? 0 : congestionEstimator.peakLoad() / 1_000 / 2 / (1 + others);
   }
 
   /** A sleeper says so in every frame that has room, so one frame of its own undoes a forgery. */
@@ -81,8 +81,10 @@ final class BroadcastSender extends Sender {
 
   /** A hub cannot hear its own stamps, so it goes by what the others say. */
   boolean isCongested() {
-    return congestion.cycleMillis() > 0
-        || (lane.isSpeaker() && heldBack.count() > HELD_BACK_MIN && congestion.isPlausible());
+    return congestionEstimator.cycleMillis() > 0
+        || (lane.isSpeaker()
+            && heldBack.count() > HELD_BACK_MIN
+            && congestionEstimator.isPlausible());
   }
 
   /** A speaker sends in proportion to the talk that it hears, so it slows down with the crowd. */
@@ -90,30 +92,33 @@ final class BroadcastSender extends Sender {
   long cycleMillis() {
     if (lane.isSpeaker()) return 0;
     // A node that cannot keep up would only drop the answers, and its neighbours may be as slow.
-    return Math.max(congestion.cycleMillis(), lane.overrun.isByACrowd() ? JAMMED_CYCLE_MILLIS : 0);
+    return Math.max(
+        congestionEstimator.cycleMillis(),
+        lane.overrunDetector.isByACrowd() ? JAMMED_CYCLE_MILLIS : 0);
   }
 
   @Override
   long sendNext() {
     boolean trails = trailer != null && trailer.isDue();
-    long wait = waitMillis(trails ? Timers.LONG_AGO : outbox.dueAt(lane.room(), Priority.BULK));
+    long wait = waitMillis(trails ? Timers.LONG_AGO : itemQueue.dueAt(lane.room(), Priority.BULK));
     if (wait > 0) return wait;
     probeCapacity();
-    Outbox.Payload payload = new Outbox.Payload(lane.room());
-    outbox.pack(payload, timers.now(), Priority.BULK);
+    ItemQueue.Payload payload = new ItemQueue.Payload(lane.room());
+    itemQueue.pack(payload, timers.now(), Priority.BULK);
     if (payload.room() >= 2) addPulse(payload);
     Item last = trailer == null ? null : trailer.take(payload.room());
     if (last != null) payload.add(Frame.encode(last));
-    outbox.packRiders(payload);
-    pacer.setBacklog(hasBacklog() ? Long.MAX_VALUE : outbox.queuedBytes(Priority.LIVE));
+    itemQueue.packRiders(payload);
+    pacer.setBacklog(hasBacklog() ? Long.MAX_VALUE : itemQueue.queuedBytes(Priority.LIVE));
     emit(true, payload.bytes.toBytes());
     return 0;
   }
 
   /** A hub adds its clock, and one who holds back its cycle. */
-  private void addPulse(Outbox.Payload payload) {
+  private void addPulse(ItemQueue.Payload payload) {
     boolean busy =
-        timers.since(sentAt) < 500 || congestion.unpacedBytesPerSecond() > Congestion.LOAD_MIN;
+        timers.since(sentAt) < 500
+            || congestionEstimator.unpacedBytesPerSecond() > CongestionEstimator.LOAD_MIN;
     if (hub && timers.since(stampedAt) > (busy ? STAMP_GAP_BUSY_MILLIS : STAMP_GAP_IDLE_MILLIS)) {
       stampedAt = timers.now();
       queue.noteOwnStamp();
@@ -135,7 +140,7 @@ final class BroadcastSender extends Sender {
   @Override
   void sent(int bytesOnAir) {
     long cycleMillis = cycleMillis();
-    if (cycleMillis > 0) congestion.countUnpaced(bytesOnAir, cycleMillis);
+    if (cycleMillis > 0) congestionEstimator.countUnpaced(bytesOnAir, cycleMillis);
     super.sent(bytesOnAir);
   }
 }

@@ -3,7 +3,7 @@ package harbor.sync.lane;
 import harbor.room.wire.WireWriter;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -17,16 +17,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class Compressor {
   /** With more under way than this, the peer's history would wrap around. */
-  private static final int LAG_MAX = History.SLOTS - 2 * History.DICTIONARY_SLICES;
+  private static final int LAG_MAX = SliceHistory.SLOTS - 2 * SliceHistory.DICTIONARY_SLICES;
 
   /** The pull finds any more that the peer could not read. */
   private static final int TAKEN_BACK_MAX = 16;
 
-  private final History history = new History();
-  private final Map<Integer, Item.Slice> latest = new Latest<>(TAKEN_BACK_MAX);
+  private final SliceHistory sliceHistory = new SliceHistory();
+  private final Map<Integer, Item.Slice> latest = new BoundedMap<>(TAKEN_BACK_MAX);
 
   /** By index, how many were under way when each slice was packed. */
-  private final byte[] lags = new byte[History.SLOTS];
+  private final byte[] lags = new byte[SliceHistory.SLOTS];
 
   private int count;
   private int delivered;
@@ -39,7 +39,7 @@ final class Compressor {
   /** So many of them have arrived. */
   void delivered(int count) {
     delivered = Math.max(delivered, count);
-    history.keepOnly(delivered, this.count);
+    sliceHistory.keepOnly(delivered, this.count);
   }
 
   /**
@@ -53,23 +53,23 @@ final class Compressor {
     Item.Slice slice = (Item.Slice) all.remove(all.size() - 1);
     byte[] deflated = deflate(slice);
     boolean gains = deflated.length < slice.bytes().length;
-    int index = Math.floorMod(count, History.SLOTS);
+    int index = Math.floorMod(count, SliceHistory.SLOTS);
     int lag = gains ? count - delivered : Item.Indexed.PLAIN;
-    all.add(new Item.Indexed(index, lag, History.checksum(slice.bytes())));
+    all.add(new Item.Indexed(index, lag, SliceHistory.checksum(slice.bytes())));
     all.add(gains ? slice.withBytes(deflated) : slice);
     WireWriter out = new WireWriter();
     for (Item item : all) out.bytes(Frame.encode(item));
     if (out.size() > room) return null;
     lags[index] = (byte) (count - delivered);
-    history.put(count++, slice);
+    sliceHistory.put(count++, slice);
     latest.put(index, slice);
     return out.toBytes();
   }
 
   /** The oldest slice under way may be lost, and overtaken by all the others. */
   private boolean wouldOverwriteADictionary() {
-    int lag = Byte.toUnsignedInt(lags[Math.floorMod(delivered, History.SLOTS)]);
-    return count - delivered + lag + History.DICTIONARY_SLICES >= History.SLOTS;
+    int lag = Byte.toUnsignedInt(lags[Math.floorMod(delivered, SliceHistory.SLOTS)]);
+    return count - delivered + lag + SliceHistory.DICTIONARY_SLICES >= SliceHistory.SLOTS;
   }
 
   /** The peer could not read this one, so its history is not what was thought. */
@@ -79,16 +79,16 @@ final class Compressor {
   }
 
   void reset() {
-    history.clear();
+    sliceHistory.clear();
     delivered = count;
   }
 
   /** A signature would only grow, and follows as it is. */
   private byte[] deflate(Item.Slice slice) {
     byte[] bytes = slice.bytes();
-    int length = History.lengthWithoutSignature(slice);
+    int length = SliceHistory.lengthWithoutSignature(slice);
     Deflater deflater = new Deflater(Deflater.DEFAULT_COMPRESSION, true);
-    byte[] dictionary = history.dictionaryBefore(delivered);
+    byte[] dictionary = sliceHistory.dictionaryBefore(delivered);
     if (dictionary.length > 0) deflater.setDictionary(dictionary);
     deflater.setInput(bytes, 0, length);
     deflater.finish();

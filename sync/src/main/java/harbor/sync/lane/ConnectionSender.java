@@ -3,7 +3,7 @@ package harbor.sync.lane;
 import harbor.room.wire.WireWriter;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.link.Link;
 import harbor.sync.time.Timers;
 import java.util.List;
@@ -41,7 +41,7 @@ final class ConnectionSender extends Sender implements SendQueue.Flow {
   private long namedAt = Timers.LONG_AGO;
   private long stampedAt = Timers.LONG_AGO;
 
-  private final class Payload extends Outbox.Payload {
+  private final class Payload extends ItemQueue.Payload {
     boolean vital;
 
     Payload(int bytesMax) {
@@ -49,7 +49,7 @@ final class ConnectionSender extends Sender implements SendQueue.Flow {
     }
 
     @Override
-    boolean add(Outbox.Entry entry) {
+    boolean add(ItemQueue.Entry entry) {
       byte[] packed = entry.endsInSlice() ? compressor.pack(entry.bytes(), room()) : null;
       boolean fits = add(packed != null ? packed : entry.bytes());
       vital |= fits && entry.vital();
@@ -64,11 +64,11 @@ final class ConnectionSender extends Sender implements SendQueue.Flow {
     }
   }
 
-  ConnectionSender(Lane lane, Local local) {
-    super(lane, local);
+  ConnectionSender(Lane lane, SyncContext context) {
+    super(lane, context);
     this.channel = lane.channel;
     this.delay = new PeerDelay(timers);
-    this.kept = new RetransmitBuffer(lane, local, this::signal, compressor::delivered);
+    this.kept = new RetransmitBuffer(lane, context, this::signal, compressor::delivered);
     this.received = new ReceiveWindow(lane, timers, this::signal, this::restarted);
     if (lane.isHurried()) pacer.beginWithSlowStart();
   }
@@ -82,7 +82,7 @@ final class ConnectionSender extends Sender implements SendQueue.Flow {
     boolean hadGaps = received.hasGaps();
     List<Item> items = lane.link.isLossless() ? frame.items() : received.heard(frame.items());
     for (Item item : items) if (item instanceof Item.Unreadable lost) sendAnew(lost);
-    if (kept.size() > 0 || outbox.first() != null) flush.within(0);
+    if (kept.size() > 0 || itemQueue.first() != null) flush.within(0);
     kept.notePeerLives();
     return decompressor.unpack(
         items, !hadGaps && !received.hasGaps(), lost -> lane.send(Priority.CONTROL, lost));
@@ -125,7 +125,7 @@ final class ConnectionSender extends Sender implements SendQueue.Flow {
   }
 
   private boolean hasMuch() {
-    return hasBacklog() || outbox.bytes() > 4 * lane.room();
+    return hasBacklog() || itemQueue.bytes() > 4 * lane.room();
   }
 
   @Override
@@ -152,15 +152,15 @@ final class ConnectionSender extends Sender implements SendQueue.Flow {
   @Override
   long sendNext() {
     long gathering = lane.gatherMillis() - timers.since(sentAt);
-    if (gathering > 0 && !isTimed && outbox.bytes() < lane.room() / 2) return gathering;
+    if (gathering > 0 && !isTimed && itemQueue.bytes() < lane.room() / 2) return gathering;
     Priority unpaced = delay.deniesQueue() ? Priority.BULK : channel.unpaced(isSparse());
     Priority first = first();
     long dueAt = first != null ? Timers.LONG_AGO : kept.copyDueAt();
-    if (!kept.isFull()) dueAt = Math.min(dueAt, outbox.dueAt(lane.room(), unpaced));
+    if (!kept.isFull()) dueAt = Math.min(dueAt, itemQueue.dueAt(lane.room(), unpaced));
     long wait = waitMillis(dueAt);
     if (wait == 0 && first != null && !first.isAtLeast(unpaced)) {
       channel.queue.await(this, first);
-      wait = kept.isFull() ? Timers.NEVER : waitMillis(outbox.dueAt(lane.room(), unpaced));
+      wait = kept.isFull() ? Timers.NEVER : waitMillis(itemQueue.dueAt(lane.room(), unpaced));
     }
     if (wait == 0) transmit(unpaced);
     else if (signals.size() == 0) return wait;
@@ -180,12 +180,12 @@ final class ConnectionSender extends Sender implements SendQueue.Flow {
 
   /** As in FQ-CoDel (RFC 8290). What has piled up must not be let go all at once. */
   private boolean isSparse() {
-    int bytes = outbox.bytes() - outbox.queuedBytes(Priority.BULK) + kept.lostBytes();
+    int bytes = itemQueue.bytes() - itemQueue.queuedBytes(Priority.BULK) + kept.lostBytes();
     return bytes <= SPARSE_BYTES;
   }
 
   private @Nullable Priority first() {
-    Priority fresh = kept.isFull() ? null : outbox.first();
+    Priority fresh = kept.isFull() ? null : itemQueue.first();
     Priority lost = kept.firstLost();
     return fresh == null || (lost != null && lost.isAtLeast(fresh)) ? lost : fresh;
   }
@@ -202,8 +202,8 @@ final class ConnectionSender extends Sender implements SendQueue.Flow {
       transmit(kept.takeCopy());
     } else {
       Payload payload = new Payload(lane.room() - signals.size());
-      if (first != null) outbox.pack(payload, timers.now(), least);
-      outbox.packRiders(payload);
+      if (first != null) itemQueue.pack(payload, timers.now(), least);
+      itemQueue.packRiders(payload);
       byte[] items = payload.bytes.toBytes();
       if (first != null && items.length > 0 && !lane.link.isLossless())
         items = kept.add(items, first, payload.vital, compressor.count());
@@ -224,8 +224,8 @@ final class ConnectionSender extends Sender implements SendQueue.Flow {
     boolean named =
         !isKnown || (!lane.link.isLossless() && timers.since(namedAt) > NAME_GAP_MILLIS);
     if (named) namedAt = timers.now();
-    Outbox.Payload extras =
-        new Outbox.Payload(lane.link.frameBytesMax() - header(named).length - items.length);
+    ItemQueue.Payload extras =
+        new ItemQueue.Payload(lane.link.frameBytesMax() - header(named).length - items.length);
     if (!lane.link.isLossless() && !isKnown) extras.add(Frame.encode(kept.opening()));
     if (received.owesAck() && extras.add(Frame.encode(received.ack()))) received.noteAcked();
     if (timers.since(stampedAt) >= STAMP_GAP_MIN_MILLIS + lane.roundTripMillis() / 8

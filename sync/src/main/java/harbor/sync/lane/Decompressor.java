@@ -14,7 +14,7 @@ final class Decompressor {
   /** Or one forged frame could have hundreds of signatures checked. */
   static final int GROWTH_MAX = 6;
 
-  private final History history = new History();
+  private final SliceHistory sliceHistory = new SliceHistory();
 
   /**
    * @param inOrder no earlier frame is still to come
@@ -28,9 +28,9 @@ final class Decompressor {
         boolean isPlain = place.lag() == Item.Indexed.PLAIN;
         int end = place.index() - place.lag();
         Item.Slice slice = isPlain ? packed : packed.withBytes(inflate(packed.bytes(), end));
-        if (slice.bytes().length > 0 && History.checksum(slice.bytes()) == place.checksum()) {
-          history.put(place.index(), slice);
-          if (inOrder && !isPlain) history.keepOnly(end, place.index() + 1);
+        if (slice.bytes().length > 0 && SliceHistory.checksum(slice.bytes()) == place.checksum()) {
+          sliceHistory.put(place.index(), slice);
+          if (inOrder && !isPlain) sliceHistory.keepOnly(end, place.index() + 1);
           plain.add(slice);
         } else {
           complain.accept(new Item.Unreadable(place.index()));
@@ -44,17 +44,17 @@ final class Decompressor {
   }
 
   long memoryBytes() {
-    return history.memoryBytes();
+    return sliceHistory.memoryBytes();
   }
 
   void clear() {
-    history.clear();
+    sliceHistory.clear();
   }
 
   /** Empty if they cannot be read. What follows the deflated part is taken as it is. */
   private byte[] inflate(byte[] bytes, int end) {
     Inflater inflater = new Inflater(true);
-    byte[] dictionary = history.dictionaryBefore(end);
+    byte[] dictionary = sliceHistory.dictionaryBefore(end);
     if (dictionary.length > 0) inflater.setDictionary(dictionary);
     inflater.setInput(bytes);
     byte[] out = new byte[GROWTH_MAX * bytes.length + 1];

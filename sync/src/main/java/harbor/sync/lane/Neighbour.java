@@ -20,8 +20,8 @@ public final class Neighbour {
 
   public final Lane lane;
   public final DeviceId device;
-  private @Nullable Standing standing;
-  final Distance distance = new Distance();
+  private @Nullable PeerSyncState peerSyncState;
+  final MinRoundTrip minRoundTrip = new MinRoundTrip();
 
   private final Timers timers;
   private final long metAt;
@@ -139,18 +139,18 @@ public final class Neighbour {
   }
 
   /** Made when it is first wanted, since most neighbours in a crowd are never compared with. */
-  public Standing standing() {
-    if (standing == null) standing = new Standing();
-    return standing;
+  public PeerSyncState standing() {
+    if (peerSyncState == null) peerSyncState = new PeerSyncState();
+    return peerSyncState;
   }
 
   /** Whether the last comparison of whole stores with it was let go. */
   public boolean isApart() {
-    return standing != null && standing.apart;
+    return peerSyncState != null && peerSyncState.apart;
   }
 
   /** Whether it has said that it is a gateway or a home server. */
   public boolean saysServer() {
-    return standing != null && standing.appetite.wantsAll();
+    return peerSyncState != null && peerSyncState.appetite.wantsAll();
   }
 }

@@ -1,7 +1,7 @@
 package harbor.sync.lane;
 
 import harbor.sync.frame.Item;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.Iterator;
 import java.util.Map;
@@ -26,7 +26,7 @@ public final class Offers {
   private final Lane lane;
   private final Timers timers;
   private final Timers.Alarm turn;
-  private Map<Integer, Offer> offers = new Latest<>(COUNT_MAX);
+  private Map<Integer, Offer> offers = new BoundedMap<>(COUNT_MAX);
 
   Offers(Lane lane, Timers timers) {
     this.lane = lane;
@@ -54,7 +54,7 @@ public final class Offers {
         each.hasNext(); ) {
       Map.Entry<Integer, Offer> entry = each.next();
       Offer offer = entry.getValue();
-      if (lane.ledger.wasMentionedWithin(
+      if (lane.hintLog.wasMentionedWithin(
           timers.since(offer.madeAt()) + 2L * lane.roundTripMillis(), entry.getKey())) {
         each.remove();
       } else if (mayBeComing(offer)) {
@@ -99,6 +99,6 @@ public final class Offers {
 
   /** A map that is merely cleared keeps its largest table. */
   void clear() {
-    offers = new Latest<>(COUNT_MAX);
+    offers = new BoundedMap<>(COUNT_MAX);
   }
 }

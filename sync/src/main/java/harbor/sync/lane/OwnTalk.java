@@ -11,14 +11,14 @@ public final class OwnTalk {
   /** What does not fit is on disk, and is claimed or reconciled later. */
   private static final int WAITING_MAX = 1_024;
 
-  private final Rota rota;
+  private final SlotScheduler slotScheduler;
   private final Timers timers;
   private final Timers.Alarm release;
   private final ArrayDeque<Runnable> waiting = new ArrayDeque<>(0);
   private long sentAt = Timers.LONG_AGO;
 
-  OwnTalk(Rota rota, Timers timers) {
-    this.rota = rota;
+  OwnTalk(SlotScheduler slotScheduler, Timers timers) {
+    this.slotScheduler = slotScheduler;
     this.timers = timers;
     this.release = timers.alarm(this::release);
   }
@@ -47,7 +47,7 @@ public final class OwnTalk {
   }
 
   private void release() {
-    while (!waiting.isEmpty() && !rota.holds(release)) {
+    while (!waiting.isEmpty() && !slotScheduler.holds(release)) {
       waiting.remove().run();
       sentAt = timers.now();
     }

@@ -2,7 +2,7 @@ package harbor.sync.lane;
 
 import harbor.sync.frame.Item;
 import harbor.sync.link.Link;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -66,7 +66,7 @@ final class Pacer {
   private final double usualRate;
   private final boolean quick;
   private final boolean stream;
-  private final Map<Integer, Probe> probes = new Latest<>(32);
+  private final Map<Integer, Probe> probes = new BoundedMap<>(32);
   private final RoundTripCeiling ceiling;
 
   /** In bytes a millisecond. */
@@ -245,7 +245,7 @@ final class Pacer {
    *
    * @param othersQueue being late is no reason to slow down
    */
-  boolean pong(int answered, boolean othersQueue, Distance distance) {
+  boolean pong(int answered, boolean othersQueue, MinRoundTrip minRoundTrip) {
     Probe probe = probes.remove(answered);
     if (probe == null) return false;
     long sample = timers.since(probe.sentAt());
@@ -259,8 +259,8 @@ final class Pacer {
       baseRoundTrip = sample;
       baseAt = timers.now();
     }
-    distance.note(sample, !isLimited() || rate < usualRate / 6);
-    sample -= distance.beyond(baseRoundTrip);
+    minRoundTrip.note(sample, !isLimited() || rate < usualRate / 6);
+    sample -= minRoundTrip.beyond(baseRoundTrip);
     unanswered = 0;
     ceiling.note(sample, baseRoundTrip, bytesSent - probe.bytesBefore());
     long notOwn = sample - probe.ownQueueMaxMillis();

@@ -4,7 +4,7 @@ import harbor.room.event.Event;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import java.util.List;
 
 /** The order in which a radio spends its air. */
@@ -22,10 +22,10 @@ public enum Priority {
   static final List<Priority> ALL = List.of(values());
 
   /** Whether the event is a post or a pin of an organiser or the home server. */
-  public static boolean isAnnouncement(Event event, Local local) {
+  public static boolean isAnnouncement(Event event, SyncContext context) {
     return event instanceof RoomEvent signed
         && (event.kind().isPost() || event.kind() == Kind.SETTING)
-        && local.holdings.trustedEnrolments(signed.device()).stream()
+        && context.holdings.trustedEnrolments(signed.device()).stream()
             .map(enrolment -> enrolment.badge().role())
             .anyMatch(role -> role == Role.ORGANISER || role == Role.HOME);
   }

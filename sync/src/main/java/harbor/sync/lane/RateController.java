@@ -1,7 +1,7 @@
 package harbor.sync.lane;
 
 import harbor.sync.link.Link;
-import harbor.sync.time.Fading;
+import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 
 /**
@@ -45,8 +45,8 @@ final class RateController {
   private final PathDelay path;
   private final Timers timers;
   private final boolean awaited;
-  private final Fading sentLately;
-  private final Fading sentUsually;
+  private final DecayingCounter sentLately;
+  private final DecayingCounter sentUsually;
   private double rate;
 
   /** What was being sent before the delay rose. */
@@ -69,8 +69,8 @@ final class RateController {
     this.channel = channel;
     this.path = path;
     this.timers = timers;
-    this.sentLately = new Fading(timers, 3_000);
-    this.sentUsually = new Fading(timers, 30_000);
+    this.sentLately = new DecayingCounter(timers, 3_000);
+    this.sentUsually = new DecayingCounter(timers, 30_000);
     // A first guess only, and low enough for a crowd that all starts at once.
     this.rate = medium == Link.Medium.BLUETOOTH ? 1_000 : 50_000;
   }

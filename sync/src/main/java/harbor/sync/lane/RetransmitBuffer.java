@@ -3,7 +3,7 @@ package harbor.sync.lane;
 import harbor.room.wire.WireWriter;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -79,13 +79,13 @@ final class RetransmitBuffer {
   /**
    * @param onDelivered is given a frame's tag once it and all before it have arrived
    */
-  RetransmitBuffer(Lane lane, Local local, Consumer<Item> signal, IntConsumer onDelivered) {
+  RetransmitBuffer(Lane lane, SyncContext context, Consumer<Item> signal, IntConsumer onDelivered) {
     this.lane = lane;
-    this.timers = local.timers;
+    this.timers = context.timers;
     this.signal = signal;
     this.onDelivered = onDelivered;
     this.tally = timers.alarm(this::tally);
-    this.run = local.random.nextInt(Item.Opening.RUNS);
+    this.run = context.random.nextInt(Item.Opening.RUNS);
     // Not 0, so that an acknowledgement for an earlier run is unlikely to fit.
     this.next = Item.Mark.wrap(run);
   }

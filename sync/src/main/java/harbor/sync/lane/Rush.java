@@ -1,6 +1,6 @@
 package harbor.sync.lane;
 
-import harbor.sync.time.Fading;
+import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +20,8 @@ public final class Rush {
 
   private final Lane lane;
   private final Timers timers;
-  private final Fading talk;
-  private final Fading burst;
+  private final DecayingCounter talk;
+  private final DecayingCounter burst;
   private @Nullable Neighbour standIn;
   private long seenAt = Timers.LONG_AGO;
   private long heavyAt = Timers.LONG_AGO;
@@ -31,8 +31,8 @@ public final class Rush {
   Rush(Lane lane, Timers timers) {
     this.lane = lane;
     this.timers = timers;
-    this.talk = new Fading(timers, 5_000);
-    this.burst = new Fading(timers, 1_000);
+    this.talk = new DecayingCounter(timers, 5_000);
+    this.burst = new DecayingCounter(timers, 1_000);
   }
 
   /** New talk has come over the lane, and its signature was good. */
@@ -99,7 +99,7 @@ public final class Rush {
   public boolean willBring(int hint, Neighbour source) {
     if (!wasSeenWithin(WAKE_MILLIS)) return false;
     if (!lane.isSpeaker()) return isSupplied();
-    return source.isParcellingRush() && !lane.ledger.wasAiredWithin(WAKE_MILLIS, hint);
+    return source.isParcellingRush() && !lane.hintLog.wasAiredWithin(WAKE_MILLIS, hint);
   }
 
   /**

@@ -70,7 +70,7 @@ final class SendQueue {
     Priority next = lines.keySet().iterator().next();
     for (Priority each : lines.keySet())
       if (each != Priority.BULK
-          && passedOver.merge(each, 1, Integer::sum) > Outbox.framesToWait(each)) next = each;
+          && passedOver.merge(each, 1, Integer::sum) > ItemQueue.framesToWait(each)) next = each;
     passedOver.remove(next);
     return next;
   }

@@ -5,12 +5,12 @@ import harbor.room.wire.WireWriter;
 import harbor.sync.frame.Fragments;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.time.Timers;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a lane's {@link Outbox} into frames, as fast as its kind of link allows. */
+/** Turns a lane's {@link ItemQueue} into frames, as fast as its kind of link allows. */
 abstract class Sender {
   /** The link's own framing is not ours to know; this is about what Bluetooth adds. */
   static final int FRAMING_BYTES = 20;
@@ -25,19 +25,19 @@ abstract class Sender {
   private static final long LINK_POLL_MAX_MILLIS = 250;
 
   final Lane lane;
-  final Local local;
+  final SyncContext context;
   final Timers timers;
-  final Outbox outbox = new Outbox();
+  final ItemQueue itemQueue = new ItemQueue();
   final Pacer pacer;
   final Timers.Alarm flush;
   Lane.@Nullable Backlog backlog;
   long sentAt = Timers.LONG_AGO;
   int framesSent;
 
-  Sender(Lane lane, Local local) {
+  Sender(Lane lane, SyncContext context) {
     this.lane = lane;
-    this.local = local;
-    this.timers = local.timers;
+    this.context = context;
+    this.timers = context.timers;
     this.pacer = new Pacer(lane.link.medium(), timers);
     this.flush = timers.alarm(this::flush);
   }
@@ -59,8 +59,8 @@ abstract class Sender {
     return 0;
   }
 
-  void add(Priority priority, Outbox.Entry entry) {
-    outbox.add(priority, entry);
+  void add(Priority priority, ItemQueue.Entry entry) {
+    itemQueue.add(priority, entry);
     flush.within(0);
   }
 
@@ -68,11 +68,11 @@ abstract class Sender {
   void sendTimed(Item item) {
     byte[] bytes = Frame.encode(item);
     if (pacer.letsProbeJumpAhead()) timers.alarm(() -> emit(true, bytes)).after(0);
-    else add(Priority.CONTROL, new Outbox.Entry(bytes));
+    else add(Priority.CONTROL, new ItemQueue.Entry(bytes));
   }
 
   void pong(int serial, Neighbour from) {
-    if (pacer.pong(serial, isOthersQueue(from), from.distance)) from.wasLate();
+    if (pacer.pong(serial, isOthersQueue(from), from.minRoundTrip)) from.wasLate();
   }
 
   /**
@@ -83,11 +83,11 @@ abstract class Sender {
   }
 
   long memoryBytes() {
-    return outbox.memoryBytes();
+    return itemQueue.memoryBytes();
   }
 
   void dropQueued() {
-    outbox.clear();
+    itemQueue.clear();
   }
 
   final boolean hasBacklog() {
@@ -97,7 +97,7 @@ abstract class Sender {
   private void flush() {
     long wait = 0;
     while (wait == 0 && lane.isOpen()) {
-      if (backlog != null && hasBacklog() && outbox.queuedBytes(Priority.BULK) < lane.room())
+      if (backlog != null && hasBacklog() && itemQueue.queuedBytes(Priority.BULK) < lane.room())
         backlog.refill();
       else wait = sendNext();
     }
@@ -118,13 +118,15 @@ abstract class Sender {
 
   /** Whoever has much to send must find out how much the link takes. */
   final void probeCapacity() {
-    int bytes = outbox.queuedBytes(Priority.LIVE) + outbox.queuedBytes(Priority.RECONCILIATION);
+    int bytes =
+        itemQueue.queuedBytes(Priority.LIVE) + itemQueue.queuedBytes(Priority.RECONCILIATION);
     if (hasBacklog() || bytes > 4 * lane.room()) lane.pingIfDue();
   }
 
   final byte[] header(boolean named) {
-    DeviceId name = named ? local.self() : Frame.AS_BEFORE;
-    return new Frame(local.venueTag, name, backlog != null && backlog.isLong(), List.of()).encode();
+    DeviceId name = named ? context.self() : Frame.AS_BEFORE;
+    return new Frame(context.venueTag, name, backlog != null && backlog.isLong(), List.of())
+        .encode();
   }
 
   void emit(boolean named, byte[] items) {

@@ -1,14 +1,14 @@
 package harbor.sync.lane;
 
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 
 /** Sends on a stream over the internet, where catch-up keeps to a {@link StreamWindow}. */
 final class StreamSender extends Sender {
   private final StreamWindow window;
 
-  StreamSender(Lane lane, Local local) {
-    super(lane, local);
+  StreamSender(Lane lane, SyncContext context) {
+    super(lane, context);
     this.window = new StreamWindow(timers);
   }
 
@@ -19,15 +19,15 @@ final class StreamSender extends Sender {
       if (!window.isOpen()) flush.within(StreamWindow.PING_AGAIN_MILLIS);
     }
     Priority least = window.isOpen() ? Priority.BULK : Priority.LIVE;
-    long wait = waitMillis(outbox.dueAt(lane.room(), least));
+    long wait = waitMillis(itemQueue.dueAt(lane.room(), least));
     if (wait > 0) return wait;
     probeCapacity();
     int before = catchUpBytes();
-    Outbox.Payload payload = new Outbox.Payload(lane.room());
-    outbox.pack(payload, timers.now(), least);
-    outbox.packRiders(payload);
+    ItemQueue.Payload payload = new ItemQueue.Payload(lane.room());
+    itemQueue.pack(payload, timers.now(), least);
+    itemQueue.packRiders(payload);
     window.sent(before - catchUpBytes());
-    pacer.setBacklog(hasBacklog() ? Long.MAX_VALUE : outbox.queuedBytes(Priority.LIVE));
+    pacer.setBacklog(hasBacklog() ? Long.MAX_VALUE : itemQueue.queuedBytes(Priority.LIVE));
     emit(true, payload.bytes.toBytes());
     return 0;
   }
@@ -46,6 +46,6 @@ final class StreamSender extends Sender {
   }
 
   private int catchUpBytes() {
-    return outbox.queuedBytes(Priority.RECONCILIATION) + outbox.queuedBytes(Priority.BULK);
+    return itemQueue.queuedBytes(Priority.RECONCILIATION) + itemQueue.queuedBytes(Priority.BULK);
   }
 }

@@ -1,6 +1,6 @@
 package harbor.sync.lane;
 
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.Map;
 
@@ -38,7 +38,7 @@ final class StreamWindow {
   private record Mark(long atMillis, long bytesSent, long bytesInFlight) {}
 
   private final Timers timers;
-  private final Map<Integer, Mark> marks = new Latest<>(64);
+  private final Map<Integer, Mark> marks = new BoundedMap<>(64);
   private double bytes = BYTES_FIRST;
   private long sentAt = Timers.LONG_AGO;
   private long bytesSent;

@@ -1,7 +1,7 @@
 package harbor.sync.link;
 
 import harbor.room.event.EventId;
-import harbor.sync.frame.Scramble;
+import harbor.sync.frame.SplitMix;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,7 +22,7 @@ public final class Demand {
 
   public static int checksum(Collection<Integer> rooms) {
     int sum = 0;
-    for (int room : rooms) sum += (int) Scramble.of(room + 1L);
+    for (int room : rooms) sum += (int) SplitMix.of(room + 1L);
     return sum;
   }
 

@@ -4,7 +4,7 @@ import harbor.room.identity.Role;
 import harbor.sync.frame.AirPlan;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Root;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.link.Attachments;
 import harbor.sync.link.Link;
 import harbor.sync.time.Timers;
@@ -25,7 +25,7 @@ final class OwnRoot {
   private static final int QUIET_BEATS_SKIPPED = 6;
 
   private final Link link;
-  private final Local local;
+  private final SyncContext context;
   private final Attachments attachments;
   private int wellName;
   private int size;
@@ -33,15 +33,15 @@ final class OwnRoot {
   private long onNetworkAt = Timers.LONG_AGO;
   private long inPartitionAt = Timers.LONG_AGO;
 
-  OwnRoot(Link link, Local local, Attachments attachments) {
+  OwnRoot(Link link, SyncContext context, Attachments attachments) {
     this.link = link;
-    this.local = local;
+    this.context = context;
     this.attachments = attachments;
   }
 
   /** Whether a faster network serves this node. */
   boolean isOnNetwork() {
-    return local.timers.since(onNetworkAt) < NETWORK_MEMORY_MILLIS;
+    return context.timers.since(onNetworkAt) < NETWORK_MEMORY_MILLIS;
   }
 
   /** Whether this node is a server or on a network, and so takes over from such a root. */
@@ -63,7 +63,7 @@ final class OwnRoot {
   /** In silence little is lost by a wait for the next beat, so they are rarer. */
   int beat(boolean underTalk) {
     long gapMillis = ParentChoice.BEAT_MILLIS * (underTalk ? 1 : QUIET_BEATS_SKIPPED);
-    if (local.timers.since(beatAt) >= gapMillis) beatAt = local.timers.now();
+    if (context.timers.since(beatAt) >= gapMillis) beatAt = context.timers.now();
     return (int) (beatAt / ParentChoice.BEAT_MILLIS) & 0xff;
   }
 
@@ -84,7 +84,7 @@ final class OwnRoot {
   private Root onBluetooth(AirPlan plan) {
     List<Integer> networks = attachments.networksAbove(link.medium());
     if (!networks.isEmpty()) {
-      onNetworkAt = local.timers.now();
+      onNetworkAt = context.timers.now();
       wellName = Item.Partition.ofNetwork(networks.get(0)).name();
     }
     if (plan.spansAll()) {
@@ -95,19 +95,19 @@ final class OwnRoot {
     OptionalInt partition = attachments.partitionOn(link.medium());
     if (partition.isPresent()) {
       wellName = partition.getAsInt();
-      inPartitionAt = local.timers.now();
+      inPartitionAt = context.timers.now();
     }
     // Between two hubs it still hears most of the talk, and its children have nowhere better to go.
     boolean listens =
-        local.power().listens() && local.timers.since(inPartitionAt) < ELECTION_MILLIS;
+        context.power().listens() && context.timers.since(inPartitionAt) < ELECTION_MILLIS;
     return isOnNetwork() || listens ? Root.well(wellName) : Root.NONE;
   }
 
   private int ownName() {
-    return Item.Route.rootOf(local.self());
+    return Item.Route.rootOf(context.self());
   }
 
   private boolean isGateway() {
-    return local.device.enrolment().badge().role() == Role.GATEWAY;
+    return context.device.enrolment().badge().role() == Role.GATEWAY;
   }
 }

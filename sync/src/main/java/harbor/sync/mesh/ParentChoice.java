@@ -2,7 +2,7 @@ package harbor.sync.mesh;
 
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Root;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +55,7 @@ final class ParentChoice {
 
   private final Timers timers;
   private final int self;
-  private final Map<Source, Bound> bounds = new Latest<>(ROOTS_REMEMBERED);
+  private final Map<Source, Bound> bounds = new BoundedMap<>(ROOTS_REMEMBERED);
   private long bestRootAt;
   private long bestPathAt;
 

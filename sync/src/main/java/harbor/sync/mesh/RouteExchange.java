@@ -1,10 +1,10 @@
 package harbor.sync.mesh;
 
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Priority;
-import harbor.sync.time.Fading;
+import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,14 +30,14 @@ final class RouteExchange {
   private static final int CHANGES_MAX = 6 * RouteTable.ROOTS_MAX;
   private static final long CHANGES_SPAN_MILLIS = 300_000;
 
-  private final Partner partner;
+  private final MeshPeer meshPeer;
   private final Lane lane;
-  private final Local local;
+  private final SyncContext context;
   private final RouteTable table;
   private final TreeMap<Integer, Item.Route> heard = new TreeMap<>();
   private final Map<Integer, Item.Route> told = new HashMap<>();
-  private final Fading changesTold;
-  private final Fading changesHeard;
+  private final DecayingCounter changesTold;
+  private final DecayingCounter changesHeard;
   private final Timers.Alarm tell;
   private final Runnable onChange;
   private boolean open;
@@ -45,15 +45,15 @@ final class RouteExchange {
   private long calmAt;
   private long nextFrameAt = Timers.LONG_AGO;
 
-  RouteExchange(Partner partner, Local local, RouteTable table, Runnable onChange) {
-    this.partner = partner;
-    this.lane = partner.lane;
-    this.local = local;
+  RouteExchange(MeshPeer meshPeer, SyncContext context, RouteTable table, Runnable onChange) {
+    this.meshPeer = meshPeer;
+    this.lane = meshPeer.lane;
+    this.context = context;
     this.table = table;
-    this.changesTold = new Fading(local.timers, CHANGES_SPAN_MILLIS);
-    this.changesHeard = new Fading(local.timers, CHANGES_SPAN_MILLIS);
+    this.changesTold = new DecayingCounter(context.timers, CHANGES_SPAN_MILLIS);
+    this.changesHeard = new DecayingCounter(context.timers, CHANGES_SPAN_MILLIS);
     this.onChange = onChange;
-    this.tell = local.timers.alarm(this::tell);
+    this.tell = context.timers.alarm(this::tell);
   }
 
   /** Either side may open it, and then both tell. */
@@ -95,7 +95,7 @@ final class RouteExchange {
 
   /** Routes are worth another try only if there is talk to send along them. */
   void noteTalk() {
-    if (!hushed || local.timers.now() < calmAt) return;
+    if (!hushed || context.timers.now() < calmAt) return;
     hushed = false;
     onChange.run();
   }
@@ -120,8 +120,10 @@ final class RouteExchange {
     if (untold.isEmpty()) return;
     long roundTrip = lane.repeatRoundTripMillis();
     long wait =
-        untold.stream().anyMatch(this::isPressing) ? roundTrip / 8 : local.about(10.0 * roundTrip);
-    tell.within(Math.max(wait, nextFrameAt - local.timers.now()));
+        untold.stream().anyMatch(this::isPressing)
+            ? roundTrip / 8
+            : context.about(10.0 * roundTrip);
+    tell.within(Math.max(wait, nextFrameAt - context.timers.now()));
   }
 
   private void tell() {
@@ -139,13 +141,13 @@ final class RouteExchange {
     if (changesTold.count() > CHANGES_MAX) {
       told.clear();
       hushed = true;
-      calmAt = local.timers.now() + local.about(2.0 * CHANGES_SPAN_MILLIS);
+      calmAt = context.timers.now() + context.about(2.0 * CHANGES_SPAN_MILLIS);
       lane.send(Priority.LIVE, tellOf(List.of()));
       onChange.run();
       return;
     }
     lane.send(Priority.LIVE, tellOf(roots));
-    if (untold.size() > perItem) nextFrameAt = local.timers.now() + lane.repeatRoundTripMillis();
+    if (untold.size() > perItem) nextFrameAt = context.timers.now() + lane.repeatRoundTripMillis();
     tableChanged();
   }
 
@@ -178,6 +180,6 @@ final class RouteExchange {
     RouteTable.Route route = table.to(root);
     return route == null
         ? new Item.Route(root, Item.Route.UNREACHABLE, false)
-        : new Item.Route(root, route.distance(), route.parent() == partner);
+        : new Item.Route(root, route.distance(), route.parent() == meshPeer);
   }
 }

@@ -1,8 +1,8 @@
 package harbor.sync.mesh;
 
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
-import harbor.sync.time.Latest;
+import harbor.sync.held.SyncContext;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,18 +33,18 @@ final class RouteTable {
 
   private record Ceiling(int distance, long until) {}
 
-  record Route(int root, Partner parent, int distance) {}
+  record Route(int root, MeshPeer parent, int distance) {}
 
   private final int self;
   private final Timers timers;
   private final Timers.Alarm lift;
-  private final Map<Integer, Ceiling> ceilings = new Latest<>(2 * ROOTS_MAX);
+  private final Map<Integer, Ceiling> ceilings = new BoundedMap<>(2 * ROOTS_MAX);
   private Map<Integer, Route> routes = new HashMap<>();
   private boolean isRoot = true;
 
-  RouteTable(Local local, Runnable rebuildSoon) {
-    this.self = Item.Route.rootOf(local.self());
-    this.timers = local.timers;
+  RouteTable(SyncContext context, Runnable rebuildSoon) {
+    this.self = Item.Route.rootOf(context.self());
+    this.timers = context.timers;
     this.lift = timers.alarm(rebuildSoon);
   }
 
@@ -68,14 +68,14 @@ final class RouteTable {
     return routes.get(root);
   }
 
-  void rebuild(List<Partner> partners) {
+  void rebuild(List<MeshPeer> partners) {
     Map<Integer, Route> best = new HashMap<>();
-    for (Partner partner : partners) {
-      if (partner.isShunned()) continue;
-      partner.root().ifPresent(root -> consider(new Route(root, partner, 1), best));
-      for (Item.Route told : partner.routes.offers()) {
+    for (MeshPeer meshPeer : partners) {
+      if (meshPeer.isShunned()) continue;
+      meshPeer.root().ifPresent(root -> consider(new Route(root, meshPeer, 1), best));
+      for (Item.Route told : meshPeer.routes.offers()) {
         if (!told.throughYou())
-          consider(new Route(told.root(), partner, told.distance() + 1), best);
+          consider(new Route(told.root(), meshPeer, told.distance() + 1), best);
       }
     }
     dropDetours(best);

@@ -6,13 +6,13 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.UserId;
-import harbor.sync.frame.Scramble;
+import harbor.sync.frame.SplitMix;
 import harbor.sync.held.HeldRooms;
-import harbor.sync.held.Local;
 import harbor.sync.held.NameTopics;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Arrival;
-import harbor.sync.time.Fading;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
+import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,11 +50,11 @@ final class Topics {
 
   private record Passed(int hint, int room, long atMillis) {}
 
-  private final Local local;
-  private final Fading foreignTalk;
+  private final SyncContext context;
+  private final DecayingCounter foreignTalk;
 
-  private final Map<Integer, Fading> talk = new Latest<>(ROOMS_MAX);
-  private final Map<Integer, Long> caughtUpAt = new Latest<>(ROOMS_MAX);
+  private final Map<Integer, DecayingCounter> talk = new BoundedMap<>(ROOMS_MAX);
+  private final Map<Integer, Long> caughtUpAt = new BoundedMap<>(ROOMS_MAX);
   private final ArrayDeque<Passed> passed = new ArrayDeque<>();
   private final Set<Integer> own = new LinkedHashSet<>();
   private List<EventId> usersRooms = List.of();
@@ -64,9 +64,9 @@ final class Topics {
   private long heavyAt = Timers.LONG_AGO;
   private long backlogAt = Timers.LONG_AGO;
 
-  Topics(Local local) {
-    this.local = local;
-    this.foreignTalk = new Fading(local.timers, SPAN_MILLIS);
+  Topics(SyncContext context) {
+    this.context = context;
+    this.foreignTalk = new DecayingCounter(context.timers, SPAN_MILLIS);
   }
 
   /** What a peer must subscribe to, to be sent the event. Nobody subscribes to all people. */
@@ -77,7 +77,7 @@ final class Topics {
 
   /** A user's inbox is subscribed to as a room is, and has others' acts upon that user. */
   static int inboxOf(UserId user) {
-    return (int) Scramble.of(user.number() + 1L);
+    return (int) SplitMix.of(user.number() + 1L);
   }
 
   /** Whom the event invites, removes or lets back in. */
@@ -93,20 +93,21 @@ final class Topics {
     int room = roomOf(event);
     if (HeldRooms.isOfTheVenue(room)) return false;
     // A guest's rooms are learnt from what the guest says here.
-    boolean mine = arrival.from() == null || local.self().user().equals(event.author());
+    boolean mine = arrival.from() == null || context.self().user().equals(event.author());
     boolean joined = mine && own().add(room);
     if (arrival.bulk()) {
-      caughtUpAt.put(room, local.timers.now());
+      caughtUpAt.put(room, context.timers.now());
       return joined;
     }
-    passed.add(new Passed(event.id().hint(), room, local.timers.now()));
+    passed.add(new Passed(event.id().hint(), room, context.timers.now()));
     if (passed.size() > PASSED_MAX) passed.remove();
-    Fading inRoom = talk.computeIfAbsent(room, each -> new Fading(local.timers, RUSH_SPAN_MILLIS));
+    DecayingCounter inRoom =
+        talk.computeIfAbsent(room, each -> new DecayingCounter(context.timers, RUSH_SPAN_MILLIS));
     inRoom.add(1);
-    if (!isCalm(room)) rushAt = local.timers.now();
+    if (!isCalm(room)) rushAt = context.timers.now();
     if (!own().contains(room)) foreignTalk.add(1);
     boolean wasHeavy = isHeavy();
-    if (foreignTalk.perSecond() > HEAVY_PER_SECOND) heavyAt = local.timers.now();
+    if (foreignTalk.perSecond() > HEAVY_PER_SECOND) heavyAt = context.timers.now();
     return joined || wasHeavy != isHeavy();
   }
 
@@ -114,14 +115,14 @@ final class Topics {
   List<Integer> lately(long millis, IntPredicate isWanted) {
     List<Integer> hints = new ArrayList<>();
     for (Passed each : passed)
-      if (local.timers.since(each.atMillis()) < millis && isWanted.test(each.room()))
+      if (context.timers.since(each.atMillis()) < millis && isWanted.test(each.room()))
         hints.add(each.hint());
     return hints;
   }
 
   /** Since the last talk, or else since the start. */
   long silentMillis() {
-    return local.timers.since(passed.isEmpty() ? local.startedAt : passed.getLast().atMillis());
+    return context.timers.since(passed.isEmpty() ? context.startedAt : passed.getLast().atMillis());
   }
 
   boolean isTalking() {
@@ -129,49 +130,50 @@ final class Topics {
   }
 
   Set<Integer> own() {
-    if (ownEdition != local.ownRoomsEdition()) {
-      ownEdition = local.ownRoomsEdition();
+    if (ownEdition != context.ownRoomsEdition()) {
+      ownEdition = context.ownRoomsEdition();
       List<EventId> before = usersRooms;
-      usersRooms = local.holdings.roomsOf(local.self().user());
+      usersRooms = context.holdings.roomsOf(context.self().user());
       for (EventId room : before) if (!usersRooms.contains(room)) own.remove(room.hint());
       for (EventId room : usersRooms) own.add(room.hint());
-      if (local.hasInbox()) own.add(inboxOf(local.self().user()));
+      if (context.hasInbox()) own.add(inboxOf(context.self().user()));
     }
     return own;
   }
 
   /** Whether much has lately been said that this node only carries, or is still being sent. */
   boolean isHeavy() {
-    return mayHaveLeftBacklog() && local.timers.since(Math.max(heavyAt, backlogAt)) < HEAVY_MILLIS;
+    return mayHaveLeftBacklog()
+        && context.timers.since(Math.max(heavyAt, backlogAt)) < HEAVY_MILLIS;
   }
 
   boolean mayHaveLeftBacklog() {
-    return local.timers.since(heavyAt) < BACKLOG_MAX_MILLIS;
+    return context.timers.since(heavyAt) < BACKLOG_MAX_MILLIS;
   }
 
   /** The node is still taking in a backlog, or passing one on. */
   void noteBacklog() {
-    if (isHeavy()) backlogAt = local.timers.now();
+    if (isHeavy()) backlogAt = context.timers.now();
   }
 
   /** Whether heavy talk goes on, or the backlog of a rush may still be on its way. */
   boolean leavesNoAir() {
-    return local.timers.since(heavyAt) < RUSH_SPAN_MILLIS
-        || (isHeavy() && local.timers.since(rushAt) < RUSH_WAKE_MILLIS);
+    return context.timers.since(heavyAt) < RUSH_SPAN_MILLIS
+        || (isHeavy() && context.timers.since(rushAt) < RUSH_WAKE_MILLIS);
   }
 
   boolean isHeavyNow() {
-    return local.timers.since(heavyAt) < CATCH_UP_MILLIS;
+    return context.timers.since(heavyAt) < CATCH_UP_MILLIS;
   }
 
   /** Whether its talk comes as it is said, so that a gap is a loss and not a queue. */
   boolean isCurrent(int room) {
     return isCalm(room)
-        && local.timers.since(caughtUpAt.getOrDefault(room, Timers.LONG_AGO)) > CATCH_UP_MILLIS;
+        && context.timers.since(caughtUpAt.getOrDefault(room, Timers.LONG_AGO)) > CATCH_UP_MILLIS;
   }
 
   boolean isCalm(int room) {
-    Fading lately = talk.get(room);
+    DecayingCounter lately = talk.get(room);
     return lately == null || lately.perSecond() < RUSH_PER_SECOND;
   }
 }

@@ -2,12 +2,12 @@ package harbor.sync.mesh;
 
 import harbor.sync.frame.Item;
 import harbor.sync.held.HeldRooms;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Arrival;
 import harbor.sync.link.Attachments;
 import harbor.sync.link.Demand;
-import harbor.sync.time.Fading;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
+import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 import java.util.List;
 import java.util.Map;
@@ -23,26 +23,26 @@ final class Uplink {
   /** A child that has gone is mostly back in seconds, and a stream repeats nothing. */
   private static final long LINGER_MILLIS = 60_000;
 
-  private final Local local;
-  private final List<Partner> streams;
+  private final SyncContext context;
+  private final List<MeshPeer> streams;
   private final Attachments attachments;
   private final Topics topics;
   private final Timers.Alarm review;
 
   /** The events that the server has gained and this phone has not. */
-  private final Fading spared;
+  private final DecayingCounter spared;
 
-  private final Map<Integer, Long> wantedAt = new Latest<>(Demand.ROOMS_MAX);
+  private final Map<Integer, Long> wantedAt = new BoundedMap<>(Demand.ROOMS_MAX);
   private long serversLead = Long.MAX_VALUE;
   private boolean subscribes;
 
-  Uplink(Local local, List<Partner> streams, Attachments attachments) {
-    this.local = local;
+  Uplink(SyncContext context, List<MeshPeer> streams, Attachments attachments) {
+    this.context = context;
     this.streams = streams;
     this.attachments = attachments;
-    this.topics = new Topics(local);
-    this.review = local.timers.alarm(this::review);
-    this.spared = new Fading(local.timers, SPARED_SPAN_MILLIS);
+    this.topics = new Topics(context);
+    this.review = context.timers.alarm(this::review);
+    this.spared = new DecayingCounter(context.timers, SPARED_SPAN_MILLIS);
   }
 
   void note(Arrival arrival) {
@@ -54,7 +54,7 @@ final class Uplink {
   void heard(Item.Summary servers) {
     long lead = 0;
     for (Item.Digest digest : servers.digests())
-      lead += digest.count() - (long) local.held.count(digest.range());
+      lead += digest.count() - (long) context.held.count(digest.range());
     if (lead > serversLead) spared.add((double) (lead - serversLead));
     serversLead = lead;
   }
@@ -69,11 +69,11 @@ final class Uplink {
     rooms.setAll(wanted.wantsAll());
     // The server has no use for the counts of readers, which change all the time.
     rooms.set(HeldRooms.VENUE, 1);
-    for (int room : wanted.rooms()) wantedAt.put(room, local.timers.now());
-    wantedAt.values().removeIf(at -> local.timers.since(at) > LINGER_MILLIS);
+    for (int room : wanted.rooms()) wantedAt.put(room, context.timers.now());
+    wantedAt.values().removeIf(at -> context.timers.since(at) > LINGER_MILLIS);
     for (int room : wantedAt.keySet()) rooms.set(room, 1);
     for (int room : topics.own()) rooms.set(room, 1);
-    for (Partner stream : streams) stream.tie.want(rooms);
+    for (MeshPeer stream : streams) stream.treePeer.want(rooms);
     review.within(REVIEW_MILLIS);
   }
 }

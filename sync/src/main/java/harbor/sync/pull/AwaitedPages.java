@@ -2,9 +2,9 @@ package harbor.sync.pull;
 
 import harbor.room.window.PageQuery;
 import harbor.sync.frame.Question;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,17 +19,17 @@ final class AwaitedPages {
   /** A page that takes longer has most likely lost its source. */
   private static final long PRECEDENCE_MILLIS = 20_000;
 
-  private final Local local;
-  private final Map<PageQuery, Errand> running = new LinkedHashMap<>();
-  private final Map<PageQuery, Long> endedAt = new Latest<>(64);
+  private final SyncContext context;
+  private final Map<PageQuery, SingleQueryRound> running = new LinkedHashMap<>();
+  private final Map<PageQuery, Long> endedAt = new BoundedMap<>(64);
 
   /** How often each page has come. If it is still wanted, its holder lacked what it was for. */
-  private final Map<PageQuery, Integer> times = new Latest<>(64);
+  private final Map<PageQuery, Integer> times = new BoundedMap<>(64);
 
   private int failures;
 
-  AwaitedPages(Local local) {
-    this.local = local;
+  AwaitedPages(SyncContext context) {
+    this.context = context;
   }
 
   boolean isIdle() {
@@ -39,47 +39,49 @@ final class AwaitedPages {
   /** Whether backfill should wait. */
   boolean takePrecedence() {
     return running.values().stream()
-        .anyMatch(each -> local.timers.since(each.answeredAt()) < PRECEDENCE_MILLIS);
+        .anyMatch(each -> context.timers.since(each.answeredAt()) < PRECEDENCE_MILLIS);
   }
 
-  Errand fetch(Round.Means means, PageQuery page, Neighbour source, int reach) {
-    Errand errand = running.get(page);
-    if (errand == null || (errand.source != source && !errand.hasOrdered()))
-      errand = new Errand(means, source, reach, new Question.PageOf(page), true);
-    running.put(page, errand);
-    return errand;
+  SingleQueryRound fetch(Round.Means means, PageQuery page, Neighbour source, int reach) {
+    SingleQueryRound singleQueryRound = running.get(page);
+    if (singleQueryRound == null
+        || (singleQueryRound.source != source && !singleQueryRound.hasOrdered()))
+      singleQueryRound =
+          new SingleQueryRound(means, source, reach, new Question.PageOf(page), true);
+    running.put(page, singleQueryRound);
+    return singleQueryRound;
   }
 
   /**
    * @param counted is told of each page that has ended, and how large its holder found the room
    */
   void advance(Round.Means means, List<PageQuery> wanted, ObjIntConsumer<PageQuery> counted) {
-    for (Map.Entry<PageQuery, Errand> each : new LinkedHashMap<>(running).entrySet()) {
+    for (Map.Entry<PageQuery, SingleQueryRound> each : new LinkedHashMap<>(running).entrySet()) {
       PageQuery page = each.getKey();
-      Errand errand = each.getValue();
-      if (!errand.advance()) continue;
+      SingleQueryRound singleQueryRound = each.getValue();
+      if (!singleQueryRound.advance()) continue;
       running.remove(page);
-      endedAt.put(page, local.timers.now());
-      if (!errand.hasFailed() && page instanceof PageQuery.Before)
+      endedAt.put(page, context.timers.now());
+      if (!singleQueryRound.hasFailed() && page instanceof PageQuery.Before)
         times.merge(page, 1, Integer::sum);
-      counted.accept(page, errand.sourceCount());
-      if (errand.hasFailed() || times.getOrDefault(page, 0) > 1)
-        means.transfers().reputation.noteUseless(errand.source);
-      failures = errand.hasFailed() ? failures + 1 : 0;
+      counted.accept(page, singleQueryRound.sourceCount());
+      if (singleQueryRound.hasFailed() || times.getOrDefault(page, 0) > 1)
+        means.transfers().reputation.noteUseless(singleQueryRound.source);
+      failures = singleQueryRound.hasFailed() ? failures + 1 : 0;
     }
-    if (local.canStore()) for (PageQuery page : wanted) askIfDue(means, page);
+    if (context.canStore()) for (PageQuery page : wanted) askIfDue(means, page);
   }
 
   private void askIfDue(Round.Means means, PageQuery page) {
     int before = times.getOrDefault(page, 0);
-    long rested = local.timers.since(endedAt.getOrDefault(page, Timers.LONG_AGO));
+    long rested = context.timers.since(endedAt.getOrDefault(page, Timers.LONG_AGO));
     if (running.containsKey(page) || rested < RETRY_MILLIS << Math.min(before / 2, DOUBLINGS_MAX))
       return;
     int tries = failures + before;
     Neighbour source = means.routes().upstream();
     List<Neighbour> peers = means.routes().peers();
     if ((source == null || tries % 2 == 1) && !peers.isEmpty())
-      source = means.transfers().reputation.anyOfTheBest(peers, local.random);
+      source = means.transfers().reputation.anyOfTheBest(peers, context.random);
     if (source != null) fetch(means, page, source, 1 + Math.min(tries, 2));
   }
 }

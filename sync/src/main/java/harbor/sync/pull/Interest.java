@@ -4,12 +4,12 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Root;
-import harbor.sync.held.Local;
 import harbor.sync.held.RoomHints;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Rush;
-import harbor.sync.time.Fading;
+import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +44,7 @@ final class Interest {
     Round start(Neighbour source, int reach, boolean pressing);
   }
 
-  private final Local local;
+  private final SyncContext context;
   private final Routes routes;
   private final Transfers transfers;
   private final int topic;
@@ -53,7 +53,7 @@ final class Interest {
   private final long wantedSince;
 
   /** While a backlog of the topic is coming in, more is most likely to follow. */
-  private final Fading lateEvents;
+  private final DecayingCounter lateEvents;
 
   private @Nullable Round round;
 
@@ -102,14 +102,14 @@ final class Interest {
   private boolean isStrandedKnown;
 
   Interest(Round.Means means, int topic, @Nullable EventId room, Starter starter) {
-    this.local = means.local();
+    this.context = means.local();
     this.routes = means.routes();
     this.transfers = means.transfers();
     this.topic = topic;
     this.room = room;
     this.starter = starter;
-    this.wantedSince = local.timers.now();
-    this.lateEvents = new Fading(local.timers, LATE_SPAN_MILLIS);
+    this.wantedSince = context.timers.now();
+    this.lateEvents = new DecayingCounter(context.timers, LATE_SPAN_MILLIS);
   }
 
   /** Nothing else vouches for it, so it is compared when its time has come. */
@@ -139,15 +139,15 @@ final class Interest {
     inDoubt = true;
     prompted = true;
     long rested = endedAt + (PROMPTED_GAP_MILLIS << Math.min(misses, MISSES_MAX));
-    dueAt = Math.min(dueAt, Math.max(local.timers.now(), rested));
+    dueAt = Math.min(dueAt, Math.max(context.timers.now(), rested));
   }
 
   /** An event of the topic has come unasked. */
   void heard(Event event, Lane lane, boolean isLate) {
     if (isLate) lateEvents.add(1);
-    if (stranded != null || local.holdings.isPlaced(event.id())) return;
+    if (stranded != null || context.holdings.isPlaced(event.id())) return;
     stranded = event.id();
-    strandedAt = local.timers.now() + SUSPICION_MILLIS + 2L * lane.roundTripMillis();
+    strandedAt = context.timers.now() + SUSPICION_MILLIS + 2L * lane.roundTripMillis();
     isStrandedKnown = false;
   }
 
@@ -155,13 +155,13 @@ final class Interest {
   void noteClaim(int count, long saidAt) {
     mostClaimed = Math.max(mostClaimed, count);
     if (exceedsOwn(count)) spokenOfAt = Math.max(spokenOfAt, saidAt);
-    if (count < claimed && local.timers.since(claimedAt) <= CLAIM_MEMORY_MILLIS) return;
+    if (count < claimed && context.timers.since(claimedAt) <= CLAIM_MEMORY_MILLIS) return;
     claimed = count;
-    claimedAt = local.timers.now();
+    claimedAt = context.timers.now();
   }
 
   private boolean exceedsOwn(int count) {
-    return count > local.rooms.countSoFar(topic);
+    return count > context.rooms.countSoFar(topic);
   }
 
   /** When someone last spoke of what is missing, if it {@link #isBehind}. */
@@ -210,51 +210,51 @@ final class Interest {
   }
 
   boolean isDue() {
-    return round == null && inDoubt && dueAt <= local.timers.now();
+    return round == null && inDoubt && dueAt <= context.timers.now();
   }
 
   /** Another round is about to begin, and queries that go together share their frames. */
   void keepCompany() {
-    if (misses == 0 && dueAt - local.timers.now() < local.timers.since(endedAt) / 2)
-      dueAt = Math.min(dueAt, local.timers.now());
+    if (misses == 0 && dueAt - context.timers.now() < context.timers.since(endedAt) / 2)
+      dueAt = Math.min(dueAt, context.timers.now());
   }
 
   int missingCount() {
     RoomHints mine =
-        local.timers.since(claimedAt) < CLAIM_MEMORY_MILLIS ? local.rooms.of(topic) : null;
+        context.timers.since(claimedAt) < CLAIM_MEMORY_MILLIS ? context.rooms.of(topic) : null;
     return Math.max(
         mine == null ? 0 : claimed - mine.size(), round == null ? 0 : round.missingCount());
   }
 
   private void reviewStranded() {
-    if (stranded == null || strandedAt > local.timers.now()) return;
-    if (local.timers.since(strandedAt) > STRANDED_MEMORY_MILLIS
-        || local.holdings.isPlaced(stranded)) stranded = null;
+    if (stranded == null || strandedAt > context.timers.now()) return;
+    if (context.timers.since(strandedAt) > STRANDED_MEMORY_MILLIS
+        || context.holdings.isPlaced(stranded)) stranded = null;
     else if (!isStrandedKnown) prompt();
     isStrandedKnown = stranded != null;
   }
 
   void advance() {
     if (round == null) reviewStranded();
-    if (round == null && (inDoubt || hasGap()) && dueAt <= local.timers.now()) start();
+    if (round == null && (inDoubt || hasGap()) && dueAt <= context.timers.now()) start();
     if (round == null) return;
     boolean isOver = round.advance();
-    RoomHints mine = hasGap() ? local.rooms.of(topic) : null;
+    RoomHints mine = hasGap() ? context.rooms.of(topic) : null;
     if (room != null && mine != null)
-      local.holdings.paging().lacks(room, Math.max(0, round.sourceCount() - mine.size()));
+      context.holdings.paging().lacks(room, Math.max(0, round.sourceCount() - mine.size()));
     if (isOver) end(round);
   }
 
   boolean hasGap() {
-    return room != null && local.holdings.paging().hasGap(room);
+    return room != null && context.holdings.paging().hasGap(room);
   }
 
   private void start() {
     Neighbour source = choose();
-    if (source == null || !local.canStore()) return;
+    if (source == null || !context.canStore()) return;
     Lane lane = source.lane;
     // One broadcast may be serving all who lack the same, and a full channel has no air for more.
-    boolean canWait = compared && local.timers.since(dueAt) < GAP_UNDER_TALK_MILLIS;
+    boolean canWait = compared && context.timers.since(dueAt) < GAP_UNDER_TALK_MILLIS;
     if (canWait
         && (lane.isBroadcast()
             ? lane.isBusy() || lane.isCongested() || lane.rush.wasSeenWithin(Rush.WAKE_MILLIS)
@@ -264,7 +264,7 @@ final class Interest {
         starter.start(
             source, reachOver(lane), !compared || prompted || (misses > 0 && misses < MISSES_MAX));
     round.followsLostOrphans = hasLostOrphans;
-    startedAt = local.timers.now();
+    startedAt = context.timers.now();
     inDoubt = false;
     prompted = false;
   }
@@ -274,7 +274,7 @@ final class Interest {
    * find.
    */
   private int reachOver(Lane lane) {
-    boolean isRoomy = Window.isRoomy(lane);
+    boolean isRoomy = RequestWindow.isRoomy(lane);
     if (unvouched == 0) return !compared && isRoomy ? 1 : 0;
     if (misses == 0 && !isRoomy) return 0;
     int ring = Integer.SIZE - Integer.numberOfLeadingZeros(unvouched);
@@ -297,14 +297,14 @@ final class Interest {
     return others.isEmpty()
         ? usual
         : misses > 0
-            ? transfers.reputation.anyOfTheBest(others, local.random)
-            : others.get(local.random.nextInt(others.size()));
+            ? transfers.reputation.anyOfTheBest(others, context.random)
+            : others.get(context.random.nextInt(others.size()));
   }
 
   private void end(Round last) {
     round = null;
     rounds++;
-    endedAt = local.timers.now();
+    endedAt = context.timers.now();
     noteClaim(last.sourceCount(), last.answeredAt());
     reviewStranded();
     boolean isShort = hasGap() && exceedsOwn(mostClaimed - Pull.BEHIND_FROM + 1);
@@ -312,47 +312,50 @@ final class Interest {
         !last.hasFailed()
             && (last.isVouchedFor() || (!isShort && isGoodEnough(last)))
             && missingCount() < Pull.BEHIND_FROM
-            && ((!isStrandedKnown && last.fetch.missed() == 0) || misses >= MISSES_MAX);
+            && ((!isStrandedKnown && last.fetchJob.missed() == 0) || misses >= MISSES_MAX);
     boolean isKeepersWord = last.isVouchedFor() && (!isShort || leadsToServer());
     if (isSettled && isKeepersWord) mostClaimed = 0;
     // A page may be about to open a gap, against which a stranger's word has not been checked.
     if (isSettled && room != null && (hasGap() || last.isVouchedFor()))
-      local.holdings.paging().whole(room, isKeepersWord);
+      context.holdings.paging().whole(room, isKeepersWord);
     if (isSettled) settledAt = startedAt;
-    else if (last.fetch.gained() == 0) transfers.reputation.noteUseless(last.source);
+    else if (last.fetchJob.gained() == 0) transfers.reputation.noteUseless(last.source);
     if (isSettled) witness = last.source;
     else if (witness == last.source) witness = null;
     unvouched =
         isSettled && last.isVouchedFor() ? 0 : !isSettled && misses == 0 ? 1 : unvouched + 1;
-    hasVouchedInError |= compared && last.fetch.gained() >= Pull.BEHIND_FROM;
+    hasVouchedInError |= compared && last.fetchJob.gained() >= Pull.BEHIND_FROM;
     wasVouchedFor |= isSettled && last.isVouchedFor();
-    hasLostOrphans = last.fetch.mayHaveLostOrphans() || (hasLostOrphans && !isSettled);
+    hasLostOrphans = last.fetchJob.mayHaveLostOrphans() || (hasLostOrphans && !isSettled);
     compared |= isSettled || misses >= 2;
-    misses = isSettled ? 0 : last.fetch.gained() >= Pull.BEHIND_FROM ? 1 : misses + 1;
+    misses = isSettled ? 0 : last.fetchJob.gained() >= Pull.BEHIND_FROM ? 1 : misses + 1;
     if (!isSettled && misses > 1 && room != null) routes.seekPeers();
     // A new phone has nothing by which to tell that its first source has hidden a room.
     inDoubt |=
         !isSettled
             || (room != null
-                && local.startedEmpty
+                && context.startedEmpty
                 && (unvouched > 0 || rounds < ROUNDS_PER_SECOND_OPINION));
 
     long most =
-        local.held.size() == heldAtLastRound && !hasGap() ? GAP_MAX_MILLIS : GAP_UNDER_TALK_MILLIS;
-    heldAtLastRound = local.held.size();
-    gapMillis = last.fetch.gained() > 0 ? GAP_MIN_MILLIS : Math.min(2 * gapMillis, most);
+        context.held.size() == heldAtLastRound && !hasGap()
+            ? GAP_MAX_MILLIS
+            : GAP_UNDER_TALK_MILLIS;
+    heldAtLastRound = context.held.size();
+    gapMillis = last.fetchJob.gained() > 0 ? GAP_MIN_MILLIS : Math.min(2 * gapMillis, most);
     Lane lane = last.source.lane;
     // All who hear a broadcast share one budget, and the venue's topics seldom change.
     int times =
         (room != null ? 1 : lane.channel.wasLatelyJammed() ? 8 : 3)
-            * (lane.isBroadcast() ? 1 + lane.crowd.size() / 8 : 1);
+            * (lane.isBroadcast() ? 1 + lane.neighbourTable.size() / 8 : 1);
     busyGapMillis =
-        local.about(
-            (double) times * (Window.isRoomy(lane) ? 2 * GAP_MIN_MILLIS : GAP_UNDER_TALK_MILLIS));
+        context.about(
+            (double) times
+                * (RequestWindow.isRoomy(lane) ? 2 * GAP_MIN_MILLIS : GAP_UNDER_TALK_MILLIS));
     long gap = (isStillSought() ? SOUGHT_GAP_MILLIS : gapMillis) * times;
     if (!isSettled)
       gap = Math.min(gap, RETRY_MILLIS << Math.min(misses, Math.min(MISSES_MAX + misses / 4, 12)));
-    dueAt = endedAt + local.about((double) (prompted ? Math.min(gap, PROMPTED_GAP_MILLIS) : gap));
+    dueAt = endedAt + context.about((double) (prompted ? Math.min(gap, PROMPTED_GAP_MILLIS) : gap));
   }
 
   /**
@@ -362,8 +365,8 @@ final class Interest {
   private boolean isStillSought() {
     return room != null
         && !wasVouchedFor
-        && wantedSince - local.startedAt > SOUGHT_MILLIS
-        && local.timers.since(wantedSince) < SOUGHT_MILLIS
+        && wantedSince - context.startedAt > SOUGHT_MILLIS
+        && context.timers.since(wantedSince) < SOUGHT_MILLIS
         && routes.upstream() == null;
   }
 

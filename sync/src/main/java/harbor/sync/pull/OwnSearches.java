@@ -1,9 +1,9 @@
 package harbor.sync.pull;
 
-import harbor.sync.frame.Finding;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Question;
-import harbor.sync.held.Local;
+import harbor.sync.frame.SearchHit;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -23,24 +23,24 @@ final class OwnSearches {
   }
 
   private final Round.Means means;
-  private final Local local;
+  private final SyncContext context;
   private final SearchRelay relay;
   private final Map<Question.Search, Hunt> hunts = new LinkedHashMap<>();
 
   OwnSearches(Round.Means means, SearchRelay relay) {
     this.means = means;
-    this.local = means.local();
+    this.context = means.local();
     this.relay = relay;
   }
 
   boolean isBusy() {
-    return !hunts.isEmpty() || !local.holdings.catalogue().wanted().isEmpty();
+    return !hunts.isEmpty() || !context.holdings.catalogue().wanted().isEmpty();
   }
 
   void advance() {
     hunts.entrySet().removeIf(each -> finish(each.getKey(), each.getValue()));
-    for (Question.Search search : local.holdings.catalogue().wanted()) {
-      if (hunts.size() == AT_ONCE_MAX || hunts.containsKey(search) || !local.canStore()) continue;
+    for (Question.Search search : context.holdings.catalogue().wanted()) {
+      if (hunts.size() == AT_ONCE_MAX || hunts.containsKey(search) || !context.canStore()) continue;
       if (means.routes().upstream() == null && means.routes().peers().isEmpty()) return;
       Hunt hunt = new Hunt();
       hunts.put(search, hunt);
@@ -62,10 +62,11 @@ final class OwnSearches {
         });
   }
 
-  private void order(Finding found, Neighbour source, Hunt hunt) {
+  private void order(SearchHit found, Neighbour source, Hunt hunt) {
     for (int hint : found.hints()) {
-      if (local.held.hasHint(hint) || local.spurned.contains(hint) || !hunt.ordered.add(hint))
-        continue;
+      if (context.held.hasHint(hint)
+          || context.refusedIds.contains(hint)
+          || !hunt.ordered.add(hint)) continue;
       if (!means.host().isAtHand(hint)) means.transfers().want(hint, source, true, false);
     }
   }
@@ -75,7 +76,7 @@ final class OwnSearches {
     hunt.ordered.removeIf(hint -> !means.transfers().awaits(hint) && !means.host().isAtHand(hint));
     if (hunt.isAsking || !hunt.ordered.isEmpty()) return false;
     SearchRelay.Result result = hunt.result;
-    local
+    context
         .holdings
         .catalogue()
         .found(

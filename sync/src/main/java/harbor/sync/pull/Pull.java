@@ -14,11 +14,11 @@ import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
 import harbor.sync.frame.Root;
 import harbor.sync.held.HeldRooms;
-import harbor.sync.held.Local;
 import harbor.sync.held.RoomHints;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Neighbour;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,16 +47,16 @@ public final class Pull {
   private static final long IDLE_TICK_MILLIS = 1_000;
   private static final long TIDY_MILLIS = 120_000;
 
-  private final Local local;
-  private final Host host;
+  private final SyncContext context;
+  private final PullContext pullContext;
   private final Routes routes;
-  private final Queries queries;
+  private final PendingQueries pendingQueries;
   private final Transfers transfers;
   private final Responder responder;
   private final Round.Means means;
   private final Timers.Alarm tick;
   private final Timers.Alarm tidy;
-  private final Introductions introductions;
+  private final MemberSync memberSync;
   private final SearchRelay searchRelay;
   private final OwnSearches searches;
 
@@ -71,10 +71,10 @@ public final class Pull {
   private final AwaitedPages pages;
 
   /** What pages have told of their rooms' sizes. A page may come before its room is joined. */
-  private final Map<Integer, Integer> pagedCounts = new Latest<>(64);
+  private final Map<Integer, Integer> pagedCounts = new BoundedMap<>(64);
 
   /** By how many events each neighbour was last ahead of this node. */
-  private final Map<DeviceId, Long> leads = new Latest<>(64);
+  private final Map<DeviceId, Long> leads = new BoundedMap<>(64);
 
   private List<Root> roots = List.of();
   private @Nullable Neighbour upstream;
@@ -82,31 +82,31 @@ public final class Pull {
   private long lookedAt = Timers.LONG_AGO;
   private long behindAt = Timers.LONG_AGO;
 
-  public Pull(Local local, Host host, Routes routes) {
-    this.local = local;
-    this.host = host;
+  public Pull(SyncContext context, PullContext pullContext, Routes routes) {
+    this.context = context;
+    this.pullContext = pullContext;
     this.routes = routes;
-    this.queries = new Queries(local);
-    this.transfers = new Transfers(local, host);
-    this.responder = new Responder(local, routes, new Own(), queries, transfers);
-    this.pages = new AwaitedPages(local);
-    this.means = new Round.Means(local, host, routes, queries, transfers, pages);
-    this.tick = local.timers.alarm(this::tick);
-    this.tidy = local.timers.alarm(this::tidy);
-    this.introductions = new Introductions(means, () -> tick.within(BUSY_TICK_MILLIS));
+    this.pendingQueries = new PendingQueries(context);
+    this.transfers = new Transfers(context, pullContext);
+    this.responder = new Responder(context, routes, new Own(), pendingQueries, transfers);
+    this.pages = new AwaitedPages(context);
+    this.means = new Round.Means(context, pullContext, routes, pendingQueries, transfers, pages);
+    this.tick = context.timers.alarm(this::tick);
+    this.tidy = context.timers.alarm(this::tidy);
+    this.memberSync = new MemberSync(means, () -> tick.within(BUSY_TICK_MILLIS));
     this.searchRelay = new SearchRelay(means);
     this.searches = new OwnSearches(means, searchRelay);
     this.mine = new Interest(means, HeldRooms.PEOPLE, null, this::askForMine);
-    if (local.isServer) return;
+    if (context.isServer) return;
     interests.add(mine);
     keep(HeldRooms.VENUE, null);
 
-    if (local.startedEmpty) compareAll();
+    if (context.startedEmpty) compareAll();
   }
 
   public void heard(Item.Pulling item, Neighbour from) {
     if (item instanceof Item.Query query) responder.heard(query, from);
-    else if (item instanceof Item.Reply reply) queries.heard(reply, from);
+    else if (item instanceof Item.Reply reply) pendingQueries.heard(reply, from);
     else if (item instanceof Item.Get get) transfers.heard(get, from);
     else if (item instanceof Item.Lack lack) transfers.heard(lack, from);
     tick.within(item instanceof Item.Reply ? 0 : BUSY_TICK_MILLIS);
@@ -121,23 +121,23 @@ public final class Pull {
 
   /** Whatever becomes of a summary, it shows whether its sender has gained on this node. */
   public void heard(Item.Summary summary, Neighbour from) {
-    if (local.isServer || !(host.isPartial() || local.startedEmpty)) return;
+    if (context.isServer || !(pullContext.isPartial() || context.startedEmpty)) return;
     long lead = 0;
     for (Item.Digest digest : summary.digests())
-      lead += digest.count() - (long) local.held.count(digest.range());
-    if (local.startedEmpty && lead >= FAR_BEHIND_FROM) from.lane.noteStartedFarBehind();
-    if (!host.isPartial()) return;
+      lead += digest.count() - (long) context.held.count(digest.range());
+    if (context.startedEmpty && lead >= FAR_BEHIND_FROM) from.lane.noteStartedFarBehind();
+    if (!pullContext.isPartial()) return;
     Long before = leads.put(from.device, lead);
     if (before == null || before < lead) interests.forEach(Interest::hasten);
   }
 
   /** For every turn of the node, which may have become partial, or have a user waiting. */
   public void look() {
-    if (local.isServer) return;
+    if (context.isServer) return;
     if (!wantedPages().isEmpty() || searches.isBusy()) tick.within(BUSY_TICK_MILLIS);
-    if (tick.isSet() || local.timers.since(lookedAt) < BUSY_TICK_MILLIS) return;
-    lookedAt = local.timers.now();
-    if (host.isPartial() || roomsChanged) tick.within(0);
+    if (tick.isSet() || context.timers.since(lookedAt) < BUSY_TICK_MILLIS) return;
+    lookedAt = context.timers.now();
+    if (pullContext.isPartial() || roomsChanged) tick.within(0);
   }
 
   /**
@@ -145,7 +145,7 @@ public final class Pull {
    */
   public boolean keepsUpWith(int room) {
     Interest interest = topics.get(room);
-    return local.isServer
+    return context.isServer
         || room == HeldRooms.VENUE
         || (interest != null && (interest.hasGap() || interest.isWhole()));
   }
@@ -153,9 +153,11 @@ public final class Pull {
   /** A peer has named these instead of pushing them, so they are passed on when they have come. */
   public void order(List<Integer> hints, Neighbour from) {
     for (int hint : hints) {
-      from.lane.ledger.mentioned(hint, from);
-      if (local.held.hasHint(hint) || local.spurned.contains(hint) || host.isAtHand(hint)) continue;
-      if (local.canStore() && transfers.hasRoomFor(from)) transfers.want(hint, from, false, true);
+      from.lane.hintLog.mentioned(hint, from);
+      if (context.held.hasHint(hint)
+          || context.refusedIds.contains(hint)
+          || pullContext.isAtHand(hint)) continue;
+      if (context.canStore() && transfers.hasRoomFor(from)) transfers.want(hint, from, false, true);
     }
     tick.within(BUSY_TICK_MILLIS);
   }
@@ -176,30 +178,30 @@ public final class Pull {
   /** For every event that has been stored. */
   public void stored(Arrival arrival) {
     transfers.fill(arrival.event());
-    if (!wasPulled(arrival.event())) introductions.stored(arrival);
+    if (!wasPulled(arrival.event())) memberSync.stored(arrival);
     // The node is level with the commit of the last event, and not a tick later.
     if (!storeSweeps.isEmpty() && transfers.isIdle()) advanceStoreSweeps();
-    if (local.isServer) return;
+    if (context.isServer) return;
     Event event = arrival.event();
     if (concernsOwnUser(event)) {
       noteRoomsChanged();
       // An invitation comes alone, and shows nothing without its room's first events.
       if (arrival.from() != null
           && !wasPulled(event)
-          && host.isPartial()
-          && !local.holdings.isPlaced(event.id())) mine.prompt();
+          && pullContext.isPartial()
+          && !context.holdings.isPlaced(event.id())) mine.prompt();
     }
     Interest interest = topics.get(HeldRooms.topicOf(event));
     Neighbour from = arrival.from();
-    if (from != null && interest != null && !wasPulled(event) && host.isPartial())
-      interest.heard(event, from.lane, arrival.bulk() || local.ages.isOld(event));
+    if (from != null && interest != null && !wasPulled(event) && pullContext.isPartial())
+      interest.heard(event, from.lane, arrival.bulk() || context.eventAges.isOld(event));
   }
 
   /** For every event that has been placed, which may be long after it was stored. */
   public void placed(Placed placed) {
-    local.rooms.names.placed(placed);
-    if (local.isServer || !concernsOwnUser(placed.event())) return;
-    local.noteOwnRoomsChanged();
+    context.rooms.names.placed(placed);
+    if (context.isServer || !concernsOwnUser(placed.event())) return;
+    context.noteOwnRoomsChanged();
     noteRoomsChanged();
   }
 
@@ -256,7 +258,7 @@ public final class Pull {
 
   /** Whether any are, as of the last look. It is cheap. */
   public boolean isBehind() {
-    return local.timers.since(behindAt) <= IDLE_TICK_MILLIS
+    return context.timers.since(behindAt) <= IDLE_TICK_MILLIS
         && (!transfers.isIdle() || interests.stream().anyMatch(Interest::isBehind));
   }
 
@@ -267,7 +269,7 @@ public final class Pull {
   }
 
   private boolean concernsOwnUser(Event event) {
-    UserId user = local.self().user();
+    UserId user = context.self().user();
     if (!event.kind().isState() || !(event instanceof RoomEvent act)) return false;
     return user.equals(act.author())
         || (act.body() instanceof Body.SetMembership change && user.equals(change.subject()));
@@ -287,21 +289,21 @@ public final class Pull {
   }
 
   private Round askForMine(Neighbour source, int reach, boolean pressing) {
-    int sum = Lookup.sumOf(local.holdings.about(local.self().user()));
-    return new Errand(means, source, reach, new Question.Mine(local.self(), sum), pressing);
+    int sum = QueryEvaluator.sumOf(context.holdings.about(context.self().user()));
+    return new SingleQueryRound(
+        means, source, reach, new Question.Mine(context.self(), sum), pressing);
   }
 
   private void noteRooms() {
     roomsChanged = false;
     boolean isInDoubt = mayLackRooms();
-    List<EventId> rooms = local.holdings.roomsOf(local.self().user());
-    for (EventId room : introductions.dropAllBut(rooms))
-      interests.remove(topics.remove(room.hint()));
+    List<EventId> rooms = context.holdings.roomsOf(context.self().user());
+    for (EventId room : memberSync.dropAllBut(rooms)) interests.remove(topics.remove(room.hint()));
     for (EventId room : rooms) {
       if (topics.containsKey(room.hint()) || room.hint() == Question.STORE) continue;
       Interest interest = keep(room.hint(), room);
       if (isInDoubt) interest.doubt();
-      introductions.keep(room);
+      memberSync.keep(room);
     }
   }
 
@@ -313,22 +315,22 @@ public final class Pull {
 
   private void tick() {
     tidy.within(TIDY_MILLIS);
-    Neighbour up = queries.size() == 0 && transfers.isIdle() ? null : routes.upstream();
+    Neighbour up = pendingQueries.size() == 0 && transfers.isIdle() ? null : routes.upstream();
     boolean hasParent = up != null && !up.lane.isBroadcast();
-    queries.review(hasParent);
-    if (hasParent) transfers.giveUpPagesOn(queries::isWorseThanAParent);
+    pendingQueries.review(hasParent);
+    if (hasParent) transfers.giveUpPagesOn(pendingQueries::isWorseThanAParent);
     responder.review();
     transfers.review();
     advanceStoreSweeps();
-    if (!local.isServer) pursue();
+    if (!context.isServer) pursue();
     boolean isBusy =
-        queries.size() > 0
+        pendingQueries.size() > 0
             || !transfers.isIdle()
             || !responder.isIdle()
             || !pages.isIdle()
             || searches.isBusy()
             || !storeSweeps.isEmpty();
-    boolean isWatchful = !local.isServer && (host.isPartial() || isBehind());
+    boolean isWatchful = !context.isServer && (pullContext.isPartial() || isBehind());
     for (Interest interest : interests) {
       isBusy |= interest.isRunning();
       isWatchful |= interest.isInDoubt() || interest.hasGap();
@@ -344,8 +346,8 @@ public final class Pull {
 
   private void pursue() {
     if (roomsChanged) noteRooms();
-    if (host.isPartial()) {
-      local.openInbox();
+    if (pullContext.isPartial()) {
+      context.openInbox();
       Neighbour now = routes.upstream();
       // What went by between two parents was pushed to this node by neither.
       List<Root> rootsNow = routes.roots();
@@ -364,53 +366,55 @@ public final class Pull {
         (room, count) -> {
           Interest interest = topics.get(room);
           if (interest == null) return;
-          interest.noteClaim(count, local.timers.now());
+          interest.noteClaim(count, context.timers.now());
           // Digests would not show it, if all this node's neighbours lack the room too.
-          if (count > local.rooms.countSoFar(room) && !interest.isRunning()) interest.doubt();
+          if (count > context.rooms.countSoFar(room) && !interest.isRunning()) interest.doubt();
         });
     pagedCounts.keySet().removeIf(topics::containsKey);
     if (interests.stream().anyMatch(Interest::isDue)) interests.forEach(Interest::keepCompany);
     interests.forEach(Interest::advance);
     searches.advance();
-    introductions.advance(room -> Objects.requireNonNull(topics.get(room)).isWhole());
+    memberSync.advance(room -> Objects.requireNonNull(topics.get(room)).isWhole());
     topics.forEach(
         (topic, interest) -> {
           if (interest.takeCorrection()) rouseSubscribers(topic);
         });
     behindAt =
-        interests.stream().anyMatch(Interest::isBehind) ? local.timers.now() : Timers.LONG_AGO;
+        interests.stream().anyMatch(Interest::isBehind) ? context.timers.now() : Timers.LONG_AGO;
   }
 
   /** A room's newest page is not needed where nothing is missing, and its own sweep fetches it. */
   private List<PageQuery> wantedPages() {
-    List<PageQuery> all = local.holdings.paging().wanted();
+    List<PageQuery> all = context.holdings.paging().wanted();
     if (all.isEmpty()) return all;
     List<PageQuery> wanted = new ArrayList<>(all);
     wanted.removeIf(
         page ->
             page instanceof PageQuery.Newest
                 && (topics.containsKey(page.room().hint())
-                    || (!mayLackRooms() && local.holdings.isPlaced(page.room()))));
+                    || (!mayLackRooms() && context.holdings.isPlaced(page.room()))));
     return wanted;
   }
 
   private boolean mayLackRooms() {
-    return host.isPartial() || isUnproved() || (local.startedEmpty && host.isReconciling());
+    return pullContext.isPartial()
+        || isUnproved()
+        || (context.startedEmpty && pullContext.isReconciling());
   }
 
   /** Members who are equally behind vouch for each other, so the first to learn better tells. */
   private void rouseSubscribers(int topic) {
     for (Neighbour child : routes.subscribers(topic))
-      queries.askOnly(child, new Question.Surplus(topic, List.of()), answer -> {});
+      pendingQueries.askOnly(child, new Question.Surplus(topic, List.of()), answer -> {});
   }
 
   private final class Own implements Responder.Keeper {
     @Override
     public boolean keepsWhole(int topic) {
-      if (topic == Question.STORE) return local.isServer || !host.hasMissed();
+      if (topic == Question.STORE) return context.isServer || !pullContext.hasMissed();
       Interest interest = topics.get(topic);
-      return local.isServer
-          || (interest != null ? interest.isWhole() : introductions.keepsWhole(topic));
+      return context.isServer
+          || (interest != null ? interest.isWhole() : memberSync.keepsWhole(topic));
     }
 
     @Override
@@ -420,19 +424,19 @@ public final class Pull {
         return true;
       }
       if (!(query.question() instanceof Question.Introduction news)) return false;
-      introductions.heard(news, asker);
+      memberSync.heard(news, asker);
       reply.accept(Answer.bare(Answer.Form.SAME, false, 0));
       return true;
     }
 
     @Override
     public boolean isCatchingUp() {
-      return host.isReconciling();
+      return pullContext.isReconciling();
     }
 
     @Override
     public boolean knowsThatItLacks() {
-      return missingCount() > 0 || host.isSweepingBacklog();
+      return missingCount() > 0 || pullContext.isSweepingBacklog();
     }
 
     @Override
@@ -445,19 +449,19 @@ public final class Pull {
       }
       boolean isOfStore = surplus.topic() == Question.STORE;
       if (isOfStore
-          ? !host.takesMore(from, transfers.count())
-          : !local.isServer && !topics.containsKey(surplus.topic())) return false;
-      if (isOfStore) for (int hint : surplus.hints()) host.noteGap(hint, from);
-      if (!local.canStore() || !transfers.hasRoomFor(from)) return true;
-      RoomHints mine = local.rooms.of(surplus.topic());
+          ? !pullContext.takesMore(from, transfers.count())
+          : !context.isServer && !topics.containsKey(surplus.topic())) return false;
+      if (isOfStore) for (int hint : surplus.hints()) pullContext.noteGap(hint, from);
+      if (!context.canStore() || !transfers.hasRoomFor(from)) return true;
+      RoomHints mine = context.rooms.of(surplus.topic());
       List<Integer> lacking = new ArrayList<>(surplus.hints());
-      if (mine == null) lacking.removeIf(local.held::hasHint);
+      if (mine == null) lacking.removeIf(context.held::hasHint);
       else lacking.removeAll(mine.among(Range.ALL, lacking));
       for (int hint : surplus.hints())
-        if (Collections.frequency(surplus.hints(), hint) > 1 && !local.held.isShared(hint))
+        if (Collections.frequency(surplus.hints(), hint) > 1 && !context.held.isShared(hint))
           lacking.add(hint);
       for (int hint : lacking)
-        if (!local.spurned.contains(hint) && !host.isAtHand(hint))
+        if (!context.refusedIds.contains(hint) && !pullContext.isAtHand(hint))
           transfers.want(hint, from, false, true);
       return true;
     }

@@ -2,7 +2,7 @@ package harbor.sync.pull;
 
 import harbor.room.identity.DeviceId;
 import harbor.sync.lane.Neighbour;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,7 +20,7 @@ final class Reputation {
   private static final long DOUBT_MILLIS = 60_000;
 
   private final Timers timers;
-  private final Map<DeviceId, Long> failedAt = new Latest<>(64);
+  private final Map<DeviceId, Long> failedAt = new BoundedMap<>(64);
 
   Reputation(Timers timers) {
     this.timers = timers;

@@ -6,13 +6,13 @@ import harbor.sync.frame.Item;
 import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
 import harbor.sync.held.HeldRooms;
-import harbor.sync.held.Local;
 import harbor.sync.held.RoomHints;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
-import harbor.sync.parcel.Parcel;
-import harbor.sync.time.Latest;
+import harbor.sync.parcel.FecBlock;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -84,30 +84,35 @@ final class Responder {
     }
   }
 
-  private final Local local;
+  private final SyncContext context;
   private final Routes routes;
   private final Keeper keeper;
-  private final Queries queries;
+  private final PendingQueries pendingQueries;
   private final Transfers transfers;
-  private final Lookup lookup;
+  private final QueryEvaluator queryEvaluator;
   private final StoreAnswers store;
-  private final Map<Key, Case> cases = new Latest<>(CASES_MAX);
-  private final Map<Passage, Canvass<Case>> forwarded = new LinkedHashMap<>();
-  private final Map<Seen, Boolean> seen = new Latest<>(256);
+  private final Map<Key, Case> cases = new BoundedMap<>(CASES_MAX);
+  private final Map<Passage, ForwardedQuery<Case>> forwarded = new LinkedHashMap<>();
+  private final Map<Seen, Boolean> seen = new BoundedMap<>(256);
   private final List<Case> waiting = new ArrayList<>();
   private final Map<Lane, Integer> openCounts = new HashMap<>();
 
   /** By room, the neighbour on whose side a keeper has last answered. */
-  private final Map<Integer, Neighbour> holders = new Latest<>(HOLDERS_MAX);
+  private final Map<Integer, Neighbour> holders = new BoundedMap<>(HOLDERS_MAX);
 
-  Responder(Local local, Routes routes, Keeper keeper, Queries queries, Transfers transfers) {
-    this.local = local;
+  Responder(
+      SyncContext context,
+      Routes routes,
+      Keeper keeper,
+      PendingQueries pendingQueries,
+      Transfers transfers) {
+    this.context = context;
     this.routes = routes;
     this.keeper = keeper;
-    this.queries = queries;
+    this.pendingQueries = pendingQueries;
     this.transfers = transfers;
-    this.lookup = new Lookup(local, keeper::knowsThatItLacks);
-    this.store = new StoreAnswers(local, lookup);
+    this.queryEvaluator = new QueryEvaluator(context, keeper::knowsThatItLacks);
+    this.store = new StoreAnswers(context, queryEvaluator);
   }
 
   boolean isIdle() {
@@ -121,14 +126,14 @@ final class Responder {
     Case known = cases.get(key);
     if (known != null && known.query.question().equals(query.question())) {
       known.query = query;
-      if (local.timers.since(known.repliedAt) <= asker.lane.roundTripMillis() / 2) return;
+      if (context.timers.since(known.repliedAt) <= asker.lane.roundTripMillis() / 2) return;
       send(known);
 
       return;
     }
     if (openCounts.getOrDefault(asker.lane, 0) >= OPEN_PER_LANE_MAX) return;
     openCounts.merge(asker.lane, 1, Integer::sum);
-    Case fresh = new Case(asker, query, local.timers.now());
+    Case fresh = new Case(asker, query, context.timers.now());
     cases.put(key, fresh);
     if (keeper.spreads(query, asker, answer -> reply(fresh, answer, false))) return;
     boolean isTaken =
@@ -145,9 +150,9 @@ final class Responder {
 
   /** A newcomer's first post would otherwise wait a round trip for its enrolment. */
   private void greet(Neighbour asker) {
-    if (local.held.size() >= Pull.FAR_BEHIND_FROM
-        && Window.isRoomy(asker.lane)
-        && local.holdings.enrolments(asker.device).isEmpty())
+    if (context.held.size() >= Pull.FAR_BEHIND_FROM
+        && RequestWindow.isRoomy(asker.lane)
+        && context.holdings.enrolments(asker.device).isEmpty())
       asker.lane.send(Priority.CONTROL, new Item.WhoIs(asker.address(), List.of(asker.device)));
   }
 
@@ -158,7 +163,7 @@ final class Responder {
     // Whoever asks least goes first, so a flood of queries waits behind the others.
     due.sort(Comparator.comparingInt(each -> openCounts.getOrDefault(each.asker.lane, 0)));
     for (Case each : due) {
-      if (local.timers.since(each.askedAt) > MEMORY_MILLIS) close(each);
+      if (context.timers.since(each.askedAt) > MEMORY_MILLIS) close(each);
       else answerHere(each);
     }
   }
@@ -186,7 +191,7 @@ final class Responder {
       if (holder != null
           && (below.isEmpty() || below.contains(holder))
           && !wantsSecondOpinion(query, holder)) return List.of(holder);
-      if (!below.isEmpty()) return List.of(below.get(local.random.nextInt(below.size())));
+      if (!below.isEmpty()) return List.of(below.get(context.random.nextInt(below.size())));
     } else if (holder != null) {
       // Only the asker can check what came, and it searches so widely because that was of no use.
       transfers.reputation.noteUseless(holder);
@@ -205,7 +210,7 @@ final class Responder {
     boolean opens =
         !(query.question() instanceof Question.Compare compare)
             || compare.range().equals(Range.ALL);
-    return opens && (query.urgent() || local.random.nextInt(QUERIES_PER_SECOND_OPINION) == 0);
+    return opens && (query.urgent() || context.random.nextInt(QUERIES_PER_SECOND_OPINION) == 0);
   }
 
   /** Bluetooth's broadcasts take a whole crowd's air, so they are the last resort. */
@@ -223,13 +228,14 @@ final class Responder {
     }
     int reach = Math.max(0, query.reach() - (next.size() > 1 ? 1 : 0));
     Passage passage = new Passage(next, query.question(), query.urgent(), reach);
-    Canvass<Case> search =
+    ForwardedQuery<Case> search =
         forwarded.computeIfAbsent(
-            passage, each -> new Canvass<>(query, next, transfers.reputation, local.timers));
+            passage,
+            each -> new ForwardedQuery<>(query, next, transfers.reputation, context.timers));
     search.askers.add(first);
     if (search.askers.size() > 1) return;
     for (Neighbour to : next)
-      queries.forward(
+      pendingQueries.forward(
           to,
           query,
           reach,
@@ -240,11 +246,11 @@ final class Responder {
   }
 
   private void passBackIfOver(Passage passage) {
-    Canvass<Case> search = forwarded.get(passage);
+    ForwardedQuery<Case> search = forwarded.get(passage);
     if (search == null || !search.isOver()) return;
     forwarded.remove(passage);
     int topic = passage.question.topic();
-    Canvass.Found found = search.best();
+    ForwardedQuery.Found found = search.best();
     boolean isWhole = found != null && found.answer().whole();
     if (found != null && isWhole) holders.put(topic, found.side());
     else for (Neighbour asked : passage.to) holders.remove(topic, asked);
@@ -261,7 +267,7 @@ final class Responder {
   }
 
   private boolean holdsMore(Question question, int theirs) {
-    RoomHints mine = local.rooms.of(question.topic());
+    RoomHints mine = context.rooms.of(question.topic());
     Range range = question instanceof Question.Compare compare ? compare.range() : Range.ALL;
     return mine != null && mine.count(range) > theirs;
   }
@@ -272,7 +278,9 @@ final class Responder {
     boolean whole = keeper.keepsWhole(question.topic()) && !isTooSoon;
     Question.Compare ofStore = open.query.ofStore();
     Answer answer =
-        ofStore != null ? store.answer(ofStore, open.asker, whole) : lookup.answer(question, whole);
+        ofStore != null
+            ? store.answer(ofStore, open.asker, whole)
+            : queryEvaluator.answer(question, whole);
     if (answer == null) waiting.add(open);
     else reply(open, answer, false);
   }
@@ -289,12 +297,12 @@ final class Responder {
     if (!lane.isBroadcast()) cases.remove(new Key(open.asker, open.query.tag()));
     else open.answer = bytes;
     send(open, bytes, isPaid);
-    if (open.query.urgent() && open.partsSent == 1 && Window.isRoomy(lane))
+    if (open.query.urgent() && open.partsSent == 1 && RequestWindow.isRoomy(lane))
       lane.doAgain(() -> send(open));
     // Among a few, a round trip costs more than what the asker may already hold.
     if (open.query.question() instanceof Question.PageOf of
         && of.page() instanceof PageQuery.Newest
-        && Window.isRoomy(lane)
+        && RequestWindow.isRoomy(lane)
         && lane.roundTripMillis() > LONG_ROUND_TRIP_MILLIS)
       transfers.sendUnasked(answer.names(), open.asker);
   }
@@ -314,15 +322,15 @@ final class Responder {
 
   private void send(Case answered, byte[] answer, boolean isPaid) {
     Lane lane = answered.asker.lane;
-    answered.repliedAt = local.timers.now();
+    answered.repliedAt = context.timers.now();
     int size = lane.room() - PART_OVERHEAD_BYTES;
-    Parcel parcel = answer.length <= size ? null : Parcel.of(answer, size);
-    int parts = parcel == null ? 1 : parcel.size();
+    FecBlock block = answer.length <= size ? null : FecBlock.of(answer, size);
+    int parts = block == null ? 1 : block.size();
     int owed = Math.max(1, parts - answered.query.partsHeld());
-    if (parcel != null
+    if (block != null
         && !lane.link.isLossless()
         && !answered.asker.isAsleep()
-        && (lane.isBroadcast() || Window.isRoomy(lane)))
+        && (lane.isBroadcast() || RequestWindow.isRoomy(lane)))
       owed += (int) Math.round(SPARE_SHARE * owed + Math.sqrt(owed));
     if (!isPaid && !affords(lane, owed * (PART_OVERHEAD_BYTES + answer.length / parts))) return;
     boolean overtakes =
@@ -330,8 +338,8 @@ final class Responder {
             && !lane.isBroadcast()
             && lane.queuedBytes(Priority.LIVE) < 4_000;
     for (; owed > 0 && parts <= Item.Reply.PARTS_MAX; owed--) {
-      int i = answered.partsSent++ % Parcel.SHARES_MAX;
-      byte[] part = parcel == null ? answer : parcel.share(i);
+      int i = answered.partsSent++ % FecBlock.SHARES_MAX;
+      byte[] part = block == null ? answer : block.share(i);
       lane.send(
           overtakes ? Priority.LIVE : Priority.RECONCILIATION,
           new Item.Reply(answered.asker.address(), answered.query.tag(), i, parts, part));
@@ -347,7 +355,7 @@ final class Responder {
 
   private void forgetOld() {
     Iterator<Case> oldest = cases.values().iterator();
-    while (oldest.hasNext() && local.timers.since(oldest.next().askedAt) > MEMORY_MILLIS)
+    while (oldest.hasNext() && context.timers.since(oldest.next().askedAt) > MEMORY_MILLIS)
       oldest.remove();
   }
 }

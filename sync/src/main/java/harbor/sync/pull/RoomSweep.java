@@ -30,12 +30,12 @@ final class RoomSweep extends Sweep {
   static final int LISTED_ON_A_NETWORK = 1_000;
 
   private final Means means;
-  private final Scout scout;
+  private final SourceDiscovery sourceDiscovery;
   private final @Nullable EventId room;
   private final boolean pressing;
-  private @Nullable Errand page;
+  private @Nullable SingleQueryRound page;
   private boolean paged;
-  private @Nullable Errand widening;
+  private @Nullable SingleQueryRound widening;
   private int gainedAtWidening;
 
   /**
@@ -51,7 +51,7 @@ final class RoomSweep extends Sweep {
       boolean pressing) {
     super(means, source, reach, topic, new Stretch(Range.ALL, 0, 0));
     this.means = means;
-    this.scout = new Scout(means, topic);
+    this.sourceDiscovery = new SourceDiscovery(means, topic);
     this.room = room;
     this.pressing = pressing;
   }
@@ -64,16 +64,16 @@ final class RoomSweep extends Sweep {
   @Override
   boolean advance() {
     if (room != null && !source.lane.isHurried())
-      scout.advance(missingCount(), page == null ? fetch : page.fetch);
+      sourceDiscovery.advance(missingCount(), page == null ? fetchJob : page.fetchJob);
     if (page != null) {
       if (!page.advance()) return false;
       // A source that has no page to give may still have the events.
-      if ((pressing && page.fetch.missed() > 0) || !source.lane.isOpen()) fail();
+      if ((pressing && page.fetchJob.missed() > 0) || !source.lane.isOpen()) fail();
       noteCount(page.sourceCount());
       expectAsCounted();
       page = null;
     }
-    fetch.review();
+    fetchJob.review();
     widenWindow();
     return super.advance();
   }
@@ -97,24 +97,24 @@ final class RoomSweep extends Sweep {
   private void widenWindow() {
     if (widening != null) {
       if (widening.advance()) widening = null;
-    } else if (room != null && fetch.gained() - gainedAtWidening >= PageQuery.MESSAGES_MAX) {
+    } else if (room != null && fetchJob.gained() - gainedAtWidening >= PageQuery.MESSAGES_MAX) {
       gainedAtWidening += PageQuery.MESSAGES_MAX;
-      PageQuery next = local.holdings.paging().next(room, PageQuery.MESSAGES_MAX);
+      PageQuery next = context.holdings.paging().next(room, PageQuery.MESSAGES_MAX);
       // Behind a roomy lane's long queue of backfill, the window would fall ever further back.
-      boolean urgent = Window.isRoomy(source.lane);
+      boolean urgent = RequestWindow.isRoomy(source.lane);
       if (next != null)
-        widening = new Errand(means, source, reach, new Question.PageOf(next), urgent);
+        widening = new SingleQueryRound(means, source, reach, new Question.PageOf(next), urgent);
     }
   }
 
   @Override
   int missingCount() {
-    RoomHints mine = local.rooms.of(topic);
+    RoomHints mine = context.rooms.of(topic);
     int counted =
         mine == null
             ? 0
             : Math.max(sourceCount(), page == null ? 0 : page.sourceCount()) - mine.size();
-    return Math.max(counted, fetch.awaitedCount() + (page == null ? 0 : page.missingCount()));
+    return Math.max(counted, fetchJob.awaitedCount() + (page == null ? 0 : page.missingCount()));
   }
 
   /** Whether the source held about all that this node did, as a cache of recent talk would not. */

@@ -2,7 +2,7 @@ package harbor.sync.pull;
 
 import harbor.sync.frame.Answer;
 import harbor.sync.frame.Question;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
 import java.util.function.Consumer;
 
@@ -12,16 +12,16 @@ import java.util.function.Consumer;
 abstract class Round {
   /** What all the rounds of one node work with. */
   record Means(
-      Local local,
-      Host host,
+      SyncContext local,
+      PullContext host,
       Routes routes,
-      Queries queries,
+      PendingQueries queries,
       Transfers transfers,
       AwaitedPages pages) {}
 
-  final Local local;
+  final SyncContext context;
   final Neighbour source;
-  final Fetch fetch;
+  final FetchJob fetchJob;
 
   /** Once a keeper has been found, the relays know the way. */
   int reach;
@@ -32,7 +32,7 @@ abstract class Round {
    */
   boolean followsLostOrphans;
 
-  private final Queries queries;
+  private final PendingQueries pendingQueries;
   private int unanswered;
   private int sourceCount;
   private long answeredAt;
@@ -43,12 +43,12 @@ abstract class Round {
    * @param reach see {@link Item.Query}
    */
   Round(Means means, Neighbour source, int reach) {
-    this.local = means.local;
-    this.queries = means.queries;
+    this.context = means.local;
+    this.pendingQueries = means.queries;
     this.source = source;
     this.reach = reach;
-    this.answeredAt = local.timers.now();
-    this.fetch = new Fetch(means.local, means.host, means.transfers);
+    this.answeredAt = context.timers.now();
+    this.fetchJob = new FetchJob(means.local, means.host, means.transfers);
   }
 
   /** Takes the next step, if it is due. Returns whether the round is over. */
@@ -56,11 +56,11 @@ abstract class Round {
 
   /** About how many events the source has yet to give. */
   int missingCount() {
-    return fetch.awaitedCount();
+    return fetchJob.awaitedCount();
   }
 
   final boolean hasFailed() {
-    return failed || fetch.missed() >= missedMax();
+    return failed || fetchJob.missed() >= missedMax();
   }
 
   /** A few events that can never be had must not hold up the rest. */
@@ -88,7 +88,7 @@ abstract class Round {
   }
 
   boolean hasOrdered() {
-    return fetch.awaitedCount() + fetch.gained() > 0;
+    return fetchJob.awaitedCount() + fetchJob.gained() > 0;
   }
 
   final void fail() {
@@ -105,7 +105,7 @@ abstract class Round {
 
   final void ask(Question question, boolean urgent, Consumer<Answer> then) {
     unanswered++;
-    queries.ask(
+    pendingQueries.ask(
         source,
         question,
         urgent,
@@ -116,7 +116,7 @@ abstract class Round {
             failed = true;
             return;
           }
-          answeredAt = local.timers.now();
+          answeredAt = context.timers.now();
           if (answer.whole()) reach = Math.min(reach, 1);
           whole &= answer.whole() || question instanceof Question.Surplus;
           then.accept(answer);

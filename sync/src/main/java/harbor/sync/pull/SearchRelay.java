@@ -1,14 +1,14 @@
 package harbor.sync.pull;
 
 import harbor.sync.frame.Answer;
-import harbor.sync.frame.Finding;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Question;
+import harbor.sync.frame.SearchHit;
 import harbor.sync.held.HeldRooms;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
-import harbor.sync.time.Fading;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
+import harbor.sync.time.DecayingCounter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -39,34 +39,34 @@ final class SearchRelay {
   private static final int FLOODS_MAX = 8;
 
   /** What was found, each with the neighbour through which it can be had, unless it is held. */
-  record Result(List<Finding> findings, Map<Finding, Neighbour> sources, boolean whole) {}
+  record Result(List<SearchHit> findings, Map<SearchHit, Neighbour> sources, boolean whole) {}
 
   private record Passage(Neighbour to, Question.Search search, boolean floods) {}
 
   /** A search that one neighbour has been given, with all who wait for its answer. */
   private static final class Inquiry {
-    final List<Queries.Listener> listeners = new ArrayList<>();
+    final List<PendingQueries.Listener> listeners = new ArrayList<>();
     @Nullable Answer answer;
     long answeredAt;
   }
 
   private record Seen(int tag, Question.Search search) {}
 
-  private record Look(List<Finding> findings, long atMillis) {}
+  private record Look(List<SearchHit> findings, long atMillis) {}
 
   private final Round.Means means;
-  private final Local local;
-  private final Map<Passage, Inquiry> inquiries = new Latest<>(64);
-  private final Map<Question.Search, Look> looks = new Latest<>(32);
-  private final Map<Seen, Boolean> seen = new Latest<>(64);
-  private final Fading lookCount;
-  private final Fading floodCount;
+  private final SyncContext context;
+  private final Map<Passage, Inquiry> inquiries = new BoundedMap<>(64);
+  private final Map<Question.Search, Look> looks = new BoundedMap<>(32);
+  private final Map<Seen, Boolean> seen = new BoundedMap<>(64);
+  private final DecayingCounter lookCount;
+  private final DecayingCounter floodCount;
 
   SearchRelay(Round.Means means) {
     this.means = means;
-    this.local = means.local();
-    this.lookCount = new Fading(local.timers, RATION_SPAN_MILLIS);
-    this.floodCount = new Fading(local.timers, RATION_SPAN_MILLIS);
+    this.context = means.local();
+    this.lookCount = new DecayingCounter(context.timers, RATION_SPAN_MILLIS);
+    this.floodCount = new DecayingCounter(context.timers, RATION_SPAN_MILLIS);
   }
 
   void heard(Item.Query query, Neighbour asker, Consumer<Answer> reply) {
@@ -91,30 +91,31 @@ final class SearchRelay {
    */
   void search(Item.Query query, @Nullable Neighbour asker, Consumer<@Nullable Result> done) {
     Question.Search search = (Question.Search) query.question();
-    List<Finding> own = seen.put(new Seen(query.tag(), search), true) == null ? look(search) : null;
+    List<SearchHit> own =
+        seen.put(new Seen(query.tag(), search), true) == null ? look(search) : null;
     if (own == null) {
       done.accept(null);
       return;
     }
     List<Neighbour> next = nextFor(query, asker);
     Gathering gathering = new Gathering(search, own, next.size(), done);
-    if (next.isEmpty()) gathering.finish(local.isServer);
+    if (next.isEmpty()) gathering.finish(context.isServer);
     for (Neighbour each : next) inquire(each, query, answer -> gathering.take(answer, each));
   }
 
-  private @Nullable List<Finding> look(Question.Search search) {
+  private @Nullable List<SearchHit> look(Question.Search search) {
     Look last = looks.get(search);
-    if (last != null && local.timers.since(last.atMillis()) < WHOLE_MEMORY_MILLIS)
+    if (last != null && context.timers.since(last.atMillis()) < WHOLE_MEMORY_MILLIS)
       return last.findings();
-    if (lookCount.count() > (local.isServer ? SERVERS_LOOKS_MAX : LOOKS_MAX)) return null;
+    if (lookCount.count() > (context.isServer ? SERVERS_LOOKS_MAX : LOOKS_MAX)) return null;
     lookCount.add(1);
-    List<Finding> findings = local.holdings.catalogue().find(search);
-    looks.put(search, new Look(findings, local.timers.now()));
+    List<SearchHit> findings = context.holdings.catalogue().find(search);
+    looks.put(search, new Look(findings, context.timers.now()));
     return findings;
   }
 
   private List<Neighbour> nextFor(Item.Query query, @Nullable Neighbour asker) {
-    if (local.isServer || query.hops() == Item.Query.HOPS_MAX) return List.of();
+    if (context.isServer || query.hops() == Item.Query.HOPS_MAX) return List.of();
     Routes routes = means.routes();
     Neighbour up = routes.upstream();
     Set<Neighbour> next = new LinkedHashSet<>();
@@ -140,12 +141,13 @@ final class SearchRelay {
     Inquiry inquiry = inquiries.get(passage(to, query));
     if (inquiry == null || inquiry.answer == null) return inquiry;
     boolean isCheap = inquiry.answer.whole() || query.reach() == 0;
-    return local.timers.since(inquiry.answeredAt) < (isCheap ? WHOLE_MEMORY_MILLIS : MEMORY_MILLIS)
+    return context.timers.since(inquiry.answeredAt)
+            < (isCheap ? WHOLE_MEMORY_MILLIS : MEMORY_MILLIS)
         ? inquiry
         : null;
   }
 
-  private void inquire(Neighbour to, Item.Query query, Queries.Listener listener) {
+  private void inquire(Neighbour to, Item.Query query, PendingQueries.Listener listener) {
     Inquiry known = known(to, query);
     if (known != null) {
       if (known.answer != null) listener.answered(known.answer);
@@ -164,7 +166,7 @@ final class SearchRelay {
             answer -> {
               inquiry.answer =
                   answer != null && answer.form() == Answer.Form.FINDINGS ? answer : null;
-              inquiry.answeredAt = local.timers.now();
+              inquiry.answeredAt = context.timers.now();
               if (inquiry.answer == null) inquiries.remove(passage(to, query), inquiry);
               inquiry.listeners.forEach(each -> each.answered(inquiry.answer));
               inquiry.listeners.clear();
@@ -174,25 +176,25 @@ final class SearchRelay {
   /** Merges the answers to one search. */
   private static final class Gathering {
     private final Question.Search search;
-    private final Map<Integer, Finding> byKey = new LinkedHashMap<>();
-    private final Map<Finding, Neighbour> sources = new LinkedHashMap<>();
+    private final Map<Integer, SearchHit> byKey = new LinkedHashMap<>();
+    private final Map<SearchHit, Neighbour> sources = new LinkedHashMap<>();
     private final Consumer<@Nullable Result> done;
     private int unanswered;
 
     Gathering(
-        Question.Search search, List<Finding> own, int asked, Consumer<@Nullable Result> done) {
+        Question.Search search, List<SearchHit> own, int asked, Consumer<@Nullable Result> done) {
       this.search = search;
       this.unanswered = asked;
       this.done = done;
-      for (Finding each : own) byKey.put(each.key(), each);
+      for (SearchHit each : own) byKey.put(each.key(), each);
     }
 
     void take(@Nullable Answer answer, Neighbour from) {
       if (unanswered == 0) return;
       boolean isWhole = answer != null && answer.whole();
       if (isWhole) byKey.clear();
-      for (Finding each : answer == null ? List.<Finding>of() : answer.findings()) {
-        Finding rival = byKey.get(each.key());
+      for (SearchHit each : answer == null ? List.<SearchHit>of() : answer.findings()) {
+        SearchHit rival = byKey.get(each.key());
         // Whoever knows of more members is the likelier to keep the room, and to know its name.
         if (!search.admits(each.rank(), each.key())
             || (rival != null && rival.members() > each.members())) continue;
@@ -204,9 +206,10 @@ final class SearchRelay {
     }
 
     void finish(boolean whole) {
-      List<Finding> findings = new ArrayList<>(byKey.values());
-      findings.sort(Finding.IN_ORDER);
-      List<Finding> first = findings.subList(0, Math.min(findings.size(), Finding.PER_ANSWER_MAX));
+      List<SearchHit> findings = new ArrayList<>(byKey.values());
+      findings.sort(SearchHit.IN_ORDER);
+      List<SearchHit> first =
+          findings.subList(0, Math.min(findings.size(), SearchHit.PER_ANSWER_MAX));
       sources.keySet().retainAll(first);
       done.accept(new Result(first, sources, whole));
     }

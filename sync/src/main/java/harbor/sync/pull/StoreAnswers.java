@@ -3,7 +3,7 @@ package harbor.sync.pull;
 import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Answer;
 import harbor.sync.frame.Question;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.time.Timers;
@@ -27,23 +27,23 @@ final class StoreAnswers {
   private static final long OLD_NEIGHBOUR_MILLIS = 60_000;
   private static final long SILENT_MAX_MILLIS = 180_000;
 
-  private final Local local;
-  private final Lookup lookup;
+  private final SyncContext context;
+  private final QueryEvaluator queryEvaluator;
   private @Nullable Neighbour lastAsker;
   private long listedAt = Timers.LONG_AGO;
 
-  StoreAnswers(Local local, Lookup lookup) {
-    this.local = local;
-    this.lookup = lookup;
+  StoreAnswers(SyncContext context, QueryEvaluator queryEvaluator) {
+    this.context = context;
+    this.queryEvaluator = queryEvaluator;
   }
 
   /** Null if the answer must wait. */
   @Nullable Answer answer(Question.Compare asked, Neighbour asker, boolean whole) {
-    asker.standing().sweptAt = local.timers.now();
+    asker.standing().sweptAt = context.timers.now();
     int listed =
         asker.lane.budget.isShortOfNames() ? Math.min(asked.listed(), PAID_NAMES) : asked.listed();
     Answer answer =
-        lookup.answer(
+        queryEvaluator.answer(
             new Question.Compare(
                 asked.topic(),
                 asked.range(),
@@ -56,11 +56,11 @@ final class StoreAnswers {
     if (answer == null || answer.names().size() <= LONG_FROM || !asker.lane.isBroadcast())
       return answer;
     if (hasCrossedAnother(asker)) {
-      asker.standing().passedOverAt = local.timers.now();
+      asker.standing().passedOverAt = context.timers.now();
       return Answer.bare(Answer.Form.BUSY, true, answer.count());
     }
     lastAsker = asker;
-    listedAt = local.timers.now();
+    listedAt = context.timers.now();
     return answer.with(helpers(asker));
   }
 
@@ -69,20 +69,20 @@ final class StoreAnswers {
     return lastAsker != null
         && lastAsker != asker
         && lastAsker.lane == lane
-        && (local.timers.since(listedAt) < 2L * lane.bulkRoundTripMillis()
+        && (context.timers.since(listedAt) < 2L * lane.bulkRoundTripMillis()
             || lane.isBusy()
             || lane.isGivingCatchUp())
-        && local.timers.since(asker.standing().passedOverAt) > PASSED_OVER_MILLIS;
+        && context.timers.since(asker.standing().passedOverAt) > PASSED_OVER_MILLIS;
   }
 
   /** One radio is slower than its channel, so those who were here before the asker take shares. */
   private List<DeviceId> helpers(Neighbour asker) {
     Lane lane = asker.lane;
     List<DeviceId> helpers = new ArrayList<>();
-    if (lane.isHurried() || local.held.hasJustCaughtUp()) return helpers;
+    if (lane.isHurried() || context.held.hasJustCaughtUp()) return helpers;
     long knownMin = Math.min(asker.knownMillis() + 5_000, OLD_NEIGHBOUR_MILLIS);
     for (Neighbour each :
-        lane.crowd.latest(
+        lane.neighbourTable.latest(
             Answer.HELPERS_MAX,
             other ->
                 other != asker

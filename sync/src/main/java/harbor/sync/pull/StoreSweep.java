@@ -67,7 +67,7 @@ public final class StoreSweep extends Sweep {
         new Stretch(plan.range, plan.lead, expected(plan, source.lane)));
     this.owner = owner;
     this.plan = plan;
-    this.beganAt = local.timers.now();
+    this.beganAt = context.timers.now();
   }
 
   private static int expected(Plan plan, Lane lane) {
@@ -88,13 +88,13 @@ public final class StoreSweep extends Sweep {
 
   /** About how many events it has yet to bring. None while the source leaves it unanswered. */
   public int expectedCount() {
-    if (!hasOpened() && local.timers.since(beganAt) > 2L * source.lane.bulkRoundTripMillis())
+    if (!hasOpened() && context.timers.since(beganAt) > 2L * source.lane.bulkRoundTripMillis())
       return 0;
-    return Math.max(fetch.awaitedCount(), plan.lead - fetch.gained() - fetch.missed());
+    return Math.max(fetchJob.awaitedCount(), plan.lead - fetchJob.gained() - fetchJob.missed());
   }
 
   public int orderedCount() {
-    return fetch.awaitedCount();
+    return fetchJob.awaitedCount();
   }
 
   /** How many of this node's events the source has turned out to lack. */
@@ -104,7 +104,7 @@ public final class StoreSweep extends Sweep {
 
   /** After its end: whether this node holds all that the source held when the sweep began. */
   public boolean hasProved() {
-    return !hasFailed() && !wasFull && fetch.missed() == 0 && plan.range.equals(Range.ALL);
+    return !hasFailed() && !wasFull && fetchJob.missed() == 0 && plan.range.equals(Range.ALL);
   }
 
   /** After its end: whether the source was listing for another, who may be fetching the same. */
@@ -115,7 +115,7 @@ public final class StoreSweep extends Sweep {
   /** Events that are refused here must not hold up those behind them, however many they are. */
   @Override
   int missedMax() {
-    return Question.Compare.LISTED_MAX + fetch.gained();
+    return Question.Compare.LISTED_MAX + fetchJob.gained();
   }
 
   @Override
@@ -138,7 +138,7 @@ public final class StoreSweep extends Sweep {
 
   @Override
   boolean heeds(Stretch stretch, Answer answer) {
-    isFarAhead |= local.held.count(stretch.range()) - answer.count() >= 2 * FAR_FROM;
+    isFarAhead |= context.held.count(stretch.range()) - answer.count() >= 2 * FAR_FROM;
     wasPassedOver |= answer.form() == Answer.Form.BUSY;
     helpers = source.lane.isBroadcast() ? answer.helpers() : List.of();
     return !hasFailed() && owner.counted(stretch.range(), answer.count());
@@ -154,11 +154,11 @@ public final class StoreSweep extends Sweep {
     List<Neighbour> givers = new ArrayList<>(List.of(source));
     for (DeviceId helper : helpers)
       if (givers.size() <= hints.size() / EVENTS_PER_HELPER)
-        givers.add(source.lane.crowd.named(helper));
-    if (givers.size() > 1) fetch.dealTo(givers);
+        givers.add(source.lane.neighbourTable.named(helper));
+    if (givers.size() > 1) fetchJob.dealTo(givers);
     for (int hint : hints) {
-      if (owner.named(hint)) fetch.await(hint);
-      else if (local.canStore()) fetch.add(hint, source, urgent, spreads);
+      if (owner.named(hint)) fetchJob.await(hint);
+      else if (context.canStore()) fetchJob.add(hint, source, urgent, spreads);
       else wasFull = true;
     }
   }
@@ -192,7 +192,7 @@ public final class StoreSweep extends Sweep {
 
   @Override
   long checkOf(Range range) {
-    return local.held.check(range, plan.salt);
+    return context.held.check(range, plan.salt);
   }
 
   @Override

@@ -101,19 +101,19 @@ abstract class Sweep extends Round {
 
   @Override
   boolean advance() {
-    int awaited = fetch.review();
+    int awaited = fetchJob.review();
     if (unansweredCount() >= (hasFailed() ? 1 : questionsAtOnce())) return false;
     if (hasFailed()) {
-      fetch.cancel();
+      fetchJob.cancel();
       return true;
     }
     int free = questionsAtOnce() - unansweredCount();
     for (int i = 0; i < OFFERS_AT_ONCE && !surplus.isEmpty(); i++) offer();
     if (stretches.isEmpty()) return awaited == 0 && !isAsking();
-    RoomHints mine = local.rooms.of(topic);
-    if ((mine == null && local.rooms.knows(topic)) || putsOff(stretches.element(), mine))
+    RoomHints mine = context.rooms.of(topic);
+    if ((mine == null && context.rooms.knows(topic)) || putsOff(stretches.element(), mine))
       return false;
-    int ahead = Window.isRoomy(source.lane) ? 2 * listedMax() : listedMax() / 2;
+    int ahead = RequestWindow.isRoomy(source.lane) ? 2 * listedMax() : listedMax() / 2;
     if (mine == null) fail();
     else
       for (;
@@ -133,7 +133,7 @@ abstract class Sweep extends Round {
 
   /** A page tells its source's count, which saves the comparison its first round trip. */
   final void expectAsCounted() {
-    RoomHints mine = local.rooms.of(topic);
+    RoomHints mine = context.rooms.of(topic);
     if (mine == null
         || sourceCount() <= mine.size()
         || stretches.size() != 1
@@ -200,7 +200,7 @@ abstract class Sweep extends Round {
           namesAsked -= listed;
           opened = true;
           if (opens) noteCount(answer.count());
-          RoomHints now = local.rooms.of(topic);
+          RoomHints now = context.rooms.of(topic);
           if (now == null || !heeds(stretch, answer)) fail();
           else if (answer.form() == Answer.Form.DIFFERENCE) settle(stretch, answer, now, urgent);
           else if (answer.form() == Answer.Form.LISTING) read(stretch, answer, now, urgent);
@@ -303,7 +303,7 @@ abstract class Sweep extends Round {
     }
     lacksNeeds &=
         listing.needs().size() < LISTED_MIN
-            || !listing.needs().stream().allMatch(local.held::hasHint);
+            || !listing.needs().stream().allMatch(context.held::hasHint);
     noteSurplus(mine.count(listed) - names.size() + lacking.size(), onlyHere);
     order(listing.needs(), lacking, urgent, spreads(stretch, listing));
     if (isAll) return;
@@ -326,15 +326,15 @@ abstract class Sweep extends Round {
 
   void order(List<Integer> needs, List<Integer> lacking, boolean urgent, boolean spreads) {
     if (lacking.isEmpty()) return;
-    fetch.addLacking(needs, source, urgent, false);
-    for (int hint : lacking) fetch.add(hint, source, urgent, spreads);
+    fetchJob.addLacking(needs, source, urgent, false);
+    for (int hint : lacking) fetchJob.add(hint, source, urgent, spreads);
   }
 
   /** The source lacks so many. Those that have only just come here are most likely on their way. */
   private void noteSurplus(int count, List<Integer> hints) {
     if (count == 0) return;
     List<Integer> old = new ArrayList<>(hints);
-    old.removeAll(new HashSet<>(local.held.newsWithin(newsMillis())));
+    old.removeAll(new HashSet<>(context.held.newsWithin(newsMillis())));
     offerLater(count - hints.size() + old.size(), old);
   }
 
@@ -349,7 +349,7 @@ abstract class Sweep extends Round {
     for (int hint : hints) {
       if (offered++ >= OFFERED_MAX) return;
       surplus.add(hint);
-      if (local.held.isShared(hint)) surplus.add(hint);
+      if (context.held.isShared(hint)) surplus.add(hint);
     }
   }
 

@@ -2,11 +2,11 @@ package harbor.sync.pull;
 
 import harbor.room.event.Event;
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,7 +33,7 @@ final class Transfers {
   private record Key(Neighbour source, boolean urgent) {}
 
   private static final class Order {
-    Supply supply;
+    RequestPipeline requestPipeline;
 
     /** Who named it. */
     final Neighbour origin;
@@ -49,33 +49,33 @@ final class Transfers {
     /** For each, whether it is in a hurry. */
     final Map<Neighbour, Boolean> askers = new LinkedHashMap<>(2);
 
-    Order(Supply supply) {
-      this.supply = supply;
-      this.origin = supply.source;
+    Order(RequestPipeline requestPipeline) {
+      this.requestPipeline = requestPipeline;
+      this.origin = requestPipeline.source;
     }
   }
 
   final Reputation reputation;
 
-  private final Local local;
-  private final Host host;
+  private final SyncContext context;
+  private final PullContext pullContext;
   private final Map<Integer, Order> orders = new HashMap<>();
-  private final Map<Key, Supply> supplies = new LinkedHashMap<>();
+  private final Map<Key, RequestPipeline> supplies = new LinkedHashMap<>();
   private final Map<Lane, Integer> orderCounts = new HashMap<>();
 
   /** Who named each event in an answer that this node passed on. */
-  private final Map<Integer, Neighbour> sources = new Latest<>(SOURCES_MAX);
+  private final Map<Integer, Neighbour> sources = new BoundedMap<>(SOURCES_MAX);
 
   private final Map<Neighbour, List<Event>> unpacked = new LinkedHashMap<>();
   private final RelayCache cache = new RelayCache();
-  private final Map<Integer, Boolean> pulled = new Latest<>(PULLED_MAX);
+  private final Map<Integer, Boolean> pulled = new BoundedMap<>(PULLED_MAX);
   private final Timers.Alarm ask;
 
-  Transfers(Local local, Host host) {
-    this.local = local;
-    this.host = host;
-    this.reputation = new Reputation(local.timers);
-    this.ask = local.timers.alarm(this::ask);
+  Transfers(SyncContext context, PullContext pullContext) {
+    this.context = context;
+    this.pullContext = pullContext;
+    this.reputation = new Reputation(context.timers);
+    this.ask = context.timers.alarm(this::ask);
   }
 
   boolean isIdle() {
@@ -123,7 +123,7 @@ final class Transfers {
     Event cached = cache.remove(hint);
     if (cached != null) {
       if (!spreads) pulled.put(hint, true);
-      host.take(cached, source);
+      pullContext.take(cached, source);
       return;
     }
     Order order = order(hint, source, urgent);
@@ -136,20 +136,22 @@ final class Transfers {
     Order order = orders.get(hint);
     if (order != null
         && !order.isBackAtOrigin
-        && order.supply.source != peer
-        && !order.supply.isAsked(hint)) move(hint, order, supplyOf(peer, order.supply.urgent));
+        && order.requestPipeline.source != peer
+        && !order.requestPipeline.isAsked(hint))
+      move(hint, order, supplyOf(peer, order.requestPipeline.urgent));
   }
 
   /** This node no longer wants the event from its source. */
   void withdraw(int hint) {
     Order order = orders.get(hint);
-    if (order != null && order.askers.isEmpty() && !order.supply.isAsked(hint)) close(hint, order);
+    if (order != null && order.askers.isEmpty() && !order.requestPipeline.isAsked(hint))
+      close(hint, order);
   }
 
   /** The neighbour is about to ask for these. */
   void sendUnasked(List<Integer> hints, Neighbour to) {
     List<Integer> fresh = new ArrayList<>(hints.subList(0, Math.min(hints.size(), UNASKED_MAX)));
-    fresh.removeIf(to.lane.ledger::wasServed);
+    fresh.removeIf(to.lane.hintLog::wasServed);
     heard(new Item.Get(null, true, fresh), to);
   }
 
@@ -158,25 +160,27 @@ final class Transfers {
     List<Integer> forParcels = new ArrayList<>();
     List<Integer> lacking = new ArrayList<>();
     for (int hint : new LinkedHashSet<>(get.hints())) {
-      if (!lane.ledger.mayServe(hint, lane.roundTripMillis())) continue;
+      if (!lane.hintLog.mayServe(hint, lane.roundTripMillis())) continue;
       Neighbour source = sources.get(hint);
       boolean canForward = source != null && source.lane.isOpen() && source != asker;
       // Whoever asks again where nothing is lost was sent another event with that hint.
-      boolean wasWrong = canForward && lane.isStillDelivering(hint) && lane.ledger.wasServed(hint);
+      boolean wasWrong = canForward && lane.isStillDelivering(hint) && lane.hintLog.wasServed(hint);
       if (!wasWrong
           && lane.queuedBytes(Priority.BULK) > 0
           && !get.urgent()
           && lane.isStillDelivering(hint)) continue;
-      boolean isHeld = !wasWrong && local.held.hasHint(hint);
+      boolean isHeld = !wasWrong && context.held.hasHint(hint);
       if (isHeld
-          && (goesInParcels(lane) || lane.isStream() || local.proofs.markers().contains(hint))) {
+          && (goesInParcels(lane)
+              || lane.isStream()
+              || context.overdraftProofs.markers().contains(hint))) {
         forParcels.add(hint);
       } else if (wasWrong || !sendAtHand(hint, asker, get.urgent())) {
         if (source == null || !canForward || !forward(hint, source, asker, get.urgent()))
           lacking.add(hint);
       }
     }
-    if (!forParcels.isEmpty()) host.parcel(forParcels, asker, get.urgent());
+    if (!forParcels.isEmpty()) pullContext.parcel(forParcels, asker, get.urgent());
     refuse(lacking, asker);
   }
 
@@ -185,7 +189,7 @@ final class Transfers {
     hints.removeIf(
         hint -> {
           Order order = orders.get(hint);
-          return order == null || order.supply.source != source;
+          return order == null || order.requestPipeline.source != source;
         });
     giveUp(hints);
   }
@@ -197,10 +201,11 @@ final class Transfers {
   boolean passOn(Event event, Neighbour from) {
     int hint = event.id().hint();
     Order order = orders.get(hint);
-    if (order == null || from.lane != order.supply.source.lane || !order.supply.isAsked(hint))
-      return false;
-    order.supply.delivered(hint);
-    reputation.noteDelivered(order.supply.source);
+    if (order == null
+        || from.lane != order.requestPipeline.source.lane
+        || !order.requestPipeline.isAsked(hint)) return false;
+    order.requestPipeline.delivered(hint);
+    reputation.noteDelivered(order.requestPipeline.source);
     fill(event);
     if (order.isOwn && !order.spreads) pulled.put(hint, true);
     if (!order.isOwn) cache.add(event, order.askers.keySet());
@@ -227,32 +232,40 @@ final class Transfers {
   }
 
   void giveUpPagesOn(Predicate<Lane> lanes) {
-    for (Supply supply : new ArrayList<>(supplies.values()))
-      if (supply.urgent && lanes.test(supply.source.lane)) giveUp(supply.all());
+    for (RequestPipeline requestPipeline : new ArrayList<>(supplies.values()))
+      if (requestPipeline.urgent && lanes.test(requestPipeline.source.lane))
+        giveUp(requestPipeline.all());
   }
 
   void review() {
-    for (Supply supply : new ArrayList<>(supplies.values())) {
-      if (supply.isEmpty()) continue;
+    for (RequestPipeline requestPipeline : new ArrayList<>(supplies.values())) {
+      if (requestPipeline.isEmpty()) continue;
       List<Integer> stalled =
-          supply.review(host.awaitsParcel(supply.source), this::isDiverted, host::isFetching);
-      if (!stalled.isEmpty()) reputation.noteUseless(supply.source);
+          requestPipeline.review(
+              pullContext.awaitsParcel(requestPipeline.source),
+              this::isDiverted,
+              pullContext::isFetching);
+      if (!stalled.isEmpty()) reputation.noteUseless(requestPipeline.source);
       giveUp(stalled);
     }
-    supplies.values().removeIf(supply -> supply.idleMillis() > SUPPLY_MEMORY_MILLIS);
+    supplies
+        .values()
+        .removeIf(requestPipeline -> requestPipeline.idleMillis() > SUPPLY_MEMORY_MILLIS);
     ask();
   }
 
   /** Returns whether it still remembers any neighbour. */
   boolean forgetGone() {
-    supplies.values().removeIf(supply -> supply.idleMillis() > SUPPLY_MEMORY_MILLIS);
+    supplies
+        .values()
+        .removeIf(requestPipeline -> requestPipeline.idleMillis() > SUPPLY_MEMORY_MILLIS);
     sources.values().removeIf(source -> !source.lane.isOpen());
     return !supplies.isEmpty() || !sources.isEmpty();
   }
 
   private boolean isDiverted(int hint) {
     Order order = orders.get(hint);
-    return order != null && order.supply.source != order.origin;
+    return order != null && order.requestPipeline.source != order.origin;
   }
 
   private boolean forward(int hint, Neighbour source, Neighbour asker, boolean urgent) {
@@ -266,8 +279,12 @@ final class Transfers {
     Order order = orders.get(hint);
     // Whoever names an event first may have left, or may lie.
     boolean isStuck =
-        order != null && order.supply.source != source && order.supply.wasAskedInVain(hint);
-    if (order != null && !isStuck && (!urgent || order.supply.urgent || order.supply.isAsked(hint)))
+        order != null
+            && order.requestPipeline.source != source
+            && order.requestPipeline.wasAskedInVain(hint);
+    if (order != null
+        && !isStuck
+        && (!urgent || order.requestPipeline.urgent || order.requestPipeline.isAsked(hint)))
       return order;
     if (order == null) order = new Order(supplyOf(source, urgent));
     orders.put(hint, order);
@@ -275,35 +292,36 @@ final class Transfers {
     return order;
   }
 
-  private Supply supplyOf(Neighbour source, boolean urgent) {
+  private RequestPipeline supplyOf(Neighbour source, boolean urgent) {
     return supplies.computeIfAbsent(
-        new Key(source, urgent), key -> new Supply(source, urgent, local.timers));
+        new Key(source, urgent), key -> new RequestPipeline(source, urgent, context.timers));
   }
 
-  private void move(int hint, Order order, Supply supply) {
-    order.supply.remove(hint);
-    order.supply = supply;
-    supply.add(hint);
+  private void move(int hint, Order order, RequestPipeline requestPipeline) {
+    order.requestPipeline.remove(hint);
+    order.requestPipeline = requestPipeline;
+    requestPipeline.add(hint);
     ask.within(0);
   }
 
   private void ask() {
-    unpacked.forEach(host::parcelForOthers);
+    unpacked.forEach(pullContext::parcelForOthers);
     unpacked.clear();
-    for (Supply supply : supplies.values()) {
-      Supply ahead = supply.urgent ? null : supplies.get(new Key(supply.source, true));
+    for (RequestPipeline requestPipeline : supplies.values()) {
+      RequestPipeline ahead =
+          requestPipeline.urgent ? null : supplies.get(new Key(requestPipeline.source, true));
       // Parcels leave in the order in which they were packed, so backfill would hold up a page.
       if (ahead == null
           || ahead.isEmpty()
-          || supply.isShort()
-          || !goesInParcels(supply.source.lane)) supply.ask();
+          || requestPipeline.isShort()
+          || !goesInParcels(requestPipeline.source.lane)) requestPipeline.ask();
     }
   }
 
   private void close(int hint, Order order) {
     orders.remove(hint);
-    order.supply.remove(hint);
-    if (order.supply.isReady()) ask.within(0);
+    order.requestPipeline.remove(hint);
+    if (order.requestPipeline.isReady()) ask.within(0);
     for (Neighbour asker : order.askers.keySet())
       orderCounts.computeIfPresent(asker.lane, (lane, count) -> count == 1 ? null : count - 1);
   }
@@ -313,14 +331,14 @@ final class Transfers {
     for (int hint : hints) {
       Order order = orders.get(hint);
       if (order == null) continue;
-      if (order.supply.source != order.origin && order.origin.lane.isOpen()) {
+      if (order.requestPipeline.source != order.origin && order.origin.lane.isOpen()) {
         order.isBackAtOrigin = true;
-        move(hint, order, supplyOf(order.origin, order.supply.urgent));
+        move(hint, order, supplyOf(order.origin, order.requestPipeline.urgent));
         continue;
       }
       close(hint, order);
       reputation.noteUseless(order.origin);
-      sources.remove(hint, order.supply.source);
+      sources.remove(hint, order.requestPipeline.source);
       for (Neighbour asker : order.askers.keySet())
         refusals.computeIfAbsent(asker, each -> new ArrayList<>()).add(hint);
     }
@@ -329,17 +347,17 @@ final class Transfers {
 
   /** A parcel fills its frames and needs no round trip for a loss, but nothing can overtake it. */
   private static boolean goesInParcels(Lane lane) {
-    return lane.isBroadcast() || (!lane.link.isLossless() && Window.isRoomy(lane));
+    return lane.isBroadcast() || (!lane.link.isLossless() && RequestWindow.isRoomy(lane));
   }
 
   private static void refuse(List<Integer> hints, Neighbour asker) {
-    Supply.send(asker.lane, hints, false, some -> new Item.Lack(asker.address(), some));
+    RequestPipeline.send(asker.lane, hints, false, some -> new Item.Lack(asker.address(), some));
   }
 
   /** Returns whether the event is stored or cached here, and the lane's budget has room for it. */
   private boolean sendAtHand(int hint, Neighbour asker, boolean urgent) {
     Event cached = cache.giveTo(asker, hint);
-    List<Event> events = cached != null ? List.of(cached) : local.withHint(hint);
+    List<Event> events = cached != null ? List.of(cached) : context.withHint(hint);
     for (Event event : events) {
       if (cached == null) asker.lane.budget.allowFor(event);
       if (!asker.lane.budget.affordsEvents(1, event.bytes().length)) return false;
@@ -349,9 +367,9 @@ final class Transfers {
   }
 
   private void send(Event event, Neighbour to, boolean urgent) {
-    to.lane.ledger.served(event.id().hint());
+    to.lane.hintLog.served(event.id().hint());
     // A page is of use only once it is whole, and a loss would cost it a round trip on each hop.
-    if (urgent && !to.isAsleep() && goesInParcels(to.lane) && Window.isRoomy(to.lane)) {
+    if (urgent && !to.isAsleep() && goesInParcels(to.lane) && RequestWindow.isRoomy(to.lane)) {
       unpacked.computeIfAbsent(to, each -> new ArrayList<>()).add(event);
       ask.within(0);
       return;

@@ -6,12 +6,12 @@ import harbor.sync.frame.Item;
 import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
 import harbor.sync.held.HeldSet;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.pull.Pull;
 import harbor.sync.pull.StoreSweep;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when to sweep a neighbour's whole store: when its digest differs by no more than the
- * {@link Appetites} allow, and until this node is proved to be level. The pull does the rest.
+ * {@link ReconciliationPolicy} allow, and until this node is proved to be level. The pull does the
+ * rest.
  */
 public final class AntiEntropy {
   private static final int SLIGHT = 8;
@@ -35,19 +36,19 @@ public final class AntiEntropy {
   /** However much is already on order, a difference is looked into after this long. */
   private static final long DISTRACTION_MAX_MILLIS = 45_000;
 
-  private final Local local;
+  private final SyncContext context;
   private final HeldSet held;
   private final Fetcher fetcher;
   private final Pull pull;
-  private final Appetites appetites;
-  private final Appetites.Air air;
+  private final ReconciliationPolicy reconciliationPolicy;
+  private final ReconciliationPolicy.Air air;
   private final Digests digests;
   private final HomeLag homeLag;
-  private final Shortfall shortfall;
-  private final Stalemates stalemates;
-  private final Stocktake stocktake;
+  private final KnownGaps knownGaps;
+  private final DifferenceBackoff differenceBackoff;
+  private final InitialSyncCheck initialSyncCheck;
   private final Map<Neighbour, Comparison> comparisons = new LinkedHashMap<>();
-  private final Map<DeviceId, Integer> sweepsWhileFull = new Latest<>(256);
+  private final Map<DeviceId, Integer> sweepsWhileFull = new BoundedMap<>(256);
   private long attentiveAt;
   private long distractedAt = Timers.LONG_AGO;
   private long suspectedAt = Timers.LONG_AGO;
@@ -55,21 +56,25 @@ public final class AntiEntropy {
   private long comparisonCount;
 
   public AntiEntropy(
-      Local local, Fetcher fetcher, Pull pull, Appetites appetites, Appetites.Air air) {
-    this.local = local;
-    this.held = local.held;
+      SyncContext context,
+      Fetcher fetcher,
+      Pull pull,
+      ReconciliationPolicy reconciliationPolicy,
+      ReconciliationPolicy.Air air) {
+    this.context = context;
+    this.held = context.held;
     this.fetcher = fetcher;
     this.pull = pull;
-    this.appetites = appetites;
+    this.reconciliationPolicy = reconciliationPolicy;
     this.air = air;
-    this.digests = new Digests(local, appetites);
+    this.digests = new Digests(context, reconciliationPolicy);
     this.homeLag =
-        new HomeLag(local, pull, home -> !isComparingWith(home) && compare(home, null, 0));
-    this.shortfall = new Shortfall(local);
-    this.stalemates = new Stalemates(local.timers);
-    this.stocktake = new Stocktake(local.timers);
+        new HomeLag(context, pull, home -> !isComparingWith(home) && compare(home, null, 0));
+    this.knownGaps = new KnownGaps(context);
+    this.differenceBackoff = new DifferenceBackoff(context.timers);
+    this.initialSyncCheck = new InitialSyncCheck(context.timers);
     // One damaged name would keep the node "catching up" for minutes, so its source is asked.
-    fetcher.onFailing(source -> suspect(source, !appetites.isPartial()));
+    fetcher.onFailing(source -> suspect(source, !reconciliationPolicy.isPartial()));
   }
 
   /**
@@ -86,21 +91,21 @@ public final class AntiEntropy {
 
   /** Whether it has been proved, since the start, to hold all that its neighbours do. */
   public boolean isLevel() {
-    return stocktake.isLevel();
+    return initialSyncCheck.isLevel();
   }
 
   /** Whether it has met someone, and that proof is still being gathered. */
   public boolean isTakingStock() {
-    return stocktake.isPending();
+    return initialSyncCheck.isPending();
   }
 
   /** Whether a neighbour has lately counted or listed events that this node does not hold yet. */
   public boolean isBehind() {
-    return shortfall.isFresh() || orderedCount() > 0;
+    return knownGaps.isFresh() || orderedCount() > 0;
   }
 
   public int missingCount() {
-    return Math.max(shortfall.size(), backlogCount());
+    return Math.max(knownGaps.size(), backlogCount());
   }
 
   /** How many old events are on order. */
@@ -109,7 +114,7 @@ public final class AntiEntropy {
   }
 
   public OptionalLong gapsSpokenOfAt() {
-    return shortfall.spokenOfAt();
+    return knownGaps.spokenOfAt();
   }
 
   public HomeLag homeLag() {
@@ -141,8 +146,8 @@ public final class AntiEntropy {
     homeLag.heard(neighbour);
     boolean isFree = mayAsk && !isComparing();
     // A hub hears few digests, and would be long in learning that it lacks nothing.
-    if (stocktake.callsForSweep(
-            neighbour, isFree && local.canStore() && backlogCount() < 6 * SLIGHT)
+    if (initialSyncCheck.callsForSweep(
+            neighbour, isFree && context.canStore() && backlogCount() < 6 * SLIGHT)
         || (isFree && comparisonCount == 0 && lane.isBroadcast() && lane.isSpeaker()))
       compare(neighbour, null, 0);
     // While catch-up flows nobody asks, so a stranger who replays a little could hold up the rest.
@@ -162,8 +167,9 @@ public final class AntiEntropy {
    * A hub that was never heard before has walked in. A quiet one's digest may be long in coming.
    */
   public void heardHub(Neighbour hub) {
-    boolean settled = local.timers.since(local.startedAt) > SUSPICION_GAP_MILLIS;
-    suspect(hub, settled && hub.knownMillis() < STRANGER_MILLIS && !hub.lane.doubt.isRaised());
+    boolean settled = context.timers.since(context.startedAt) > SUSPICION_GAP_MILLIS;
+    suspect(
+        hub, settled && hub.knownMillis() < STRANGER_MILLIS && !hub.lane.falseIdBackoff.isRaised());
   }
 
   /**
@@ -179,7 +185,7 @@ public final class AntiEntropy {
    */
   public void heard(Item.Summary whole, Neighbour speaker, boolean mayAct) {
     Item.Summary summary = withinAppetite(whole, speaker);
-    shortfall.counted(summary.digests(), speaker);
+    knownGaps.counted(summary.digests(), speaker);
     homeLag.counted(summary, speaker);
     if (!mayAct) return;
     comparisonCount++;
@@ -189,7 +195,7 @@ public final class AntiEntropy {
       if (matches(digest, summary.salt())) {
         // A name may have only just overtaken this word.
         if (digest.range().equals(Range.ALL))
-          prove(speaker, local.timers.now(), speaker.lane.bulkRoundTripMillis(), 0);
+          prove(speaker, context.timers.now(), speaker.lane.bulkRoundTripMillis(), 0);
       } else if (isWorthALook(digest, summary.salt(), speaker)) {
         compare(speaker, digest, summary.salt());
         return;
@@ -200,13 +206,13 @@ public final class AntiEntropy {
   /** Catch-up that is offered is a gap too. */
   public void named(int hint, Neighbour speaker) {
     if (held.hasHint(hint)) return;
-    shortfall.named(hint, speaker);
+    knownGaps.named(hint, speaker);
     homeLag.named(hint, speaker, false);
   }
 
   /** An old event that this node lacked has come from the neighbour. */
   public void supplied(Neighbour neighbour) {
-    shortfall.supplied(neighbour);
+    knownGaps.supplied(neighbour);
   }
 
   /**
@@ -223,7 +229,7 @@ public final class AntiEntropy {
             && Math.min(-leadOf(word), word.count()) >= StoreSweep.FAR_FROM;
     if ((leadOf(word) >= StoreSweep.FAR_FROM || mayHaveMuch)
         && !isComparingWith(asker)
-        && (local.isServer || !asker.isApart()))
+        && (context.isServer || !asker.isApart()))
       heard(new Item.Summary(0, List.of(word), null, asker.standing().appetite), asker, true);
   }
 
@@ -231,7 +237,7 @@ public final class AntiEntropy {
     Lane lane = source.lane;
     long apart = Math.abs((long) question.count() - held.count(question.range()));
     if (question.listed() > 4 * (apart + StoreSweep.FAR_FROM)
-        && source.silentMillis() < STRANGER_MILLIS) listedForAnotherAt = local.timers.now();
+        && source.silentMillis() < STRANGER_MILLIS) listedForAnotherAt = context.timers.now();
     for (Comparison own : comparisons.values()) {
       if (own.source.lane != lane) continue;
       // Another who lacks the same will ask for the events. A speaker may hear more than that one.
@@ -239,7 +245,7 @@ public final class AntiEntropy {
           apart <= Math.abs(own.lead()) / 4 + StoreSweep.inFlight(lane)
               && (own.source == source || !lane.isSpeaker());
       boolean isBeingServed = own.lead() < 0 && (own.source == source || own.source == asker);
-      if (lacksTheSame || (isBeingServed && !lane.isSpeaker())) own.turn.giveWay();
+      if (lacksTheSame || (isBeingServed && !lane.isSpeaker())) own.sweepSuppression.giveWay();
     }
   }
 
@@ -258,8 +264,8 @@ public final class AntiEntropy {
         || neighbour.lane.isCongested()
         || isComparing()
         || backlogCount() > 3 * SLIGHT
-        || local.timers.since(suspectedAt) < SUSPICION_GAP_MILLIS) return;
-    suspectedAt = local.timers.now();
+        || context.timers.since(suspectedAt) < SUSPICION_GAP_MILLIS) return;
+    suspectedAt = context.timers.now();
     compare(neighbour, null, 0);
   }
 
@@ -276,13 +282,13 @@ public final class AntiEntropy {
       }
       letGo(speaker, leadOf(digest));
       // A phone that lacks much in one range may still hold what a server lacks in the other.
-      if (local.isServer)
+      if (context.isServer)
         for (Item.Digest other : summary.digests())
           if (leadOf(other) > 0 && !heeded.contains(other)) heeded.add(other);
       Item.Digest newest = summary.newest();
       if (heeded.isEmpty()
           && newest != null
-          && appetites.hasKeptUpWith(newest.count())
+          && reconciliationPolicy.hasKeptUpWith(newest.count())
           && heeds(newest, summary.salt(), speaker)) heeded.add(newest);
       break;
     }
@@ -290,8 +296,9 @@ public final class AntiEntropy {
   }
 
   private boolean heeds(Item.Digest digest, int salt, Neighbour speaker) {
-    if (!matches(digest, salt)) return appetites.mends(speaker, digest.range(), leadOf(digest));
-    if (digest.count() > 0) appetites.noteMatch(speaker, digest.range());
+    if (!matches(digest, salt))
+      return reconciliationPolicy.mends(speaker, digest.range(), leadOf(digest));
+    if (digest.count() > 0) reconciliationPolicy.noteMatch(speaker, digest.range());
     held.deliver(digest.range(), digest.delivered());
     return true;
   }
@@ -307,13 +314,13 @@ public final class AntiEntropy {
   /** A server proves nothing by a phone that holds little. A phone has nothing more to prove. */
   private void letGo(Neighbour speaker, int lead) {
     comparisonCount++;
-    appetites.noteLetGo(speaker, lead);
-    if (local.isServer) {
-      stocktake.makeDo(speaker);
+    reconciliationPolicy.noteLetGo(speaker, lead);
+    if (context.isServer) {
+      initialSyncCheck.makeDo(speaker);
     } else {
-      stocktake.end(speaker);
+      initialSyncCheck.end(speaker);
       homeLag.waive(speaker);
-      shortfall.forget(speaker, local.timers.now() - speaker.lane.roundTripMillis() / 2);
+      knownGaps.forget(speaker, context.timers.now() - speaker.lane.roundTripMillis() / 2);
     }
   }
 
@@ -322,8 +329,8 @@ public final class AntiEntropy {
     homeLag.prove(speaker, atMillis);
     // One who lacks much itself may have lost its disk too, and proves nothing.
     if (surplus >= SLIGHT) return;
-    stocktake.end(speaker);
-    shortfall.forget(speaker, atMillis - overtakingMillis);
+    initialSyncCheck.end(speaker);
+    knownGaps.forget(speaker, atMillis - overtakingMillis);
     fetcher.forget(speaker);
   }
 
@@ -345,10 +352,10 @@ public final class AntiEntropy {
     boolean mendsItself =
         lead < 0
             ? flows
-            : !lane.doubt.isGrave()
+            : !lane.falseIdBackoff.isGrave()
                 && isOnOrder(lead, lane)
                 && !isUnnoticed(lead, hintSum, speaker);
-    return !mendsItself && stalemates.isWorthALook(speaker.device, hintSum);
+    return !mendsItself && differenceBackoff.isWorthALook(speaker.device, hintSum);
   }
 
   /**
@@ -381,11 +388,11 @@ public final class AntiEntropy {
     for (Comparison each : comparisons.values())
       if (each.sweep != null) count += each.sweep.expectedCount();
     if (count == 0 || 2 * count < lead) return false;
-    if (local.timers.since(distractedAt) > DISTRACTION_MAX_MILLIS / 3)
-      attentiveAt = local.timers.now();
-    distractedAt = local.timers.now();
-    if (local.timers.since(attentiveAt) < DISTRACTION_MAX_MILLIS) return true;
-    attentiveAt = local.timers.now();
+    if (context.timers.since(distractedAt) > DISTRACTION_MAX_MILLIS / 3)
+      attentiveAt = context.timers.now();
+    distractedAt = context.timers.now();
+    if (context.timers.since(attentiveAt) < DISTRACTION_MAX_MILLIS) return true;
+    attentiveAt = context.timers.now();
     return false;
   }
 
@@ -403,29 +410,29 @@ public final class AntiEntropy {
       Lane lane = source.lane;
       if (lane.isBroadcast()
           && open.lead() >= StoreSweep.FAR_FROM
-          && local.timers.since(listedForAnotherAt) < 3L * lane.bulkRoundTripMillis())
-        open.turn.defer();
+          && context.timers.since(listedForAnotherAt) < 3L * lane.bulkRoundTripMillis())
+        open.sweepSuppression.defer();
     }
     if (digest != null) {
       open.digest = digest;
       open.salt = salt;
-      open.digestAt = local.timers.now();
+      open.digestAt = context.timers.now();
     }
     return true;
   }
 
   private boolean hasPlaceFor(Neighbour source) {
     // A phone has no air for other rooms then, but a stocktake has to end.
-    boolean isPulling = appetites.isPartial() && pull.isBehind();
-    if ((isPulling || air.isSwamped(source.lane)) && !local.isServer && !isTakingStock())
+    boolean isPulling = reconciliationPolicy.isPartial() && pull.isBehind();
+    if ((isPulling || air.isSwamped(source.lane)) && !context.isServer && !isTakingStock())
       return false;
     // Made-up names must not leave a hub, or a peer, without a place.
     boolean isKnown = source.isSpeaker() || !source.lane.isBroadcast();
-    boolean isRumour = !source.lane.isSpeaker() && source.lane.doubt.isRaised();
+    boolean isRumour = !source.lane.isSpeaker() && source.lane.falseIdBackoff.isRaised();
     int places = isKnown ? 2 * COMPARISONS_MAX : isRumour ? 1 : COMPARISONS_MAX;
     if (comparisons.size() >= places && !homeLag.isHome(source)) return false;
     // A full node will never agree with anyone, but may hold what nobody else does.
-    if (!local.canStore())
+    if (!context.canStore())
       return sweepsWhileFull.merge(source.device, 1, Integer::sum) <= SWEEPS_WHILE_FULL_MAX;
     sweepsWhileFull.clear();
     return true;
@@ -434,7 +441,7 @@ public final class AntiEntropy {
   /** A sweep of one neighbour's store, from the wait for its turn to its end. */
   private final class Comparison implements StoreSweep.Owner {
     final Neighbour source;
-    final Turn turn;
+    final SweepSuppression sweepSuppression;
     Item.@Nullable Digest digest;
     int salt;
     long digestAt;
@@ -445,7 +452,8 @@ public final class AntiEntropy {
     Comparison(Neighbour source, Item.@Nullable Digest digest) {
       this.digest = digest;
       this.source = source;
-      this.turn = new Turn(source.lane, local, this::lead, this::takeTurn);
+      this.sweepSuppression =
+          new SweepSuppression(source.lane, context, this::lead, this::takeTurn);
     }
 
     int lead() {
@@ -456,13 +464,14 @@ public final class AntiEntropy {
     private void takeTurn() {
       if (sweep != null || comparisons.get(source) != this) return;
       boolean isMet =
-          (digest != null && matches(digest, salt)) || (turn.hasWaited() && lead() <= 0);
+          (digest != null && matches(digest, salt))
+              || (sweepSuppression.hasWaited() && lead() <= 0);
       if (isMet || !source.lane.isOpen()) comparisons.remove(source);
       else begin();
     }
 
     void begin() {
-      turn.cancel();
+      sweepSuppression.cancel();
       // After a split, what the digest leaves out as unsettled is missing here too.
       if (digest != null && (source.isApart() || isBlurredByTalk(digest))) range = digest.range();
       sweep = pull.sweepStore(source, new StoreSweep.Plan(range, lead(), salt), this);
@@ -480,12 +489,12 @@ public final class AntiEntropy {
       comparisonCount++;
       if (!asked.equals(range)) return true;
       Item.Digest word = new Item.Digest(range, count, 0);
-      if (leadOf(word) != 0 && !appetites.mends(source, range, leadOf(word))) {
+      if (leadOf(word) != 0 && !reconciliationPolicy.mends(source, range, leadOf(word))) {
         letGo(source, leadOf(word));
         return false;
       }
       if (leadOf(word) >= StoreSweep.FAR_FROM) {
-        shortfall.counted(List.of(word), source);
+        knownGaps.counted(List.of(word), source);
         homeLag.foundBehind(source);
       }
       return true;
@@ -493,15 +502,15 @@ public final class AntiEntropy {
 
     @Override
     public boolean admits(int lacking, int surplus) {
-      if (local.isServer || appetites.admits(source, lacking, surplus)) return true;
-      appetites.abandon(source, range);
+      if (context.isServer || reconciliationPolicy.admits(source, lacking, surplus)) return true;
+      reconciliationPolicy.abandon(source, range);
       letGo(source, 0);
       return false;
     }
 
     @Override
     public boolean named(int hint) {
-      shortfall.named(hint, source);
+      knownGaps.named(hint, source);
       homeLag.named(hint, source, true);
       return fetcher.isComing(hint, source);
     }
@@ -509,10 +518,10 @@ public final class AntiEntropy {
     @Override
     public void ended(StoreSweep last) {
       sweep = null;
-      if (!wasAnswered && source.lane.isBroadcast()) source.lane.doubt.noteFutile();
-      if (!last.isVouchedFor()) appetites.noteLevelWithPartial();
+      if (!wasAnswered && source.lane.isBroadcast()) source.lane.falseIdBackoff.noteFutile();
+      if (!last.isVouchedFor()) reconciliationPolicy.noteLevelWithPartial();
       if (last.hasProved()) prove(source, last.beganAt(), 0, last.surplusCount());
-      if (last.wasPassedOver() && turn.defer()) return;
+      if (last.wasPassedOver() && sweepSuppression.defer()) return;
       comparisons.remove(source);
       // The source has counted more meanwhile, and its next digest may be minutes away.
       if (digestAt > last.beganAt() && last.hasProved() && lead() > 0)

@@ -3,7 +3,7 @@ package harbor.sync.reconcile;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Range;
 import harbor.sync.held.HeldSet;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
 final class Digests {
   private static final int[] NEWEST_COUNTS = {16, 64, 256, 1_024};
 
-  private final Local local;
+  private final SyncContext context;
   private final HeldSet held;
-  private final Appetites appetites;
+  private final ReconciliationPolicy reconciliationPolicy;
 
-  Digests(Local local, Appetites appetites) {
-    this.local = local;
-    this.held = local.held;
-    this.appetites = appetites;
+  Digests(SyncContext context, ReconciliationPolicy reconciliationPolicy) {
+    this.context = context;
+    this.held = context.held;
+    this.reconciliationPolicy = reconciliationPolicy;
   }
 
   /** How long an event takes to reach everyone on a lane, repairs included. */
@@ -47,7 +47,7 @@ final class Digests {
     for (Range gap : gaps.subList(1, gaps.size())) {
       int count = held.count(gap);
       total += count;
-      if (count > 0 && local.random.nextInt(total) < count) other = gap;
+      if (count > 0 && context.random.nextInt(total) < count) other = gap;
     }
     if (other != null) chosen.add(other);
     return summaryOf(lane, chosen, newestOf(lane, chosen.get(0)));
@@ -55,23 +55,29 @@ final class Digests {
 
   /** Each listener has kept up since some other time, so the length is drawn anew. */
   private @Nullable Range newestOf(Lane lane, Range settled) {
-    if (!appetites.callsForNewest(lane, held.count(settled))) return null;
-    int count = NEWEST_COUNTS[local.random.nextInt(NEWEST_COUNTS.length)];
+    if (!reconciliationPolicy.callsForNewest(lane, held.count(settled))) return null;
+    int count = NEWEST_COUNTS[context.random.nextInt(NEWEST_COUNTS.length)];
     Range newest = held.tail(settled, count);
-    return newest.equals(settled) || !appetites.hasKeptUpWith(count) ? null : newest;
+    return newest.equals(settled) || !reconciliationPolicy.hasKeptUpWith(count) ? null : newest;
   }
 
   private Item.Summary summaryOf(Lane lane, List<Range> ranges, @Nullable Range newest) {
-    int salt = HeldSet.drawSalt(local.random);
+    int salt = HeldSet.drawSalt(context.random);
     List<Item.Digest> digests = new ArrayList<>();
     for (Range range : ranges) digests.add(digestOf(range, salt));
     return new Item.Summary(
-        salt, digests, newest == null ? null : digestOf(newest, salt), appetites.own(lane));
+        salt,
+        digests,
+        newest == null ? null : digestOf(newest, salt),
+        reconciliationPolicy.own(lane));
   }
 
   private Item.Digest digestOf(Range range, int salt) {
     int count = held.count(range);
     return new Item.Digest(
-        range, count, held.hash(range, salt), local.isServer ? count : held.deliveredCount(range));
+        range,
+        count,
+        held.hash(range, salt),
+        context.isServer ? count : held.deliveredCount(range));
   }
 }

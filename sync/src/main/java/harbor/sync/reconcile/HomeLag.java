@@ -2,10 +2,10 @@ package harbor.sync.reconcile;
 
 import harbor.room.identity.Role;
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.pull.Pull;
-import harbor.sync.time.Latest;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -24,10 +24,10 @@ public final class HomeLag {
   /** For a comparison that has shown no lack, and does not end. */
   private static final long PATIENCE_MILLIS = 120_000;
 
-  private final Local local;
+  private final SyncContext context;
   private final Pull pull;
   private final Predicate<Neighbour> sweep;
-  private final Map<Integer, Boolean> owed = new Latest<>(OWED_MAX);
+  private final Map<Integer, Boolean> owed = new BoundedMap<>(OWED_MAX);
   private final Timers.Alarm review;
   private final boolean atHome;
   private @Nullable Neighbour home;
@@ -43,12 +43,12 @@ public final class HomeLag {
   /**
    * @param sweep begins one with the home server, unless a catch-up is under way. Tells which
    */
-  HomeLag(Local local, Pull pull, Predicate<Neighbour> sweep) {
+  HomeLag(SyncContext context, Pull pull, Predicate<Neighbour> sweep) {
     this.pull = pull;
-    this.local = local;
+    this.context = context;
     this.sweep = sweep;
-    this.review = local.timers.alarm(this::review);
-    this.atHome = local.device.enrolment().badge().role() == Role.HOME;
+    this.review = context.timers.alarm(this::review);
+    this.atHome = context.device.enrolment().badge().role() == Role.HOME;
   }
 
   /** Whether the home server has shown that it holds more, and that is not proved to have come. */
@@ -58,7 +58,7 @@ public final class HomeLag {
 
   /** Whether a new stream is open, and has yet to show if this node is behind. */
   public boolean isComparing() {
-    return isPending() && hearsHome() && local.timers.since(doubtedAt) < PATIENCE_MILLIS;
+    return isPending() && hearsHome() && context.timers.since(doubtedAt) < PATIENCE_MILLIS;
   }
 
   /** Whether a stream is open on which the home server has spoken. */
@@ -101,7 +101,7 @@ public final class HomeLag {
     if (!isHome(speaker) || speaker == home) return;
     behind = isBehind();
     home = speaker;
-    streamAt = local.timers.now();
+    streamAt = context.timers.now();
     isLeftToPull = false;
     sweptAt = streamAt;
     tries = 0;
@@ -111,7 +111,7 @@ public final class HomeLag {
   void counted(Item.Summary summary, Neighbour speaker) {
     if (!isHome(speaker)) return;
     for (Item.Digest digest : summary.digests())
-      if (digest.count() > local.held.count(digest.range())) fallBehind();
+      if (digest.count() > context.held.count(digest.range())) fallBehind();
     Tally count = Tally.of(summary);
     if (behind && count.saysMoreThan(tally)) tally = count;
   }
@@ -143,7 +143,7 @@ public final class HomeLag {
   /** The whole stores are too far apart, so the sweeps of single rooms give the proof. */
   void waive(Neighbour speaker) {
     if (!isHome(speaker)) return;
-    if (!isPending()) doubtedAt = local.timers.now();
+    if (!isPending()) doubtedAt = context.timers.now();
     isProved = true;
     owed.clear();
     isLeftToPull = true;
@@ -162,13 +162,13 @@ public final class HomeLag {
 
   private void doubt() {
     isProved = false;
-    doubtedAt = local.timers.now();
+    doubtedAt = context.timers.now();
     review.within(REVIEW_MILLIS);
   }
 
   /** A void event is never stored, and a home server that is full cannot learn that it is void. */
   private boolean isSettled(int hint) {
-    return local.held.hasHint(hint) || local.spurned.contains(hint);
+    return context.held.hasHint(hint) || context.refusedIds.contains(hint);
   }
 
   private boolean isPending() {
@@ -182,8 +182,8 @@ public final class HomeLag {
     review.after(REVIEW_MILLIS);
     long gap =
         Math.min(RETRY_MAX_MILLIS, (long) home.lane.bulkRoundTripMillis() * (1 + 5L * tries));
-    if (local.timers.since(sweptAt) < gap || !local.canStore() || !sweep.test(home)) return;
-    sweptAt = local.timers.now();
+    if (context.timers.since(sweptAt) < gap || !context.canStore() || !sweep.test(home)) return;
+    sweptAt = context.timers.now();
     tries++;
   }
 

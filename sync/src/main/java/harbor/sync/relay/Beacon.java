@@ -1,11 +1,11 @@
 package harbor.sync.relay;
 
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Rush;
-import harbor.sync.time.Fading;
+import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -31,11 +31,11 @@ final class Beacon {
   private static final long UNPROVED_GAP_MAX_MILLIS = 300_000;
 
   private final Lane lane;
-  private final Local local;
+  private final SyncContext context;
   private final Election election;
   private final LongConsumer speak;
   private final CrowdAudit audit;
-  private final Fading newcomers;
+  private final DecayingCounter newcomers;
   private final Timers.Alarm next;
   private final Timers.Alarm soon;
   private long spokeAt = Timers.LONG_AGO;
@@ -51,16 +51,16 @@ final class Beacon {
   /**
    * @param speak sends the presence within the given time
    */
-  Beacon(Lane lane, Local local, Election election, LongConsumer speak) {
+  Beacon(Lane lane, SyncContext context, Election election, LongConsumer speak) {
     this.lane = lane;
-    this.local = local;
+    this.context = context;
     this.election = election;
     this.speak = speak;
-    this.audit = new CrowdAudit(lane.crowd, local.timers);
-    this.newcomers = new Fading(local.timers, BRISK_MILLIS);
-    this.next = local.timers.alarm(() -> say(lingerMillis()));
-    this.soon = local.timers.alarm(() -> say(0));
-    this.reviewedAt = local.timers.now();
+    this.audit = new CrowdAudit(lane.neighbourTable, context.timers);
+    this.newcomers = new DecayingCounter(context.timers, BRISK_MILLIS);
+    this.next = context.timers.alarm(() -> say(lingerMillis()));
+    this.soon = context.timers.alarm(() -> say(0));
+    this.reviewedAt = context.timers.now();
   }
 
   static long paceMillis(boolean brisk) {
@@ -74,7 +74,7 @@ final class Beacon {
 
   /** Something has changed, or someone needs to know. */
   void announce() {
-    soon.within(Math.max(0, lane.roundTripMillis() / 2 - local.timers.since(spokeAt)));
+    soon.within(Math.max(0, lane.roundTripMillis() / 2 - context.timers.since(spokeAt)));
   }
 
   /** Someone is about to take office unless it hears this node. */
@@ -87,7 +87,7 @@ final class Beacon {
     if (!presence.office().isHub() && presence.office() != Item.Office.BRIDGE)
       audit.heardLeaf(from.device);
     if (!presence.office().isHub() && presence.partition().name() == election.partition().name())
-      leafHeardAt = local.timers.now();
+      leafHeardAt = context.timers.now();
   }
 
   /**
@@ -96,11 +96,11 @@ final class Beacon {
    */
   void callAcross() {
     if (lane.isSpeaker()
-        || local.timers.since(leafHeardAt) < BRISK_MILLIS
-        || local.timers.since(calledAt) < callGapMillis) return;
-    boolean anew = local.timers.since(calledAt) > 3 * CALL_GAP_MAX_MILLIS;
+        || context.timers.since(leafHeardAt) < BRISK_MILLIS
+        || context.timers.since(calledAt) < callGapMillis) return;
+    boolean anew = context.timers.since(calledAt) > 3 * CALL_GAP_MAX_MILLIS;
     callGapMillis = anew ? BRISK_MILLIS : Math.min(callGapMillis * 3 / 2, CALL_GAP_MAX_MILLIS);
-    calledAt = local.timers.now();
+    calledAt = context.timers.now();
     announce();
   }
 
@@ -108,18 +108,18 @@ final class Beacon {
    * @param isOnlyWay whether other partitions can find this node by nothing but its beacons
    */
   void review(boolean isOnlyWay) {
-    long millis = local.timers.since(reviewedAt);
-    newcomers.add(Math.max(0, lane.crowd.size() - crowdSize));
-    crowdSize = lane.crowd.size();
+    long millis = context.timers.since(reviewedAt);
+    newcomers.add(Math.max(0, lane.neighbourTable.size() - crowdSize));
+    crowdSize = lane.neighbourTable.size();
     if (!election.isHub()) soundings = 0;
     // One who has not been listening cannot say how many beacons there were.
-    if (isOnlyWay && local.power().listens() && millis <= BRISK_MILLIS)
+    if (isOnlyWay && context.power().listens() && millis <= BRISK_MILLIS)
       audit.review(millis, leafGapMillis());
     else audit.skip();
     double gapMillis = ownGapMillis();
-    boolean isLeafsTurn = !lane.isSpeaker() && local.random.nextDouble() * gapMillis < millis;
+    boolean isLeafsTurn = !lane.isSpeaker() && context.random.nextDouble() * gapMillis < millis;
     if (isLeafsTurn || !said.equals(news())) announce();
-    reviewedAt = local.timers.now();
+    reviewedAt = context.timers.now();
   }
 
   /**
@@ -129,9 +129,9 @@ final class Beacon {
    */
   private double ownGapMillis() {
     double gap = leafGapMillis();
-    double all = gap * (lane.crowd.size() + 3);
-    if (lane.isHurried() || local.timers.since(spokeAt) < UNPROVED_GAP_MAX_MILLIS) return all;
-    return Math.min(all, gap * (lane.crowd.authorCount() + 3) + UNPROVED_GAP_MAX_MILLIS);
+    double all = gap * (lane.neighbourTable.size() + 3);
+    if (lane.isHurried() || context.timers.since(spokeAt) < UNPROVED_GAP_MAX_MILLIS) return all;
+    return Math.min(all, gap * (lane.neighbourTable.authorCount() + 3) + UNPROVED_GAP_MAX_MILLIS);
   }
 
   /** Between the beacons of any two leaves. They must not weigh on a few messages. */
@@ -176,7 +176,7 @@ final class Beacon {
 
   private void say(long lingerMillis) {
     speak.accept(lingerMillis);
-    spokeAt = local.timers.now();
+    spokeAt = context.timers.now();
     if (!said.equals(news())) copiesOwed = COPIES;
     said = news();
     copiesOwed--;
@@ -184,7 +184,7 @@ final class Beacon {
     if (sounds) soundings++;
     if (sounds) next.after(SOUNDING_MILLIS);
     else if (copiesOwed > 0) next.after(lane.roundTripMillis() / 2);
-    else if (lane.isSpeaker()) next.after(local.about((double) ownPaceMillis()));
+    else if (lane.isSpeaker()) next.after(context.about((double) ownPaceMillis()));
     copiesOwed = Math.max(0, copiesOwed);
   }
 }

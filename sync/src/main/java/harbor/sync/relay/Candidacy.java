@@ -2,7 +2,7 @@ package harbor.sync.relay;
 
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Item.Office;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Power;
@@ -27,8 +27,8 @@ final class Candidacy {
   private final Election election;
   private final HubTable hubs;
   private final Lane lane;
-  private final Local local;
-  private final Unserved unserved;
+  private final SyncContext context;
+  private final UncoveredNeighbours uncoveredNeighbours;
   private final Timers.Alarm volunteer;
   private final Timers.Alarm solicit;
   private final Timers.Alarm greet;
@@ -41,43 +41,43 @@ final class Candidacy {
   private int objectsTo;
   private long objectedAt = Timers.LONG_AGO;
 
-  Candidacy(Election election, HubTable hubs, Lane lane, Local local) {
+  Candidacy(Election election, HubTable hubs, Lane lane, SyncContext context) {
     this.election = election;
     this.hubs = hubs;
     this.lane = lane;
-    this.local = local;
-    this.unserved = new Unserved(lane, local.timers);
-    this.volunteer = local.timers.alarm(this::volunteer);
-    this.solicit = local.timers.alarm(this::solicit);
-    this.greet = local.timers.alarm(election::announce);
-    this.object = local.timers.alarm(this::object);
+    this.context = context;
+    this.uncoveredNeighbours = new UncoveredNeighbours(lane, context.timers);
+    this.volunteer = context.timers.alarm(this::volunteer);
+    this.solicit = context.timers.alarm(this::solicit);
+    this.greet = context.timers.alarm(election::announce);
+    this.object = context.timers.alarm(this::object);
   }
 
   void heard(Item.Presence presence, Neighbour from, boolean isNewHub) {
-    if (isNewHub) unserved.clear();
+    if (isNewHub) uncoveredNeighbours.clear();
     if (presence.office() == Office.ORPHAN) {
       // One that is on a faster network is a better hub than any neighbour, and Wi-Fi reaches all.
       if (presence.landmarks().stream().anyMatch(Landmarks::isNetwork))
-        leftToFeederAt = local.timers.now();
-      if (!lane.isHurried()) unserved.add(from, false);
+        leftToFeederAt = context.timers.now();
+      if (!lane.isHurried()) uncoveredNeighbours.add(from, false);
     } else if (isForeign(presence)) {
-      unserved.add(from, true);
+      uncoveredNeighbours.add(from, true);
       // It cannot know of this node's partition, or be heard again soon, unless it is answered.
       if (!greet.isSet())
         greet.after(Math.max(2L * lane.roundTripMillis(), 2_000) + lane.turnMillis());
     } else {
-      unserved.remove(from);
+      uncoveredNeighbours.remove(from);
     }
     if (isNewHub) greet.cancel();
     if (presence.office() == Office.OBJECTOR && presence.landmarks().contains(objectsTo)) {
-      objectedAt = local.timers.now();
+      objectedAt = context.timers.now();
       object.cancel();
     }
   }
 
   void review() {
     if (!election.lacksHub()) {
-      if (solicitations > 1 && unserved.count() == 0) retract();
+      if (solicitations > 1 && uncoveredNeighbours.count() == 0) retract();
       putOff();
     } else if (!solicit.isSet() && election.isEligible())
       solicit.after(Math.max(0, LISTEN_MILLIS - election.listenedMillis()) + lane.turnMillis() / 2);
@@ -94,7 +94,7 @@ final class Candidacy {
   /** Whether only hubs that have not proved themselves keep this node from taking office. */
   boolean restsOnTrust() {
     return hubs.alive().stream().anyMatch(hub -> !hub.isProved())
-        && (isOrphan(Speaker::isProved) || election.fillsGap(Speaker::isProved));
+        && (isOrphan(HubRecord::isProved) || election.fillsGap(HubRecord::isProved));
   }
 
   /** One who hears nobody has nobody to serve, and as a hub would only upset those who hear it. */
@@ -108,14 +108,14 @@ final class Candidacy {
     volunteer.cancel();
     object.cancel();
     greet.cancel();
-    unserved.clear();
+    uncoveredNeighbours.clear();
   }
 
   /** Neighbours who heard it ask twice are about to take office for it, and each must hear this. */
   private void retract() {
     election.announce();
     for (int i = 1; i < Beacon.COPIES; i++)
-      local.timers.alarm(election::announce).after(i * (lane.roundTripMillis() / 2L + 1));
+      context.timers.alarm(election::announce).after(i * (lane.roundTripMillis() / 2L + 1));
   }
 
   /** Where little is said, a second hub costs more than the talk, so a retraction is waited for. */
@@ -135,7 +135,7 @@ final class Candidacy {
             || hubs.inReach().stream().anyMatch(hub -> hub.office() != Office.HUB));
   }
 
-  private boolean isOrphan(Predicate<Speaker> counts) {
+  private boolean isOrphan(Predicate<HubRecord> counts) {
     return hubs.inReach().stream().noneMatch(counts);
   }
 
@@ -149,8 +149,8 @@ final class Candidacy {
   }
 
   private boolean isNeededByLeaves() {
-    if (local.timers.since(leftToFeederAt) < 6L * lane.roundTripMillis()) return false;
-    return unserved.needHub()
+    if (context.timers.since(leftToFeederAt) < 6L * lane.roundTripMillis()) return false;
+    return uncoveredNeighbours.needHub()
         || dependsOnAWalker()
         || (election.needsTwoHubs()
             && hubs.inReach().size() == 1
@@ -161,7 +161,7 @@ final class Candidacy {
    * Its room's only hub has only just come to a doorway. It may walk on, and would be missed late.
    */
   private boolean dependsOnAWalker() {
-    List<Speaker> inReach = hubs.inReach();
+    List<HubRecord> inReach = hubs.inReach();
     return election.keepsSpares()
         && !lane.isHurried()
         && inReach.size() == 1
@@ -174,10 +174,10 @@ final class Candidacy {
    * serve the most goes first. A small crowd has few candidates, who need not spread out much.
    */
   private long volunteerMillis() {
-    int served = unserved.count() + 2 * Math.max(0, election.landmarks().size() - 2);
+    int served = uncoveredNeighbours.count() + 2 * Math.max(0, election.landmarks().size() - 2);
     boolean few = election.keepsSpares();
     double roundTrips = (few ? 0.25 : 0.5) + 0.75 / (1 + served / 3.0);
-    if (unserved.count() == 1) roundTrips += quietRoundTrips();
+    if (uncoveredNeighbours.count() == 1) roundTrips += quietRoundTrips();
     double turn = (few ? 0.35 : 0.7) * lane.turnMillis();
     return (long) (roundTrips * lane.roundTripMillis() + turn) + reluctanceMillis();
   }
@@ -212,11 +212,11 @@ final class Candidacy {
 
   /** Mains power comes first. One that started with nothing would be the worst of hubs. */
   private long reluctanceMillis() {
-    double roundTrips = local.power() == Power.MAINS ? -0.5 : 0;
+    double roundTrips = context.power() == Power.MAINS ? -0.5 : 0;
     if (election.isPassing() && !election.keepsSpares()) roundTrips += 1;
     roundTrips += 0.5 * Math.min(LEFT_BEHIND_MAX, hubs.leftBehindCount());
-    if (!local.power().listens()) roundTrips += 2;
-    if (local.startedEmpty && local.timers.since(local.startedAt) < NEWCOMER_MILLIS)
+    if (!context.power().listens()) roundTrips += 2;
+    if (context.startedEmpty && context.timers.since(context.startedAt) < NEWCOMER_MILLIS)
       roundTrips += 4;
     if (hubs.isAsleep()) roundTrips += 10;
     return (long) (roundTrips * lane.roundTripMillis());
@@ -228,7 +228,7 @@ final class Candidacy {
         || hubs.parent() == null
         || presence.partition().equals(Item.Partition.NONE)
         || presence.partition().name() == election.partition().name()) return false;
-    for (Speaker hub : hubs.alive()) {
+    for (HubRecord hub : hubs.alive()) {
       for (int landmark : presence.landmarks())
         if (!Landmarks.isNetwork(landmark) && (hub.landmark == landmark || hub.names(landmark)))
           return false;
@@ -239,11 +239,11 @@ final class Candidacy {
   /** The hub that has given notice, and that this node cannot do without; or 0. */
   private int neededLeaver() {
     if (hubs.isDeaf() || hubs.isAsleep()) return 0;
-    if (local.timers.since(objectedAt) < lane.roundTripMillis() * 5L / 4) return 0;
-    Speaker needed = null;
+    if (context.timers.since(objectedAt) < lane.roundTripMillis() * 5L / 4) return 0;
+    HubRecord needed = null;
     int hubsNeeded = election.needsTwoHubs() ? 2 : 1;
-    List<Speaker> inReach = hubs.inReach();
-    for (Speaker hub : inReach) {
+    List<HubRecord> inReach = hubs.inReach();
+    for (HubRecord hub : inReach) {
       if (hub.office() == Office.LEAVING_HUB) {
         if (needed == null || Landmarks.outranks(hub.neighbour.device, needed.neighbour.device))
           needed = hub;
@@ -259,7 +259,7 @@ final class Candidacy {
 
   private void object() {
     if (neededLeaver() == 0) return;
-    objectedAt = local.timers.now();
+    objectedAt = context.timers.now();
     election.objectTo(objectsTo);
   }
 }

@@ -19,7 +19,7 @@ final class Connectivity {
   /** More than one beacon can name are not met in an honest venue, and each costs a search. */
   private static final int HUBS_MAX = Item.Presence.LANDMARKS_MAX;
 
-  private final List<Speaker> carriers = new ArrayList<>();
+  private final List<HubRecord> carriers = new ArrayList<>();
   private final boolean needsSpare;
 
   /** No detour may lead through these, although others name them. */
@@ -29,12 +29,12 @@ final class Connectivity {
    * @param isReliable whether a hub may be relied on to connect what it names
    * @param needsSpare whether no way may depend on any one hub
    */
-  Connectivity(HubTable table, Predicate<Speaker> isReliable, boolean needsSpare) {
+  Connectivity(HubTable table, Predicate<HubRecord> isReliable, boolean needsSpare) {
     this.needsSpare = needsSpare;
-    List<Speaker> alive = table.alive();
+    List<HubRecord> alive = table.alive();
     excluded.add(table.ownLandmark());
     excluded.add(Landmarks.UNNAMED_NETWORK);
-    for (Speaker hub : table.where(each -> true)) {
+    for (HubRecord hub : table.where(each -> true)) {
       boolean reliable = alive.contains(hub) && isReliable.test(hub);
       if (reliable) carriers.add(hub);
       // One that was never heard well may only be far away.
@@ -44,7 +44,7 @@ final class Connectivity {
   }
 
   /** Whether something among these would be cut off from the rest without this node. */
-  boolean hasGap(List<Speaker> hubs, List<Integer> networks) {
+  boolean hasGap(List<HubRecord> hubs, List<Integer> networks) {
     for (int i = 0; i < Math.min(hubs.size(), HUBS_MAX); i++) {
       int hub = hubs.get(i).landmark;
       // A way to a faster network through further hubs would throw its speed away.
@@ -55,15 +55,15 @@ final class Connectivity {
   }
 
   private boolean areJoinedDirectly(int one, int other) {
-    for (Speaker carrier : carriers)
+    for (HubRecord carrier : carriers)
       if (reachOf(carrier).containsAll(List.of(one, other))) return true;
     return false;
   }
 
   /** A hub that is walking is gone long before it is missed, so no way may depend on one alone. */
-  private boolean areJoined(Speaker one, Speaker other) {
+  private boolean areJoined(HubRecord one, HubRecord other) {
     if (one.names(other.landmark) || other.names(one.landmark)) return true;
-    for (Speaker carrier : carriers.size() > HUBS_MAX ? List.<Speaker>of() : carriers)
+    for (HubRecord carrier : carriers.size() > HUBS_MAX ? List.<HubRecord>of() : carriers)
       if ((needsSpare || isPassing(carrier))
           && carrier != one
           && carrier != other
@@ -71,10 +71,10 @@ final class Connectivity {
     return hasWay(one, other, null);
   }
 
-  private boolean hasWay(Speaker one, Speaker other, @Nullable Speaker avoided) {
+  private boolean hasWay(HubRecord one, HubRecord other, @Nullable HubRecord avoided) {
     List<Integer> ends = List.of(one.landmark, other.landmark);
     List<Set<Integer>> unused = new ArrayList<>();
-    for (Speaker carrier : carriers)
+    for (HubRecord carrier : carriers)
       if (carrier != avoided) unused.add(detoursFrom(carrier, ends, avoided));
     Set<Integer> reached = detoursFrom(one, ends, avoided);
     for (int i = 0; i < unused.size(); i++) {
@@ -86,7 +86,7 @@ final class Connectivity {
     return !Collections.disjoint(reached, detoursFrom(other, ends, avoided));
   }
 
-  private Set<Integer> detoursFrom(Speaker hub, List<Integer> ends, @Nullable Speaker avoided) {
+  private Set<Integer> detoursFrom(HubRecord hub, List<Integer> ends, @Nullable HubRecord avoided) {
     Set<Integer> reach = new HashSet<>(hub.presence.landmarks());
     reach.removeIf(landmark -> excluded.contains(landmark) && !ends.contains(landmark));
     if (avoided != null) reach.remove(avoided.landmark);
@@ -94,11 +94,11 @@ final class Connectivity {
     return reach;
   }
 
-  private static boolean isPassing(Speaker hub) {
+  private static boolean isPassing(HubRecord hub) {
     return hub.office() == Office.PASSING_HUB;
   }
 
-  private static Set<Integer> reachOf(Speaker hub) {
+  private static Set<Integer> reachOf(HubRecord hub) {
     Set<Integer> reach = new HashSet<>(hub.presence.landmarks());
     reach.add(hub.landmark);
     return reach;

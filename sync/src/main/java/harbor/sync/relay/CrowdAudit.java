@@ -1,7 +1,7 @@
 package harbor.sync.relay;
 
 import harbor.room.identity.DeviceId;
-import harbor.sync.lane.Crowd;
+import harbor.sync.lane.NeighbourTable;
 import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
 
@@ -35,15 +35,15 @@ final class CrowdAudit {
    */
   private static final int GAPS_REMEMBERED = 24;
 
-  private final Crowd crowd;
+  private final NeighbourTable neighbourTable;
   private final Timers timers;
   private final ArrayDeque<DeviceId> senders = new ArrayDeque<>();
   private double shortfall;
   private long shortSince;
   private double repeats;
 
-  CrowdAudit(Crowd crowd, Timers timers) {
-    this.crowd = crowd;
+  CrowdAudit(NeighbourTable neighbourTable, Timers timers) {
+    this.neighbourTable = neighbourTable;
     this.timers = timers;
     this.shortSince = timers.now();
   }
@@ -52,7 +52,7 @@ final class CrowdAudit {
     if (--shortfall <= 0) endShortfall();
     // A leaf that has something to tell says it several times in a row.
     if (sender.equals(senders.peekLast())) return;
-    double tolerated = REPEATS_TOLERATED * SENDERS_KEPT / Math.max(1, crowd.size());
+    double tolerated = REPEATS_TOLERATED * SENDERS_KEPT / Math.max(1, neighbourTable.size());
     repeats = Math.max(0, repeats + (senders.contains(sender) ? 1 : 0) - tolerated);
     senders.add(sender);
     if (senders.size() > SENDERS_KEPT) senders.remove();
@@ -81,7 +81,8 @@ final class CrowdAudit {
   }
 
   private void forget(long silentMillis) {
-    if (crowd.size() - crowd.authorCount() >= UNPROVED_MIN) crowd.forgetUnproved(silentMillis);
+    if (neighbourTable.size() - neighbourTable.authorCount() >= UNPROVED_MIN)
+      neighbourTable.forgetUnproved(silentMillis);
   }
 
   private void endShortfall() {

@@ -2,7 +2,7 @@ package harbor.sync.relay;
 
 import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Item;
-import harbor.sync.frame.Scramble;
+import harbor.sync.frame.SplitMix;
 import harbor.sync.link.Link;
 
 /**
@@ -18,7 +18,7 @@ public final class Landmarks {
   private Landmarks() {}
 
   static int ofHub(DeviceId hub, Link.Medium medium) {
-    return (int) Scramble.of(Scramble.of(hub) + medium.ordinal()) & (NETWORK - 1);
+    return (int) SplitMix.of(SplitMix.of(hub) + medium.ordinal()) & (NETWORK - 1);
   }
 
   /** The landmark of a Wi-Fi network, from the name that its nodes have agreed on. */
@@ -32,6 +32,6 @@ public final class Landmarks {
 
   /** Breaks ties between nodes, the same way everywhere. */
   static boolean outranks(DeviceId one, DeviceId other) {
-    return Scramble.of(one) > Scramble.of(other);
+    return SplitMix.of(one) > SplitMix.of(other);
   }
 }

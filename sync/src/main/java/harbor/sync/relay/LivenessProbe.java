@@ -1,7 +1,7 @@
 package harbor.sync.relay;
 
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Priority;
 import harbor.sync.time.Timers;
@@ -24,15 +24,15 @@ final class LivenessProbe {
   private final Lane lane;
   private final Timers timers;
   private final Timers.Alarm next;
-  private @Nullable Speaker hub;
+  private @Nullable HubRecord hub;
   private long beganAt = Timers.LONG_AGO;
   private int calls;
 
-  LivenessProbe(Election election, HubTable hubs, Lane lane, Local local) {
+  LivenessProbe(Election election, HubTable hubs, Lane lane, SyncContext context) {
     this.election = election;
     this.hubs = hubs;
     this.lane = lane;
-    this.timers = local.timers;
+    this.timers = context.timers;
     this.next = timers.alarm(this::call);
   }
 

@@ -1,24 +1,24 @@
 package harbor.sync.relay;
 
-import harbor.sync.coding.Recorder;
-import harbor.sync.coding.Tape;
-import harbor.sync.fetch.Listener;
+import harbor.sync.coding.CodingWindow;
+import harbor.sync.coding.WindowEncoder;
+import harbor.sync.fetch.RepairReceiver;
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.lane.Rush;
-import harbor.sync.time.Fading;
+import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A speaker's running repair of live talk. It puts each event on its {@link Tape} and names it, and
- * sends mixes of all the latest, a little more often than listeners lose events. When talk pauses
- * it says so, and whoever is still behind asks for the rest.
+ * A speaker's running repair of live talk. It puts each event on its {@link CodingWindow} and names
+ * it, and sends mixes of all the latest, a little more often than listeners lose events. When talk
+ * pauses it says so, and whoever is still behind asks for the rest.
  */
 final class RepairStream implements Lane.Trailer {
   private static final long WINDOW_MILLIS = 90_000;
@@ -54,14 +54,14 @@ final class RepairStream implements Lane.Trailer {
 
   private static final int FAREWELLS = 2;
 
-  final Forwarding forwarding;
+  final ForwardingPolicy forwardingPolicy;
 
   private final Lane lane;
-  private final Local local;
-  private final Recorder recorder;
+  private final SyncContext context;
+  private final WindowEncoder windowEncoder;
   private final Redundancy redundancy = new Redundancy();
-  private final Fading pace;
-  private final Fading usualPace;
+  private final DecayingCounter pace;
+  private final DecayingCounter usualPace;
   private final Timers.Alarm name;
   private final Timers.Alarm early;
   private final Timers.Alarm rest;
@@ -76,17 +76,17 @@ final class RepairStream implements Lane.Trailer {
   private boolean indexDue;
   private int farewellsOwed;
 
-  RepairStream(Lane lane, Local local) {
+  RepairStream(Lane lane, SyncContext context) {
     this.lane = lane;
-    this.local = local;
-    this.recorder = new Recorder(local.random);
-    this.forwarding = new Forwarding(local.timers);
-    this.pace = new Fading(local.timers, 3_000);
-    this.usualPace = new Fading(local.timers, 30_000);
-    this.name = local.timers.alarm(this::sendIndex);
-    this.early = local.timers.alarm(this::mixOnCredit);
-    this.rest = local.timers.alarm(this::rest);
-    this.answer = local.timers.alarm(this::answer);
+    this.context = context;
+    this.windowEncoder = new WindowEncoder(context.random);
+    this.forwardingPolicy = new ForwardingPolicy(context.timers);
+    this.pace = new DecayingCounter(context.timers, 3_000);
+    this.usualPace = new DecayingCounter(context.timers, 30_000);
+    this.name = context.timers.alarm(this::sendIndex);
+    this.early = context.timers.alarm(this::mixOnCredit);
+    this.rest = context.timers.alarm(this::rest);
+    this.answer = context.timers.alarm(this::answer);
   }
 
   /**
@@ -94,13 +94,13 @@ final class RepairStream implements Lane.Trailer {
    */
   void add(Arrival arrival, boolean forwarded) {
     forgetOld();
-    double rows = recorder.add(arrival.event(), local.timers.now());
+    double rows = windowEncoder.add(arrival.event(), context.timers.now());
     boolean late = !forwarded && arrival.isSecondCopy();
     credit += rows * rateFor(arrival, forwarded);
     // Under congestion nothing raises the rate, so nothing may lower it.
     if (!lane.isCongested())
       redundancy.noteRows(rows, pace.perSecond() * lane.roundTripMillis() / 1_000);
-    forwarding.noteEvent();
+    forwardingPolicy.noteEvent();
     lane.trail(this);
     pace.add(1);
     usualPace.add(1);
@@ -112,18 +112,18 @@ final class RepairStream implements Lane.Trailer {
     else if (lane.isHurried() && !late) early.within(Lane.HURRIED_LINGER_MILLIS);
     else if (lane.isAfterARush()) early.within(lane.roundTripMillis() / 4);
     while (credit >= 1) mixOnCredit();
-    if (recorder.namesOwed() >= Math.min(Item.Index.NAMES_MAX, lane.room() / 5 - 2))
+    if (windowEncoder.namesOwed() >= Math.min(Item.Index.NAMES_MAX, lane.room() / 5 - 2))
       sendFullIndex();
-    if (recorder.hasUnnamed()) name.within(lane.lingerMillis());
+    if (windowEncoder.hasUnnamed()) name.within(lane.lingerMillis());
   }
 
   void heard(Item.More request) {
     forgetOld();
-    if (recorder.isEmpty()) return;
+    if (windowEncoder.isEmpty()) return;
     if (request.namesFrom() != Item.More.NO_NAMES) rename(request.namesFrom());
     // Answers that the request crossed in the air count towards it.
     while (!answeredAt.isEmpty()
-        && local.timers.since(answeredAt.element()) > lane.roundTripMillis() * 0.9)
+        && context.timers.since(answeredAt.element()) > lane.roundTripMillis() * 0.9)
       answeredAt.remove();
     while (answeredAt.size() + mixesAsked < request.mixes() && redundancy.affordsAnswer())
       mixesAsked++;
@@ -134,8 +134,8 @@ final class RepairStream implements Lane.Trailer {
   void noteStarving(int hint, Neighbour asker) {
     if (lane.isCongested() || pace.perSecond() * lane.roundTripMillis() > 20_000) return;
     // Followers ask in turn, so they are counted as one.
-    if (recorder.holds(hint) && forwarding.starves(asker.isSpeaker() ? asker.device : local.self()))
-      forward();
+    if (windowEncoder.holds(hint)
+        && forwardingPolicy.starves(asker.isSpeaker() ? asker.device : context.self())) forward();
   }
 
   /** Whether other hubs of a large crowd are in reach, whose streams carry the same events. */
@@ -145,13 +145,13 @@ final class RepairStream implements Lane.Trailer {
 
   boolean isRunning() {
     forgetOld();
-    return !recorder.isEmpty();
+    return !windowEncoder.isEmpty();
   }
 
   /** How far back events have been named too seldom for everyone to know of them. */
   long unsettledMillis() {
     forgetOld();
-    return local.timers.since(recorder.owesSince(local.timers.now()) - 1);
+    return context.timers.since(windowEncoder.owesSince(context.timers.now()) - 1);
   }
 
   private double rateFor(Arrival arrival, boolean forwarded) {
@@ -190,12 +190,12 @@ final class RepairStream implements Lane.Trailer {
   @Override
   public Item.@Nullable Index take(int roomBytes) {
     forgetOld();
-    int owed = recorder.namesOwed();
-    if ((owed == 0 && (!resting || recorder.isEmpty()) && !indexDue)
+    int owed = windowEncoder.namesOwed();
+    if ((owed == 0 && (!resting || windowEncoder.isEmpty()) && !indexDue)
         || roomBytes < Item.Index.OVERHEAD_BYTES + 6) return null;
-    Item.Index index = recorder.index(roomBytes, resting);
+    Item.Index index = windowEncoder.index(roomBytes, resting);
     indexDue &= index.names().size() < owed && roomBytes < lane.room() / 2;
-    if (!recorder.hasUnnamed()) name.cancel();
+    if (!windowEncoder.hasUnnamed()) name.cancel();
     else name.within(lane.lingerMillis());
     return index;
   }
@@ -203,7 +203,7 @@ final class RepairStream implements Lane.Trailer {
   /** Behind a queue it would get only scraps of frames, and every listener would ask for it. */
   private void sendFullIndex() {
     if (lane.queuedBytes(Priority.LIVE) <= lane.room() && !lane.isGivingCatchUp()) sendIndex();
-    else lane.send(Priority.CONTROL, recorder.index(lane.room(), resting));
+    else lane.send(Priority.CONTROL, windowEncoder.index(lane.room(), resting));
   }
 
   private void sendIndex() {
@@ -217,8 +217,8 @@ final class RepairStream implements Lane.Trailer {
       redundancy.noteRest();
       // The larger the crowd, the further behind someone is sure to be, and need not be made to
       // ask.
-      int listeners = lane.isSpeaker() ? lane.crowd.size() : 0;
-      for (; listeners >= Listener.SMALL_CROWD; listeners /= 6) mix();
+      int listeners = lane.isSpeaker() ? lane.neighbourTable.size() : 0;
+      for (; listeners >= RepairReceiver.SMALL_CROWD; listeners /= 6) mix();
       credit = Math.min(credit, 0);
     }
     resting = true;
@@ -227,10 +227,10 @@ final class RepairStream implements Lane.Trailer {
   }
 
   private void rename(int from) {
-    if (local.timers.since(renamedAt) < lane.roundTripMillis() && from >= renamedFrom) return;
-    for (Item.Index part : recorder.indexFrom(from, lane.room(), resting)) {
+    if (context.timers.since(renamedAt) < lane.roundTripMillis() && from >= renamedFrom) return;
+    for (Item.Index part : windowEncoder.indexFrom(from, lane.room(), resting)) {
       if (!redundancy.affordsAnswer()) return;
-      renamedAt = local.timers.now();
+      renamedAt = context.timers.now();
       renamedFrom = from;
       lane.send(Priority.LIVE, part);
     }
@@ -242,15 +242,15 @@ final class RepairStream implements Lane.Trailer {
 
     for (; mixesAsked > 0; mixesAsked--) {
       mix();
-      answeredAt.add(local.timers.now());
+      answeredAt.add(context.timers.now());
     }
     credit = Math.min(credit, 0);
     lane.pingIfDue();
   }
 
   private void forward() {
-    if (forwarding.isOn()) return;
-    forwarding.begin();
+    if (forwardingPolicy.isOn()) return;
+    forwardingPolicy.begin();
     redundancy.reset();
   }
 
@@ -261,11 +261,11 @@ final class RepairStream implements Lane.Trailer {
 
   private void mix() {
     early.cancel();
-    if (!recorder.isEmpty()) lane.send(Priority.LIVE, recorder.mix());
+    if (!windowEncoder.isEmpty()) lane.send(Priority.LIVE, windowEncoder.mix());
   }
 
   private void forgetOld() {
-    recorder.dropBefore(
-        local.timers.now() - (overlapped ? OVERLAPPED_WINDOW_MILLIS : WINDOW_MILLIS));
+    windowEncoder.dropBefore(
+        context.timers.now() - (overlapped ? OVERLAPPED_WINDOW_MILLIS : WINDOW_MILLIS));
   }
 }

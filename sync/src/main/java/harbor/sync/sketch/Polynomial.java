@@ -1,6 +1,6 @@
 package harbor.sync.sketch;
 
-import harbor.sync.frame.Scramble;
+import harbor.sync.frame.SplitMix;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,7 +32,7 @@ final class Polynomial {
     if (!Arrays.equals(power.terms, powers.get(0).terms)) return Optional.empty();
     List<Polynomial> factors = List.of(monic);
     for (int round = 1; factors.size() < degree(); round++) {
-      Polynomial trace = trace((int) Scramble.of(round), powers);
+      Polynomial trace = trace((int) SplitMix.of(round), powers);
       List<Polynomial> finer = new ArrayList<>();
       for (Polynomial factor : factors) factor.split(trace, finer);
       factors = finer;

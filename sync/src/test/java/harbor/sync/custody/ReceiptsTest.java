@@ -143,6 +143,6 @@ class ReceiptsTest {
 
   private static Item.Receipt receipt(Device holder, Device claimant, Event event) {
     return new Item.Receipt(
-        event.id().hint(), new Seals(holder).issue(claimant.enrolment(), event.id()));
+        event.id().hint(), new PairwiseMac(holder).issue(claimant.enrolment(), event.id()));
   }
 }

@@ -16,10 +16,10 @@ import org.junit.jupiter.api.Test;
 class LeftoverTest {
   private final Bench bench = new Bench();
   private final Tap tap = new Tap(Link.Medium.BLUETOOTH, Link.Mode.BROADCAST, 244);
-  private final Server server =
-      new Server(
+  private final FetchServer fetchServer =
+      new FetchServer(
           bench.lane(tap, Link.EVERYONE, new SharedChannel(tap.medium(), bench.timers)),
-          bench.local);
+          bench.context);
   private int clock;
 
   @Test
@@ -51,7 +51,7 @@ class LeftoverTest {
     for (int i = 0; i < count; i++) {
       Event event = Samples.message(++clock, "hello");
       bench.shelf.add(event);
-      server.volunteer(new Arrival(event, null, true, false, 0), false);
+      fetchServer.volunteer(new Arrival(event, null, true, false, 0), false);
     }
     bench.pass(5_000);
   }

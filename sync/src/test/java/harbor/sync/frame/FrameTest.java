@@ -76,11 +76,11 @@ class FrameTest {
   void everyByteOfAFrameIsTalliedOnce() {
     Item claim = new Item.Claim(null, 7);
     byte[] frame = new WireWriter().bytes(frameOf(List.of(claim)).encode()).u8(0).toBytes();
-    long[] tally = new long[Traffic.values().length];
-    Traffic.tally(frame, tally);
-    assertThat(tally[Traffic.HEADER.ordinal()]).isEqualTo(HEADER.length);
-    assertThat(tally[Traffic.RECEIPTS.ordinal()]).isEqualTo(Frame.encode(claim).length);
-    assertThat(tally[Traffic.UNREADABLE.ordinal()]).isEqualTo(1);
+    long[] tally = new long[TrafficClass.values().length];
+    TrafficClass.tally(frame, tally);
+    assertThat(tally[TrafficClass.HEADER.ordinal()]).isEqualTo(HEADER.length);
+    assertThat(tally[TrafficClass.RECEIPTS.ordinal()]).isEqualTo(Frame.encode(claim).length);
+    assertThat(tally[TrafficClass.UNREADABLE.ordinal()]).isEqualTo(1);
     assertThat(Arrays.stream(tally).sum()).isEqualTo(frame.length);
   }
 

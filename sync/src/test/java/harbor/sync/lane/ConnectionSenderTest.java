@@ -40,7 +40,7 @@ class ConnectionSenderTest {
       for (int i = random.nextInt(100); i >= 0; i--) {
         Event event = Samples.numbered(events.size());
         events.add(event);
-        bench.local.held.add(event, false);
+        bench.context.held.add(event, false);
         ana.lane.sendEvent(event, random.nextBoolean(), false, 0);
       }
       bench.pass(random.nextInt(10_000));

@@ -76,7 +76,7 @@ class FalseStampsTest {
       for (int step = 0; step < 5 * seconds; step++) {
         while (toHonest.lane.queuedBytes(Priority.BULK) < BYTES_PER_SECOND) {
           byte[] bytes = new byte[200];
-          bench.local.random.nextBytes(bytes);
+          bench.context.random.nextBytes(bytes);
           toHonest.lane.send(Priority.BULK, new Item.Slice(null, bytes, true, false, 0));
         }
         for (End end : toLiars) end.other.lane.send(Priority.CONTROL, new Item.Recall(step));

@@ -20,7 +20,7 @@ class PacerTest {
 
   private final Timers timers = new Timers(0);
   private final Pacer pacer = new Pacer(Link.Medium.BLUETOOTH, timers);
-  private final Distance distance = new Distance();
+  private final MinRoundTrip minRoundTrip = new MinRoundTrip();
   private final Random random = new Random(1);
   private final Random serials = new Random(2);
   private final PriorityQueue<Pong> pongs =
@@ -93,7 +93,7 @@ class PacerTest {
     Pacer wifi = new Pacer(Link.Medium.WIFI, timers);
     int first = wifi.ping(serials);
     timers.moveTo(15_000);
-    wifi.pong(first, false, distance);
+    wifi.pong(first, false, minRoundTrip);
     assertThat(wifi.roundTripMillis()).isLessThan(500);
     assertThat(wifi.wantsPing()).isTrue();
   }
@@ -103,21 +103,21 @@ class PacerTest {
     Pacer wifi = new Pacer(Link.Medium.WIFI, timers);
     int quick = wifi.ping(serials);
     timers.moveTo(20);
-    wifi.pong(quick, false, distance);
+    wifi.pong(quick, false, minRoundTrip);
     for (int round = 0; round < 3; round++) {
       int queued = wifi.ping(serials);
       for (int tenth = 0; tenth < 20; tenth++) {
         wifi.noteUnpaced(200_000);
         bytesPerMilliOver(100, wifi);
       }
-      wifi.pong(queued, false, distance);
+      wifi.pong(queued, false, minRoundTrip);
     }
     assertThat(bytesPerMilliOver(400, wifi)).isLessThan(30);
 
     for (int ping = 0; ping < 5; ping++) {
       int serial = wifi.ping(serials);
       bytesPerMilliOver(20, wifi);
-      wifi.pong(serial, false, distance);
+      wifi.pong(serial, false, minRoundTrip);
       bytesPerMilliOver(180, wifi);
     }
     assertThat(bytesPerMilliOver(1_000, wifi)).isBetween(85L, 100L);
@@ -131,7 +131,7 @@ class PacerTest {
     long bytes = 0;
     for (; timers.now() < 4_000; timers.moveTo(timers.now() + 1)) {
       while (!pongs.isEmpty() && pongs.element().atMillis() <= timers.now())
-        wifi.pong(pongs.remove().serial(), false, distance);
+        wifi.pong(pongs.remove().serial(), false, minRoundTrip);
       for (; wifi.waitMillis() == 0; wifi.sent(1_400)) {
         drainedAt = Math.max(drainedAt, (double) timers.now()) + 1_400.0 / bytesPerMilli;
         longestWaitMillis = Math.max(longestWaitMillis, drainedAt - timers.now());
@@ -157,7 +157,7 @@ class PacerTest {
     longestWaitMillis = 0;
     for (long end = timers.now() + millis; timers.now() < end; timers.moveTo(timers.now() + 1)) {
       while (!pongs.isEmpty() && pongs.element().atMillis() <= timers.now())
-        pacer.pong(pongs.remove().serial(), false, distance);
+        pacer.pong(pongs.remove().serial(), false, minRoundTrip);
       while (pacer.waitMillis() == 0) {
         drainedAt = Math.max(drainedAt, (double) timers.now()) + FRAME_BYTES / bytesPerMilli;
         longestWaitMillis = Math.max(longestWaitMillis, drainedAt - timers.now());

@@ -316,7 +316,7 @@ class RateControllerTest {
         report.to().learn(report.queueMillis());
       }
       // Whoever always sent last would always find the longer queue.
-      Collections.shuffle(senders, bench.local.random);
+      Collections.shuffle(senders, bench.context.random);
       senders.forEach(Sender::send);
     }
   }
@@ -378,7 +378,7 @@ class RateControllerTest {
     }
 
     private long delayOf(long queueMillis) {
-      int jitter = jitterMillis > 0 ? bench.local.random.nextInt(jitterMillis) : 0;
+      int jitter = jitterMillis > 0 ? bench.context.random.nextInt(jitterMillis) : 0;
       return queueMillis + addedMillis + jitter;
     }
 

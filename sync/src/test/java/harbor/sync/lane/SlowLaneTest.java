@@ -7,7 +7,7 @@ import harbor.sync.Shelf;
 import harbor.sync.Tap;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
+import harbor.sync.held.SyncContext;
 import harbor.sync.link.Link;
 import harbor.sync.time.Timers;
 import java.util.Collections;
@@ -22,10 +22,11 @@ class SlowLaneTest {
 
   private final Timers timers = new Timers(0);
   private final Tap tap = new Tap(Link.Medium.BLUETOOTH, Link.Mode.BROADCAST, FRAME_BYTES);
-  private final Local local = new Local(Samples.CY, new Shelf(List.of()), timers, new Random(1));
+  private final SyncContext context =
+      new SyncContext(Samples.CY, new Shelf(List.of()), timers, new Random(1));
   private final Lane lane =
-      new Lane(new SlowRadio(), Link.EVERYONE, local, new AnswerBudget(local, tap.mode()));
-  private final Neighbour ben = lane.crowd.named(Samples.BEN.id());
+      new Lane(new SlowRadio(), Link.EVERYONE, context, new AnswerBudget(context, tap.mode()));
+  private final Neighbour ben = lane.neighbourTable.named(Samples.BEN.id());
 
   @BeforeEach
   void fillTheQueue() {

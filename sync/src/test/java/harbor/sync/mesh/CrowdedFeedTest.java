@@ -41,9 +41,9 @@ class CrowdedFeedTest {
   private boolean lossless = true;
   private final Link radio = new Radio();
   private final SharedChannel channel = new SharedChannel(radio.medium(), bench.timers);
-  private final Mesh mesh = new Mesh(radio, bench.local, new Listener(), channel);
-  private final Partner first = mesh.add(bench.lane(radio, 1, channel));
-  private final Partner second = mesh.add(bench.lane(radio, 2, channel));
+  private final Mesh mesh = new Mesh(radio, bench.context, new Listener(), channel);
+  private final MeshPeer first = mesh.add(bench.lane(radio, 1, channel));
+  private final MeshPeer second = mesh.add(bench.lane(radio, 2, channel));
   private int radiosInRange = 20;
   private final OptionalInt partition = OptionalInt.of(1);
 
@@ -229,7 +229,7 @@ class CrowdedFeedTest {
   }
 
   /** A lane whose pings all go unanswered slows down by itself, whatever the channel does. */
-  private void answer(Item.Ping ping, Partner peer) {
+  private void answer(Item.Ping ping, MeshPeer peer) {
     if (answersPings)
       bench
           .timers
@@ -237,17 +237,17 @@ class CrowdedFeedTest {
           .after(300 + 2L * pathMillis);
   }
 
-  private void stamp(Partner from, int delayMillis) {
+  private void stamp(MeshPeer from, int delayMillis) {
     pathMillis = delayMillis;
     speak(from, new Item.Pulse(Math.floorMod((bench.timers.now() - delayMillis) / 32, 256)));
   }
 
-  private void hear(Partner partner, Item item) {
-    partner.heard(item, speak(partner));
+  private void hear(MeshPeer meshPeer, Item item) {
+    meshPeer.heard(item, speak(meshPeer));
   }
 
-  private Neighbour speak(Partner partner, Item... items) {
-    return bench.hear(partner.lane, Bench.device((int) partner.lane.peer), items);
+  private Neighbour speak(MeshPeer meshPeer, Item... items) {
+    return bench.hear(meshPeer.lane, Bench.device((int) meshPeer.lane.peer), items);
   }
 
   private void hearTalk(Event event) {
@@ -267,7 +267,7 @@ class CrowdedFeedTest {
         Samples.BEN.sign(
             new Draft(room, sequence, after, ++clock, null, Samples.JOINED, List.of(), body));
     bench.shelf.add(event);
-    bench.local.held.add(event, false);
+    bench.context.held.add(event, false);
     return event;
   }
 
@@ -324,15 +324,15 @@ class CrowdedFeedTest {
     @Override
     public void send(long peer, byte[] frame) {
       for (Item item : peers.get((int) peer - 1).itemsOf(frame)) {
-        Partner partner = peer == 1 ? first : second;
+        MeshPeer meshPeer = peer == 1 ? first : second;
         if (item instanceof Item.Slice slice) {
           sent.add(Event.decode(slice.bytes()));
           sentBytes += slice.bytes().length;
         }
-        if (item instanceof Item.Ping ping) answer(ping, partner);
+        if (item instanceof Item.Ping ping) answer(ping, meshPeer);
         if (item instanceof Item.Serial serial) {
           Item ack = new Item.Ack(Item.Mark.wrap(serial.mark().number() + 1), List.of());
-          bench.timers.alarm(() -> speak(partner, ack)).after(300);
+          bench.timers.alarm(() -> speak(meshPeer, ack)).after(300);
         }
       }
     }

@@ -42,9 +42,9 @@ class PeerSendQueueTest {
   private final List<Integer> namedAsTalk = new ArrayList<>();
   private final Link radio = new Radio();
   private final SharedChannel channel = new SharedChannel(radio.medium(), bench.timers);
-  private final Mesh mesh = new Mesh(radio, bench.local, new Online(), channel);
-  private final Partner first = connect(1);
-  private final Partner second = connect(2);
+  private final Mesh mesh = new Mesh(radio, bench.context, new Online(), channel);
+  private final MeshPeer first = connect(1);
+  private final MeshPeer second = connect(2);
   private int clock;
   private int radiosInRange;
 
@@ -130,7 +130,7 @@ class PeerSendQueueTest {
   @Test
   void whatThePeerNamesWhileItWaitsIsNotSent() {
     List<Event> backlog = owe(first, WANTED, 3);
-    first.lane.ledger.mentioned(backlog.get(1).id().hint(), speak(first));
+    first.lane.hintLog.mentioned(backlog.get(1).id().hint(), speak(first));
     bench.pass(60_000);
     assertThat(namedTo(first)).containsExactly(backlog.get(0), backlog.get(2));
   }
@@ -152,7 +152,7 @@ class PeerSendQueueTest {
   void lateRepairsOfARushAreOnlyNamedAndNewTalkIsPushed() {
     radiosInRange = 100;
     Lane air = bench.broadcastLane();
-    bench.local.ages.keepTimeBy(millis -> true);
+    bench.context.eventAges.keepTimeBy(millis -> true);
     for (int second = 0; second < 10; second++) {
       for (int i = 0; i < 3; i++) hearOn(air, message(WANTED));
       bench.pass(1_000);
@@ -160,7 +160,7 @@ class PeerSendQueueTest {
     assertThat(sentTo(first)).isEmpty();
     assertThat(namedTo(first)).hasSize(30);
 
-    bench.local.ages.keepTimeBy(millis -> false);
+    bench.context.eventAges.keepTimeBy(millis -> false);
     Event talk = message(WANTED);
     hearOn(air, talk);
     bench.pass(500);
@@ -172,35 +172,35 @@ class PeerSendQueueTest {
         new Arrival(store(event, false), bench.hear(lane, Bench.device(3)), false, false, 1));
   }
 
-  private Partner connect(int peer) {
+  private MeshPeer connect(int peer) {
     Lane lane = bench.lane(radio, peer, channel);
-    Partner partner = mesh.add(lane);
-    want(partner, WANTED);
+    MeshPeer meshPeer = mesh.add(lane);
+    want(meshPeer, WANTED);
     bench.pass(5_000);
-    return partner;
+    return meshPeer;
   }
 
-  private void want(Partner partner, EventId room) {
-    partner.heard(Stands.CHILD, speak(partner));
-    partner.heard(Stands.rooms(List.of(room.hint())), speak(partner));
+  private void want(MeshPeer meshPeer, EventId room) {
+    meshPeer.heard(Stands.CHILD, speak(meshPeer));
+    meshPeer.heard(Stands.rooms(List.of(room.hint())), speak(meshPeer));
   }
 
-  private Neighbour speak(Partner partner) {
-    return bench.hear(partner.lane, Bench.device((int) partner.lane.peer));
+  private Neighbour speak(MeshPeer meshPeer) {
+    return bench.hear(meshPeer.lane, Bench.device((int) meshPeer.lane.peer));
   }
 
-  private List<Event> owe(Partner partner, EventId room, int count) {
+  private List<Event> owe(MeshPeer meshPeer, EventId room, int count) {
     List<Event> events = new ArrayList<>();
-    while (events.size() < count) events.add(add(partner, room, true));
+    while (events.size() < count) events.add(add(meshPeer, room, true));
     return events;
   }
 
-  private Event talk(Partner partner, EventId room) {
-    return add(partner, room, false);
+  private Event talk(MeshPeer meshPeer, EventId room) {
+    return add(meshPeer, room, false);
   }
 
-  private Event add(Partner partner, EventId room, boolean bulk) {
-    return add(partner, message(room), bulk);
+  private Event add(MeshPeer meshPeer, EventId room, boolean bulk) {
+    return add(meshPeer, message(room), bulk);
   }
 
   private Event message(EventId room) {
@@ -211,26 +211,29 @@ class PeerSendQueueTest {
 
   private Event store(Event event, boolean bulk) {
     bench.shelf.add(event);
-    bench.local.held.add(event, !bulk);
+    bench.context.held.add(event, !bulk);
     return event;
   }
 
-  private Event add(Partner partner, Event event, boolean bulk) {
+  private Event add(MeshPeer meshPeer, Event event, boolean bulk) {
     store(event, bulk);
-    Neighbour from = speak(partner == first ? second : first);
-    partner.queue.add(new Arrival(event, from, bulk, false, 1), List.of(), true, false, false);
+    Neighbour from = speak(meshPeer == first ? second : first);
+    meshPeer.queue.add(new Arrival(event, from, bulk, false, 1), List.of(), true, false, false);
     return event;
   }
 
-  private List<Event> namedTo(Partner partner) {
+  private List<Event> namedTo(MeshPeer meshPeer) {
     return named.stream()
-        .filter(each -> each.peer() == partner.lane.peer)
+        .filter(each -> each.peer() == meshPeer.lane.peer)
         .map(Sent::event)
         .toList();
   }
 
-  private List<Event> sentTo(Partner partner) {
-    return sent.stream().filter(each -> each.peer() == partner.lane.peer).map(Sent::event).toList();
+  private List<Event> sentTo(MeshPeer meshPeer) {
+    return sent.stream()
+        .filter(each -> each.peer() == meshPeer.lane.peer)
+        .map(Sent::event)
+        .toList();
   }
 
   /** Every event of these tests fits one frame. */
@@ -268,7 +271,7 @@ class PeerSendQueueTest {
           namedAsTalk.addAll(have.hints());
         if (item instanceof Item.Have have && have.tone() == Item.Tone.OWED)
           for (int hint : have.hints())
-            named.add(new Sent(peer, bench.local.withHint(hint).get(0)));
+            named.add(new Sent(peer, bench.context.withHint(hint).get(0)));
       }
     }
   }

@@ -63,7 +63,7 @@ class FalseParcelTest {
   private void hearStub(int number) {
     List<Event> events = List.of(Samples.numbered(number));
     rig.hear(
-        tap, Samples.BEN, new Item.Share(number, 2, 0, Parcel.of(events, 200, false).share(0)));
+        tap, Samples.BEN, new Item.Share(number, 2, 0, FecBlock.of(events, 200, false).share(0)));
   }
 
   private long parcelsAskedFor() {

@@ -59,7 +59,7 @@ class LongCatchUpTest {
   private void catchUpInPart() {
     count(Range.ALL, 1_000, 1);
     for (int i = 0; i < SENT; i++) {
-      byte[] share = Parcel.of(List.of(Samples.numbered(i)), 200, false).share(0);
+      byte[] share = FecBlock.of(List.of(Samples.numbered(i)), 200, false).share(0);
       rig.hear(tap, Samples.BEN, new Item.Share(i, 1, 0, share));
       rig.pass(10_000);
     }

@@ -159,14 +159,14 @@ class PullTest {
     bench.shelf.rooms.add(ROOM);
     TALK.subList(0, 700).forEach(bench.shelf::add);
     for (Event event : TALK.subList(0, 20)) bench.shelf.unplaced.add(event.id());
-    assertThat(bench.local.rooms.of(ROOM.hint())).isNull();
+    assertThat(bench.context.rooms.of(ROOM.hint())).isNull();
     bench.pass(10);
     bench.shelf.unplaced.clear();
     TALK.subList(700, 750).forEach(bench.shelf::add);
-    TALK.subList(700, 750).forEach(bench.local.rooms::add);
+    TALK.subList(700, 750).forEach(bench.context.rooms::add);
     bench.pass(1_000);
 
-    assertThat(Objects.requireNonNull(bench.local.rooms.of(ROOM.hint())).in(Range.ALL))
+    assertThat(Objects.requireNonNull(bench.context.rooms.of(ROOM.hint())).in(Range.ALL))
         .containsExactlyInAnyOrderElementsOf(hintsOf(TALK.subList(0, 750)));
   }
 

@@ -17,8 +17,8 @@ class ConnectivityTest {
   private static final int WIFI = Landmarks.ofNetwork(77);
 
   private final Hubs hubs = new Hubs();
-  private final Speaker left = hubs.beacon(LEFT);
-  private final Speaker right = hubs.beacon(RIGHT);
+  private final HubRecord left = hubs.beacon(LEFT);
+  private final HubRecord right = hubs.beacon(RIGHT);
 
   @Test
   void hubsAreJoinedOnceOneNamesTheOther() {
@@ -64,7 +64,7 @@ class ConnectivityTest {
 
   @Test
   void norDoesOneThatIsNotReliedOn() {
-    Speaker middle = between(MIDDLE, Office.HUB);
+    HubRecord middle = between(MIDDLE, Office.HUB);
     Connectivity wary = new Connectivity(hubs.table, hub -> hub != middle, false);
     assertThat(wary.hasGap(List.of(left, right), List.of())).isTrue();
   }
@@ -115,7 +115,7 @@ class ConnectivityTest {
     hubs.beacon(RIGHT, landmark);
   }
 
-  private Speaker between(int hub, Office office) {
+  private HubRecord between(int hub, Office office) {
     return hubs.beacon(hub, office, landmark(LEFT), landmark(RIGHT));
   }
 

@@ -14,9 +14,9 @@ class HubTableTest {
 
   @Test
   void madeUpNamesPushOutTheirOwnKindAndNotTheHubsThatWork() {
-    Speaker parent = hubs.rounds(5, 1, 0);
-    Speaker established = hubs.rounds(3, 2, 0);
-    Speaker repairing = hubs.beacon(3);
+    HubRecord parent = hubs.rounds(5, 1, 0);
+    HubRecord established = hubs.rounds(3, 2, 0);
+    HubRecord repairing = hubs.beacon(3);
     repairing.noteRepair();
     for (int name = 100; name < 1_000; name++) {
       hubs.bench.pass(1);
@@ -30,14 +30,14 @@ class HubTableTest {
   void aHubIsFollowedAgainAfterMadeUpNamesHavePushedItOutOfTheCrowd() {
     hubs.rounds(5, 1, 0);
     for (int name = 100; name < 5_000; name++) hubs.bench.hear(hubs.lane, Bench.device(name));
-    assertThat(hubs.lane.crowd.has(Bench.device(1))).isFalse();
-    Speaker hub = hubs.rounds(30, 1, 0);
+    assertThat(hubs.lane.neighbourTable.has(Bench.device(1))).isFalse();
+    HubRecord hub = hubs.rounds(30, 1, 0);
     assertThat(table.parent()).isSameAs(hub);
   }
 
   @Test
   void theParentIsKeptAgainstItsEqualAndLeftForAMuchBetterOne() {
-    Speaker first = hubs.rounds(10, 1, 1);
+    HubRecord first = hubs.rounds(10, 1, 1);
     for (int round = 0; round < 20; round++) {
       hubs.round(1, 1);
       hubs.round(2, 0);
@@ -53,7 +53,7 @@ class HubTableTest {
   @Test
   void aHubThatRepairsIsPreferredToAClearerOneThatDoesNot() {
     hubs.rounds(10, 1, 0);
-    Speaker working = hubs.rounds(3, 2, 1);
+    HubRecord working = hubs.rounds(3, 2, 1);
     hubs.lane.traffic.add(10);
     working.noteRepair();
     table.review();
@@ -84,7 +84,7 @@ class HubTableTest {
 
   @Test
   void aFaintHubIsAliveButOutOfReach() {
-    Speaker faint = hubs.rounds(30, 1, 7);
+    HubRecord faint = hubs.rounds(30, 1, 7);
     assertThat(table.alive()).containsExactly(faint);
     assertThat(table.inReach()).isEmpty();
   }
@@ -101,13 +101,13 @@ class HubTableTest {
 
   @Test
   void aSleepingHubServesOnlyItsLike() {
-    Speaker sleeper = hubs.beacon(1, Office.SLEEPING_HUB);
+    HubRecord sleeper = hubs.beacon(1, Office.SLEEPING_HUB);
     assertThat(table.inReach()).isEmpty();
-    hubs.bench.local.setPower(Power.SCREEN_OFF);
+    hubs.bench.context.setPower(Power.SCREEN_OFF);
     assertThat(table.inReach()).containsExactly(sleeper);
   }
 
-  private List<Speaker> all() {
+  private List<HubRecord> all() {
     return table.where(hub -> true);
   }
 }

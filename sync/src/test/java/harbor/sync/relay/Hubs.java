@@ -14,7 +14,7 @@ import java.util.Objects;
 final class Hubs {
   final Bench bench = new Bench();
   final Lane lane = bench.broadcastLane();
-  final HubTable table = new HubTable(lane, bench.local);
+  final HubTable table = new HubTable(lane, bench.context);
 
   private final Map<Integer, Integer> framesSent = new HashMap<>();
 
@@ -22,15 +22,15 @@ final class Hubs {
     return Landmarks.ofHub(Bench.device(hub), Link.Medium.BLUETOOTH);
   }
 
-  Speaker beacon(int hub, Integer... names) {
+  HubRecord beacon(int hub, Integer... names) {
     return beacon(hub, Office.HUB, names);
   }
 
-  Speaker beacon(int hub, Office office, Integer... names) {
+  HubRecord beacon(int hub, Office office, Integer... names) {
     return beacon(hub, office, List.of(names));
   }
 
-  Speaker beacon(int hub, Office office, List<Integer> names) {
+  HubRecord beacon(int hub, Office office, List<Integer> names) {
     return hear(hub, office, framesSent.merge(hub, 1, Integer::sum), names);
   }
 
@@ -40,14 +40,14 @@ final class Hubs {
   }
 
   /** Two seconds in which the hub sends ten frames. The last is a beacon, and is not lost. */
-  Speaker round(int hub, int lost) {
+  HubRecord round(int hub, int lost) {
     bench.pass(2_000);
     framesSent.merge(hub, 9, Integer::sum);
     for (int frame = lost; frame < 9; frame++) bench.hear(lane, Bench.device(hub));
     return beacon(hub);
   }
 
-  Speaker rounds(int count, int hub, int lost) {
+  HubRecord rounds(int count, int hub, int lost) {
     for (int round = 1; round < count; round++) round(hub, lost);
     return round(hub, lost);
   }
@@ -71,11 +71,11 @@ final class Hubs {
     }
   }
 
-  private Speaker hear(int hub, Office office, int frames, List<Integer> names) {
+  private HubRecord hear(int hub, Office office, int frames, List<Integer> names) {
     Item.Presence presence =
         new Item.Presence(
             office, false, false, 2_000, frames & 0xff, 0, Item.Partition.NONE, names);
     table.heard(presence, bench.hear(lane, Bench.device(hub), presence));
-    return Objects.requireNonNull(table.of(lane.crowd.named(Bench.device(hub))));
+    return Objects.requireNonNull(table.of(lane.neighbourTable.named(Bench.device(hub))));
   }
 }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 /** Which hub a leaf relies on in a heavy rush. */
 class SupplierTest {
   private final Hubs hubs = new Hubs();
-  private final Speaker first = hubs.beacon(1);
+  private final HubRecord first = hubs.beacon(1);
 
   @BeforeEach
   void joinACrowd() {

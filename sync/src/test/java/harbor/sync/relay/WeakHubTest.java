@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 /** When a leaf in a large crowd is sure that it needs a nearer hub. */
 class WeakHubTest {
   private final Hubs hubs = new Hubs();
-  private final Speaker hub = hubs.beacon(1);
+  private final HubRecord hub = hubs.beacon(1);
 
   @BeforeEach
   void joinACrowd() {

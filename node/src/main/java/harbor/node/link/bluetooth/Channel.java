@@ -25,7 +25,7 @@ final class Channel {
   final Radio.Connection connection;
   final long peer;
   final long beganAtMillis;
-  final Unframer unframer = new Unframer();
+  final Deframer deframer = new Deframer();
 
   /** Whom we dialled; null if the other end did. */
   final @Nullable Presence dialled;

@@ -20,7 +20,7 @@ final class MeshName {
   private final int self;
 
   /** Their last beats, which neighbours repeat for a while yet. */
-  private final Latest<Integer> lostLeaders = new Latest<>(16);
+  private final PhoneTable<Integer> lostLeaders = new PhoneTable<>(16);
 
   private int ownBeat;
   private int leader;

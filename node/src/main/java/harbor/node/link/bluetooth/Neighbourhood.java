@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A phone's connections and its presence, from when its radio comes on until it goes off. */
 final class Neighbourhood {
   /** What Android's radios commonly hold. Dials and callers that have yet to greet count. */
-  static final int CONNECTIONS_MAX = Matchmaker.NEIGHBOURS_MAX + 1;
+  static final int CONNECTIONS_MAX = PeerSelector.NEIGHBOURS_MAX + 1;
 
   /** Until then the beats have not shown whether the mesh needs a connection. */
   private static final long SPARE_AFTER_MILLIS = 20_000;
@@ -41,7 +41,7 @@ final class Neighbourhood {
   private final int self;
   private final MeshName name;
   private final Sightings sightings = new Sightings();
-  private final Matchmaker matchmaker;
+  private final PeerSelector peerSelector;
   private final PartitionWatch partitions = new PartitionWatch();
   private final Map<Radio.Connection, Channel> channels = new LinkedHashMap<>();
 
@@ -71,7 +71,7 @@ final class Neighbourhood {
     this.changedAtMillis = nowMillis;
     this.self = random.nextInt();
     this.name = new MeshName(self, nowMillis);
-    this.matchmaker = new Matchmaker(sightings, random);
+    this.peerSelector = new PeerSelector(sightings, random);
   }
 
   int size() {
@@ -119,12 +119,12 @@ final class Neighbourhood {
     Presence presence = presence(nowMillis);
     advertise(presence.asAdvertised(listener ? partitions.markAt(presence.beat()) : nearness));
     for (Channel each : channels.values()) greet(each, nowMillis);
-    if (matchmaker.isShort(presence, wanted, neighbours, nowMillis)) changedAtMillis = nowMillis;
+    if (peerSelector.isShort(presence, wanted, neighbours, nowMillis)) changedAtMillis = nowMillis;
     if (dialling == null && channels.size() < CONNECTIONS_MAX) dial(presence, nowMillis);
   }
 
   void setReliesOnTree(boolean relies) {
-    matchmaker.setReliesOnTree(relies);
+    peerSelector.setReliesOnTree(relies);
   }
 
   void setDepth(OptionalInt depth) {
@@ -145,11 +145,11 @@ final class Neighbourhood {
 
   /** The peer has turned out to be a stranger. */
   void expel(long peer, long nowMillis) {
-    matchmaker.beWary(nowMillis);
+    peerSelector.beWary(nowMillis);
     for (Channel each : new ArrayList<>(neighbours)) {
       if (each.peer != peer) continue;
       // It may have greeted under another number than it advertises.
-      matchmaker.shunStranger(
+      peerSelector.shunStranger(
           each.dialled != null ? each.dialled.phone() : each.phone(), nowMillis);
       close(each, nowMillis);
     }
@@ -183,7 +183,7 @@ final class Neighbourhood {
     Channel channel = channels.get(connection);
     if (channel == null) return;
     boolean sound =
-        channel.unframer.read(
+        channel.deframer.read(
             bytes,
             greeting -> greeted(channel, Greeting.decode(tag, greeting), nowMillis),
             frame -> heard(channel, frame, nowMillis));
@@ -231,7 +231,7 @@ final class Neighbourhood {
   }
 
   private boolean isWanted(Channel channel, long nowMillis) {
-    if (channel.dialled != null && matchmaker.isWary(nowMillis)) return true;
+    if (channel.dialled != null && peerSelector.isWary(nowMillis)) return true;
     if (channel.peer == name.source() || hops() == Presence.FAR) return true;
     // The best are those nearest to a listener; among them the source, and then the oldest.
     List<Channel> best = new ArrayList<>(neighbours);
@@ -258,7 +258,7 @@ final class Neighbourhood {
   }
 
   private void dial(Presence presence, long nowMillis) {
-    Sighting chosen = matchmaker.whomToDial(presence, wanted, neighbours, nowMillis);
+    Sighting chosen = peerSelector.whomToDial(presence, wanted, neighbours, nowMillis);
     if (chosen != null) dialling = add(radio.dial(chosen.address()), chosen.presence(), nowMillis);
   }
 
@@ -291,7 +291,7 @@ final class Neighbourhood {
     if (channel.equals(dialling)) {
       dialling = null;
       dialWasCutShort = false;
-      matchmaker.dialSucceeded();
+      peerSelector.dialSucceeded();
     }
     for (Channel twin : new ArrayList<>(neighbours)) {
       if (twin.phone() != channel.phone()) continue;
@@ -303,8 +303,8 @@ final class Neighbourhood {
     neighbours.add(channel);
     changedAtMillis = nowMillis;
     observer.came(channel.peer);
-    if (neighbours.size() > Matchmaker.NEIGHBOURS_MAX)
-      close(matchmaker.whomToGiveUp(neighbours, name.source()), nowMillis);
+    if (neighbours.size() > PeerSelector.NEIGHBOURS_MAX)
+      close(peerSelector.whomToGiveUp(neighbours, name.source()), nowMillis);
     return true;
   }
 
@@ -317,11 +317,11 @@ final class Neighbourhood {
     channel.connection.close();
     if (channel.equals(dialling) && channel.dialled != null) {
       dialling = null;
-      matchmaker.dialFailed(channel.dialled.phone(), neighbours.isEmpty(), nowMillis);
+      peerSelector.dialFailed(channel.dialled.phone(), neighbours.isEmpty(), nowMillis);
     }
     if (neighbours.remove(channel)) {
       changedAtMillis = nowMillis;
-      matchmaker.parted(channel.phone(), nowMillis);
+      peerSelector.parted(channel.phone(), nowMillis);
       observer.left(channel.peer);
     }
   }

@@ -1,6 +1,6 @@
 package harbor.node.link.bluetooth;
 
-import harbor.sync.frame.Scramble;
+import harbor.sync.frame.SplitMix;
 import java.util.OptionalInt;
 
 /**
@@ -20,7 +20,7 @@ final class PartitionWatch {
 
   private record Mismatch(long firstMillis, long lastMillis) {}
 
-  private final Latest<Mismatch> mismatches = new Latest<>(32);
+  private final PhoneTable<Mismatch> mismatches = new PhoneTable<>(32);
   private OptionalInt partition = OptionalInt.empty();
   private long reportsFromMillis = Long.MIN_VALUE;
 
@@ -31,7 +31,7 @@ final class PartitionWatch {
 
   int markAt(short beat) {
     if (!partition.isPresent()) return 0;
-    return 1 + (int) ((Scramble.of(Scramble.of(partition.getAsInt()) + beat) >>> 1) % 3);
+    return 1 + (int) ((SplitMix.of(SplitMix.of(partition.getAsInt()) + beat) >>> 1) % 3);
   }
 
   /** Returns whether sync should be told. */

@@ -40,7 +40,7 @@ final class HomeAddress {
   private final EventLoop loop;
   private final InetSocketAddress home;
   private final Tls tls;
-  private final Lookup lookup;
+  private final DnsLookup dnsLookup;
   private final BiConsumer<Channel, DeviceId> onReached;
   private final List<Promise<Channel>> underway = new ArrayList<>();
 
@@ -59,7 +59,7 @@ final class HomeAddress {
     this.loop = loop;
     this.home = home;
     this.tls = tls;
-    this.lookup = new Lookup(loop, home.getHostString());
+    this.dnsLookup = new DnsLookup(loop, home.getHostString());
     this.onReached = onReached;
   }
 
@@ -93,7 +93,7 @@ final class HomeAddress {
           if (over.isSuccess()) reached();
           else if (!over.isCancelled()) failed(over.cause());
         });
-    lookup.find(addresses -> connect(addresses, attempt), attempt::tryFailure);
+    dnsLookup.find(addresses -> connect(addresses, attempt), attempt::tryFailure);
   }
 
   private void makeWay(Promise<Channel> attempt, boolean failing) {

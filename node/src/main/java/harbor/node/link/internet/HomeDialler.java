@@ -23,7 +23,7 @@ public final class HomeDialler extends InternetLink {
   /** A server that is well is never silent for over 2.5 s. */
   private static final long SILENCE_MILLIS = 2_600;
 
-  private record Current(HomeAddress address, Channel channel, Silence silence) {}
+  private record Current(HomeAddress address, Channel channel, IdleTimeout silence) {}
 
   private final EventLoop loop;
   private final Tls tls;
@@ -108,9 +108,9 @@ public final class HomeDialler extends InternetLink {
     if (current != null) Stream.cut(current.channel());
 
     long patienceMillis = SILENCE_MILLIS + 4 * address.roundTripMillis();
-    Silence silence = new Silence(patienceMillis, () -> attemptAllBut(address));
-    channel.pipeline().addFirst(silence);
-    current = new Current(address, channel, silence);
+    IdleTimeout idleTimeout = new IdleTimeout(patienceMillis, () -> attemptAllBut(address));
+    channel.pipeline().addFirst(idleTimeout);
+    current = new Current(address, channel, idleTimeout);
     adopt(channel, home);
   }
 }

@@ -60,10 +60,10 @@ public final class HomeListener extends InternetLink {
   private final Map<UserId, Long> paidUntil = new HashMap<>();
   private final Tls tls;
   private final Channel socket;
-  private final Turnstile<SocketChannel> turnstile =
-      new Turnstile<>(new SecureRandom(), Stream::cut);
+  private final HandshakeLimiter<SocketChannel> handshakeLimiter =
+      new HandshakeLimiter<>(new SecureRandom(), Stream::cut);
   private final StrangersQueue handshakes = new StrangersQueue("harbor-link-handshakes");
-  private final Crowd<UserId> guests = new Crowd<>();
+  private final ConnectionTable<UserId> guests = new ConnectionTable<>();
 
   /** Handshakes under way, the oldest first. */
   private final Set<Channel> greeting = new LinkedHashSet<>();
@@ -116,15 +116,16 @@ public final class HomeListener extends InternetLink {
   }
 
   private void queue(SocketChannel channel) {
-    turnstile.arrive(Origin.of(channel.remoteAddress().getAddress()), channel, nowMillis());
+    handshakeLimiter.arrive(Origin.of(channel.remoteAddress().getAddress()), channel, nowMillis());
     if (!turnIsDue) takeTurn();
   }
 
   private void takeTurn() {
-    SocketChannel next = turnstile.next(nowMillis());
-    turnIsDue = !turnstile.isEmpty();
+    SocketChannel next = handshakeLimiter.next(nowMillis());
+    turnIsDue = !handshakeLimiter.isEmpty();
     if (turnIsDue) {
-      var unused = socket.eventLoop().schedule(this::takeTurn, Turnstile.TURN_MILLIS, MILLISECONDS);
+      var unused =
+          socket.eventLoop().schedule(this::takeTurn, HandshakeLimiter.TURN_MILLIS, MILLISECONDS);
     }
     if (next != null && next.isActive()) greet(next);
   }
@@ -164,7 +165,7 @@ public final class HomeListener extends InternetLink {
     charge(user, Math.max(0, records.handshakeBytes() - FREE_HANDSHAKE_BYTES));
     channel.closeFuture().addListener(closed -> charge(user, records.laterBytes()));
     Role role = enrolment.badge().role();
-    if (role == Role.GATEWAY || role == Role.HOME) turnstile.sawGateway(user, origin);
+    if (role == Role.GATEWAY || role == Role.HOME) handshakeLimiter.sawGateway(user, origin);
     // A badge's oldest stream is the likeliest to be one that stalled and was redialled.
     List<Channel> earlier = guests.from(user);
     if (earlier.size() >= STREAMS_PER_BADGE_MAX) Stream.cut(earlier.get(0));

@@ -117,9 +117,13 @@ final class Contact {
   /**
    * @param slowLink whether other addresses have been slow to answer
    */
-  Greeting ask(long ownCookie, Earshot earshot, boolean slowLink, long nowMillis) {
+  Greeting ask(
+      long ownCookie,
+      MulticastReachability multicastReachability,
+      boolean slowLink,
+      long nowMillis) {
     if (unanswered++ == 0) unansweredSinceMillis = nowMillis;
-    proposed = !isOnTrial(earshot.hearsAnyone());
+    proposed = !isOnTrial(multicastReachability.hearsAnyone());
     // Repeats must not fill a slow link while the answer is on its way. And the longer it has been
     // away, the less it matters whether it is found at once.
     long waitedMillis = nowMillis - unansweredSinceMillis;
@@ -127,7 +131,8 @@ final class Contact {
         Math.max(Math.min(waitedMillis - EAGER_MILLIS, EAGER_MILLIS), waitedMillis / 8);
     if (slowLink || isSlow()) retryMillis = Math.max(retryMillis, EAGER_MILLIS);
     dueMillis = nowMillis + Math.min(retryMillis, RETRY_MILLIS_MAX);
-    return new Greeting(ownCookie, cookie, earshot.hears(address), proposed, configured, null);
+    return new Greeting(
+        ownCookie, cookie, multicastReachability.hears(address), proposed, configured, null);
   }
 
   /** Returns false for an answer that is not awaited: a duplicate, or one to an earlier ask. */

@@ -94,11 +94,11 @@ public final class Lan {
     configure(addresses, List.of());
   }
 
-  /** The same, with the venue's gateways. Of many, it asks only a {@link Shortlist}. */
+  /** The same, with the venue's gateways. Of many, it asks only a {@link GatewaySelector}. */
   public void configure(Collection<InetSocketAddress> addresses, List<InetSocketAddress> gateways) {
     List<InetSocketAddress> ordered = new ArrayList<>(gateways);
     // Servers meet at the first two, and phones spread over all.
-    if (!isServer && ordered.size() > Shortlist.FEW) Collections.rotate(ordered, badge);
+    if (!isServer && ordered.size() > GatewaySelector.FEW) Collections.rotate(ordered, badge);
     neighbourhood.configure(addresses, ordered, now());
   }
 

@@ -25,18 +25,18 @@ final class Neighbourhood {
   private final Peers.Observer observer;
   private final Random random;
   private final Cookies cookies;
-  private final Earshot earshot = new Earshot();
+  private final MulticastReachability multicastReachability = new MulticastReachability();
 
   /** Those whose frames were heard, and not just their beacons. */
-  private final Earshot talkers = new Earshot();
+  private final MulticastReachability talkers = new MulticastReachability();
 
   private final AnnouncementLog log;
   private final Announcer announcer;
   private final Candidates candidates;
   private final Peers peers;
-  private final Seeker seeker;
-  private final Search search;
-  private final Shortlist shortlist = new Shortlist();
+  private final AddressSelector addressSelector;
+  private final SubnetScan subnetScan;
+  private final GatewaySelector gatewaySelector = new GatewaySelector();
   private final LargeFrames largeFrames;
   private final ProbeAnswers probeAnswers;
   private final MulticastCheck multicastCheck = new MulticastCheck();
@@ -67,8 +67,10 @@ final class Neighbourhood {
     probeAnswers = new ProbeAnswers(wire, random);
     candidates = new Candidates(random);
     peers = new Peers(capacity, wire, observer);
-    search = new Search(wire, cookies, nowMillis);
-    seeker = new Seeker(candidates, search, peers, earshot, wire, random, nowMillis);
+    subnetScan = new SubnetScan(wire, cookies, nowMillis);
+    addressSelector =
+        new AddressSelector(
+            candidates, subnetScan, peers, multicastReachability, wire, random, nowMillis);
   }
 
   void configure(
@@ -78,61 +80,61 @@ final class Neighbourhood {
     addresses.addAll(gateways);
     aliases.values().retainAll(addresses);
     aliases.keySet().removeAll(addresses);
-    shortlist.replace(gateways, nowMillis);
+    gatewaySelector.replace(gateways, nowMillis);
     askShortlist(nowMillis);
   }
 
   private void askShortlist(long nowMillis) {
     List<InetSocketAddress> asked = new ArrayList<>(alwaysAsked);
-    asked.addAll(shortlist.addresses());
-    seeker.configure(asked, nowMillis);
+    asked.addAll(gatewaySelector.addresses());
+    addressSelector.configure(asked, nowMillis);
   }
 
   void networkChanged(long nowMillis) {
     announcer.restart();
-    seeker.startOver(nowMillis);
+    addressSelector.startOver(nowMillis);
   }
 
   void multicastStopped(long nowMillis) {
-    earshot.forgetAll().forEach(candidates::add);
+    multicastReachability.forgetAll().forEach(candidates::add);
     heardMulticast = false;
-    seeker.startOver(nowMillis);
+    addressSelector.startOver(nowMillis);
   }
 
   void tick(long nowMillis) {
-    earshot.forgetOld(nowMillis);
+    multicastReachability.forgetOld(nowMillis);
     talkers.forgetOld(nowMillis);
     if (sentFrame) announcer.frameWentBy(nowMillis);
     if (sentFrame) checkOwnMulticast(nowMillis);
     sentFrame = false;
-    if (heardMulticast && !earshot.hearsAnyone()) multicastStopped(nowMillis);
-    heardMulticast = earshot.hearsAnyone();
+    if (heardMulticast && !multicastReachability.hearsAnyone()) multicastStopped(nowMillis);
+    heardMulticast = multicastReachability.hearsAnyone();
     largeFrames.tick(nowMillis);
     probeAnswers.tick(nowMillis);
     for (InetSocketAddress gone : peers.tick(nowMillis)) {
       aliases.values().remove(gone);
-      search.miss(gone);
+      subnetScan.miss(gone);
     }
-    announcer.tick(heardMulticast, peers.size() >= Seeker.CHOSEN_MAX, nowMillis);
-    if (shortlist.review(seeker::isServedBy, nowMillis)) askShortlist(nowMillis);
-    for (Contact contact : seeker.due(announcer.hearsOthers(nowMillis), nowMillis))
+    announcer.tick(heardMulticast, peers.size() >= AddressSelector.CHOSEN_MAX, nowMillis);
+    if (gatewaySelector.review(addressSelector::isServedBy, nowMillis)) askShortlist(nowMillis);
+    for (Contact contact : addressSelector.due(announcer.hearsOthers(nowMillis), nowMillis))
       ask(contact, nowMillis);
   }
 
   private void checkOwnMulticast(long nowMillis) {
     // With no configured address, a check is worth its air only while a receipt fails to come.
-    boolean hasAddresses = isConfiguredElsewhere || !seeker.configured().isEmpty();
+    boolean hasAddresses = isConfiguredElsewhere || !addressSelector.configured().isEmpty();
     if (!hasAddresses && !multicastCheck.isInDoubt(nowMillis)) return;
     // Gateways are few and matter to all, so a crowd does not make their checks rarer.
     int crowd = isConfiguredElsewhere ? 0 : talkers.size();
-    if (multicastCheck.sent(crowd, nowMillis)) seeker.askWhetherHeard(nowMillis);
+    if (multicastCheck.sent(crowd, nowMillis)) addressSelector.askWhetherHeard(nowMillis);
   }
 
   void send(long peer, byte[] frame) {
     sentFrame |= peer == Link.EVERYONE;
     if (peer != Link.EVERYONE) peers.send(peer, frame);
     // Peers and no sign of multicast mean that it is filtered. Beacons will tell if that ends.
-    else if (earshot.hearsAnyone() || peers.isEmpty()) multicast(frame);
+    else if (multicastReachability.hearsAnyone() || peers.isEmpty()) multicast(frame);
   }
 
   private void multicast(byte[] frame) {
@@ -160,9 +162,9 @@ final class Neighbourhood {
       case GROUP_FRAME, BEACON -> {
         largeFrames.heard(packet, nowMillis);
         if (!largeFrames.areDropped()) {
-          earshot.heard(from, nowMillis);
+          multicastReachability.heard(from, nowMillis);
           candidates.remove(from);
-        } else if (earshot.hearsAnyone()) {
+        } else if (multicastReachability.hearsAnyone()) {
           multicastStopped(nowMillis);
         }
         if (packet.kind() == Kind.BEACON) return;
@@ -172,11 +174,11 @@ final class Neighbourhood {
       }
       case ANNOUNCE -> {
         if (packet.body().length < Greeting.BYTES) return;
-        if (peers.hasRestarted(from, packet.sender())) seeker.saidBye(from, nowMillis);
-        if (earshot.isReasonToAsk(from)) candidates.add(from);
+        if (peers.hasRestarted(from, packet.sender())) addressSelector.saidBye(from, nowMillis);
+        if (multicastReachability.isReasonToAsk(from)) candidates.add(from);
         if (log.isOfAnotherGroup(packet.body(), nowMillis) && !peers.isEmpty())
-          seeker.heardAnotherGroup(nowMillis);
-        announcer.heardAnother(earshot.hearsAnyone(), nowMillis);
+          addressSelector.heardAnotherGroup(nowMillis);
+        announcer.heardAnother(multicastReachability.hearsAnyone(), nowMillis);
       }
       case PROBE -> probeAnswers.heard(from, packet.body(), nowMillis);
       default -> {}
@@ -187,7 +189,7 @@ final class Neighbourhood {
   void heardAlone(InetSocketAddress source, Packet packet, long nowMillis) {
     if (packet.kind() == Kind.ASK && packet.sender() == self) {
       long cookie = Greeting.decode(packet.body()).cookie();
-      shortlist.noteOwn(address -> cookies.of(address) == cookie);
+      gatewaySelector.noteOwn(address -> cookies.of(address) == cookie);
     }
     InetSocketAddress from = aliases.getOrDefault(source, source);
     if (!packet.kind().isFrame() && packet.sender() == self) return;
@@ -197,19 +199,21 @@ final class Neighbourhood {
         Greeting answer = Greeting.decode(packet.body());
         InetSocketAddress asked = whoWasAsked(source, answer);
         if (asked == null) return;
-        Contact again = seeker.answered(asked, packet.sender(), answer, nowMillis);
+        Contact again = addressSelector.answered(asked, packet.sender(), answer, nowMillis);
         if (again != null) ask(again, nowMillis);
       }
       case PEER_FRAME, PING, PONG, SIZE, FRAGMENT -> {
         // An answer to a forged address must be no larger than the forgery.
         boolean isShort = packet.kind().isFrame() && packet.body().length < Packet.HEADER_BYTES;
-        if (!peers.take(from, packet, nowMillis) && !isShort && !seeker.hasProposedTo(from))
-          wire.send(from, Kind.BYE, new byte[0]);
+        if (!peers.take(from, packet, nowMillis)
+            && !isShort
+            && !addressSelector.hasProposedTo(from)) wire.send(from, Kind.BYE, new byte[0]);
       }
-      case BYE -> seeker.saidBye(from, nowMillis);
+      case BYE -> addressSelector.saidBye(from, nowMillis);
       case PROBE -> probeAnswers.heard(from, packet.body(), nowMillis);
       case HERE -> {
-        if (Arrays.equals(packet.body(), cookies.ofHost(from))) seeker.found(from, nowMillis);
+        if (Arrays.equals(packet.body(), cookies.ofHost(from)))
+          addressSelector.found(from, nowMillis);
       }
       default -> {}
     }
@@ -225,7 +229,7 @@ final class Neighbourhood {
       if (from.equals(source)) aliases.values().remove(source);
       return from;
     }
-    List<InetSocketAddress> configured = seeker.configured();
+    List<InetSocketAddress> configured = addressSelector.configured();
     if (configured.contains(source) || !from.equals(source)) return null;
     for (InetSocketAddress asked : configured) {
       if (answer.echo() != cookies.of(asked)) continue;
@@ -239,8 +243,13 @@ final class Neighbourhood {
 
   private void ask(Contact contact, long nowMillis) {
     // A configured address may well be away, and asking it is dear enough.
-    offerMulticast(!contact.configured && contact.isOnTrial(earshot.hearsAnyone()));
-    Greeting ask = contact.ask(cookies.of(contact.address), earshot, seeker.isSlow(), nowMillis);
+    offerMulticast(!contact.configured && contact.isOnTrial(multicastReachability.hearsAnyone()));
+    Greeting ask =
+        contact.ask(
+            cookies.of(contact.address),
+            multicastReachability,
+            addressSelector.isSlow(),
+            nowMillis);
     wire.send(contact.address, Kind.ASK, ask.encode());
   }
 
@@ -248,7 +257,7 @@ final class Neighbourhood {
     long cookie = cookies.of(from);
     boolean proven = ask.echo() == cookie;
     isConfiguredElsewhere |= ask.configured();
-    boolean needless = ask.hearsYou() && earshot.hears(from);
+    boolean needless = ask.hearsYou() && multicastReachability.hears(from);
     boolean proposed = proven && ask.peers() && !needless;
     boolean accepted = proposed && peers.hasRoomFor(from, sender, ask.configured());
     // With no answer it asks again soon, whereas a refusal would send it away.
@@ -257,16 +266,22 @@ final class Neighbourhood {
     InetSocketAddress introduction = proven ? peers.anyBut(from, random) : null;
     boolean declines = ask.peers() && !accepted;
     Greeting answer =
-        new Greeting(cookie, ask.cookie(), earshot.hears(from), accepted, declines, introduction);
+        new Greeting(
+            cookie,
+            ask.cookie(),
+            multicastReachability.hears(from),
+            accepted,
+            declines,
+            introduction);
     wire.send(from, Kind.ANSWER, answer.encode());
     if (accepted) peers.greeted(from, sender, false, nowMillis);
     else if (proven && needless) peers.remove(from);
-    if (accepted && seeker.isSlow()) peers.expectSlow(from);
+    if (accepted && addressSelector.isSlow()) peers.expectSlow(from);
     if (accepted && ask.configured()) peers.knowsOurs(from);
   }
 
   /** Between peers a beacon is wasted, until there is a sign that multicast works again. */
   private void offerMulticast(boolean onTrial) {
-    if (onTrial || earshot.hearsAnyone()) announcer.beacon();
+    if (onTrial || multicastReachability.hearsAnyone()) announcer.beacon();
   }
 }

@@ -146,7 +146,7 @@ final class Bench implements Radio, Clock {
     boolean closed;
     int bytesWritten;
 
-    private final Unframer unframer = new Unframer();
+    private final Deframer deframer = new Deframer();
     private @Nullable Greeting greeting;
     private boolean writing;
 
@@ -193,7 +193,7 @@ final class Bench implements Radio, Clock {
       assertThat(bytes).hasSizeBetween(1, writeMax());
       writing = true;
       bytesWritten += bytes.length;
-      unframer.read(bytes, ours -> {}, frame -> frames.add(new String(frame, UTF_8)));
+      deframer.read(bytes, ours -> {}, frame -> frames.add(new String(frame, UTF_8)));
     }
 
     @Override

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FramingTest {
   private final Random random = new Random(1);
   private final Framer framer = new Framer();
-  private final Unframer unframer = new Unframer();
+  private final Deframer deframer = new Deframer();
   private final List<byte[]> read = new ArrayList<>();
 
   @ParameterizedTest
@@ -45,13 +45,13 @@ class FramingTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 245, 254})
   void aLengthThatNoFrameHasIsRefused(int length) {
-    assertThat(unframer.read(new byte[] {(byte) length}, read::add, read::add)).isFalse();
+    assertThat(deframer.read(new byte[] {(byte) length}, read::add, read::add)).isFalse();
   }
 
   private void carry(int writeMax) {
     byte[] write = framer.take(writeMax);
     assertThat(write).hasSizeBetween(1, writeMax);
-    assertThat(unframer.read(write, read::add, read::add)).isTrue();
+    assertThat(deframer.read(write, read::add, read::add)).isTrue();
   }
 
   private byte[] bytes(int size) {

@@ -30,7 +30,7 @@ class FuzzTest {
       assertThat(bench.held()).as("once all have fallen silent").isEmpty();
       framesHeard += framesIn(bench.inbox.unread());
     }
-    assertThat(mostNeighbours).isEqualTo(Matchmaker.NEIGHBOURS_MAX);
+    assertThat(mostNeighbours).isEqualTo(PeerSelector.NEIGHBOURS_MAX);
     assertThat(framesHeard).as("what got past the greeting").isGreaterThan(2_000);
   }
 

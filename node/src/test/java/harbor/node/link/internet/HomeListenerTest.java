@@ -357,7 +357,7 @@ class HomeListenerTest {
     Impostor honest = Impostor.honestAs(ana);
     InetAddress elsewhere = InetAddress.getByName("127.0.0.2");
     for (int call = 0; call < 20; call++) {
-      for (int i = 0; i < Lobby.CALLERS_MAX; i++) connect(elsewhere).close();
+      for (int i = 0; i < HandshakeQueue.CALLERS_MAX; i++) connect(elsewhere).close();
       try (Socket socket = dial(honest, TLS)) {
         send(socket, new byte[0]);
         assertThat(List.of(node.next(), node.next())).containsExactly(call + " came", call + ": ");
@@ -427,7 +427,7 @@ class HomeListenerTest {
     oldest.getOutputStream().write(startOfAHello);
     for (int i = 0; i < HomeListener.HANDSHAKES_MAX + 50; i++) {
       connect(HERE).getOutputStream().write(startOfAHello);
-      Thread.sleep(Turnstile.TURN_MILLIS);
+      Thread.sleep(HandshakeLimiter.TURN_MILLIS);
     }
     oldest.setSoTimeout(10_000);
     assertHungUp(oldest);

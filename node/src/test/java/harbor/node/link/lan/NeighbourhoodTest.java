@@ -51,7 +51,7 @@ class NeighbourhoodTest {
     assertThat(bytesPerSecond).isLessThan(100 + 70L * phones);
     assertThat(hall.floodByUnicast()).isEqualTo(phones);
     assertThat(hall.mostPeers())
-        .isLessThanOrEqualTo(Peers.Capacity.PHONE.crowded() + Seeker.CHOSEN_MAX);
+        .isLessThanOrEqualTo(Peers.Capacity.PHONE.crowded() + AddressSelector.CHOSEN_MAX);
   }
 
   @Test

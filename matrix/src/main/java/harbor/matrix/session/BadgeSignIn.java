@@ -1,0 +1,190 @@
+package harbor.matrix.session;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import harbor.matrix.http.Json;
+import harbor.matrix.http.MatrixError;
+import harbor.node.Node;
+import harbor.node.Replica;
+import harbor.node.time.Clock;
+import harbor.room.event.Device;
+import harbor.room.event.Enrolment;
+import harbor.room.identity.Badge;
+import harbor.room.identity.DeviceId;
+import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
+import harbor.room.identity.Venue;
+import harbor.room.identity.VerifyingKey;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a badge in a browser into a device on this node, as docs/client-api.md describes.
+ * Signatures are checked on an executor that the caller gives, so that strangers cannot keep the
+ * node's busy.
+ */
+public final class BadgeSignIn {
+  /**
+   * What the badge is to sign, the name that its user goes by, and whether it is the node's own.
+   */
+  public record Invitation(
+      VerifyingKey deviceKey, byte[] challenge, String name, boolean isOwner) {}
+
+  /** The note is null if the device is kept already. */
+  private record Guest(Device device, @Nullable String note) {}
+
+  private final Node node;
+  private final CompletableFuture<Venue> venue;
+  private final Devices devices = new Devices();
+  private final Challenges challenges = new Challenges(Clock.SYSTEM);
+
+  public BadgeSignIn(Node node) {
+    this.node = node;
+    this.venue = node.ask(replica -> replica.device().venue());
+  }
+
+  /** Badges are public too, so anyone may ask. It writes and remembers nothing. */
+  public CompletableFuture<Invitation> invite(Badge badge, Executor caller) {
+    return venue
+        .thenAcceptAsync(here -> requireIssued(badge, here), caller)
+        .thenCompose(issued -> node.ask(replica -> invitation(replica, badge)));
+  }
+
+  /** Completes once the device would survive a restart. */
+  public CompletableFuture<Device> admit(
+      Enrolment enrolment, byte[] challenge, byte[] proof, Executor caller) {
+    return verify(enrolment, enrolment.badge().key(), challenge, proof, caller)
+        .thenCompose(proved -> node.ask(replica -> guest(replica, enrolment)))
+        .thenCompose(this::keep);
+  }
+
+  /** Remembers nothing, so anyone may ask. */
+  public byte[] challengeFor(Enrolment enrolment) {
+    return challenges.issue(enrolment.deviceKey());
+  }
+
+  /** For a browser that keeps its device's key. Completes once the enrolment is durable. */
+  public CompletableFuture<Device> admitBrowser(
+      Enrolment enrolment, byte[] challenge, byte[] proof, Executor caller) {
+    return verify(enrolment, enrolment.deviceKey(), challenge, proof, caller)
+        .thenCompose(proved -> node.ask(replica -> browserDevice(replica, enrolment)))
+        .thenCompose(
+            device ->
+                Durably.write(node, (replica, done) -> replica.publish(enrolment, done))
+                    .thenApply(held -> device));
+  }
+
+  /** The proof needs no challenge, since to repeat it ends only what its signer has ended. */
+  public CompletableFuture<Void> verifyLogout(Enrolment enrolment, byte[] proof, Executor caller) {
+    return venue.thenAcceptAsync(
+        here -> {
+          byte[] statement = here.statement(Challenges.PURPOSE, "logout".getBytes(US_ASCII));
+          if (!enrolment.isGenuine(here) || !enrolment.deviceKey().verifies(statement, proof))
+            throw MatrixError.forbidden("That is no proof of the device.");
+        },
+        caller);
+  }
+
+  private CompletableFuture<Void> verify(
+      Enrolment enrolment, VerifyingKey prover, byte[] challenge, byte[] proof, Executor caller) {
+    return venue.thenAcceptAsync(
+        here -> {
+          if (!enrolment.isGenuine(here)) throw MatrixError.forbidden("That is a forgery.");
+          challenges.redeem(challenge, proof, prover, enrolment, here);
+        },
+        caller);
+  }
+
+  private static Device browserDevice(Replica replica, Enrolment enrolment) {
+    EndNotice.throwIfDue(replica, null);
+    Badge host = replica.device().enrolment().badge();
+    if (host.equals(enrolment.badge())) throw notHosted("This is the node's own badge.");
+    requireWelcome(host, enrolment.badge());
+    if (replica.history().isRevoked(enrolment.device())) throw revoked(replica, enrolment.author());
+    return Session.browserDevice(replica.device().venue(), enrolment);
+  }
+
+  private static MatrixError revoked(Replica replica, UserId user) {
+    MatrixError error =
+        new MatrixError(403, "CHAT.HARBOR_REVOKED", "The organiser has revoked this badge.");
+    return replica.history().erasures().isErased(user)
+        ? error.with(Json.object().put("chat.harbor.erased", true))
+        : error;
+  }
+
+  private Invitation invitation(Replica replica, Badge badge) {
+    VerifyingKey key = keyFor(replica, badge);
+    String name = replica.history().displayName(badge.user());
+    return new Invitation(
+        key,
+        challenges.issue(key),
+        name != null ? name : badge.name(),
+        badge.user().equals(replica.device().user()));
+  }
+
+  private Guest guest(Replica replica, Enrolment enrolment) {
+    Badge badge = enrolment.badge();
+    if (!keyFor(replica, badge).equals(enrolment.deviceKey())) throw Challenges.stale();
+    Device present = present(replica, badge);
+    if (present != null) return new Guest(present, null);
+    Devices.Offer offer = devices.offer(replica, badge);
+    Device hosted = new Device(replica.device().venue(), enrolment, offer.key());
+    return new Guest(hosted, offer.noteWith(enrolment));
+  }
+
+  /** The enrolment first, since the badge's allowance may refuse it. */
+  private CompletableFuture<Device> keep(Guest guest) {
+    Device device = guest.device();
+    if (guest.note() == null) return completedFuture(device);
+    String key = Devices.noteOf(device.user());
+    return Durably.write(node, (replica, done) -> replica.host(device.enrolment(), done))
+        .thenCompose(
+            held ->
+                Durably.write(node, (replica, done) -> replica.putNote(key, guest.note(), done)))
+        .thenApply(noted -> device);
+  }
+
+  private VerifyingKey keyFor(Replica replica, Badge badge) {
+    EndNotice.throwIfDue(replica, null);
+    requireWelcome(replica.device().enrolment().badge(), badge);
+    Device present = present(replica, badge);
+    VerifyingKey key =
+        (present != null ? present.key() : devices.offer(replica, badge).key()).verifyingKey();
+    if (replica.history().isRevoked(DeviceId.of(badge.user(), key)))
+      throw revoked(replica, badge.user());
+    return key;
+  }
+
+  /** Like a phone, a hosted device that was revoked alone can be replaced by the badge's holder. */
+  private static @Nullable Device present(Replica replica, Badge badge) {
+    Device device = Devices.of(replica, badge.user());
+    if (device == null || device.equals(replica.device())) return device;
+    boolean usable =
+        device.enrolment().badge().equals(badge) && !replica.history().isRevoked(device.id());
+    return usable ? device : null;
+  }
+
+  private static void requireIssued(Badge badge, Venue here) {
+    if (badge.isIssuedBy(here)) return;
+    throw new MatrixError(403, "CHAT.HARBOR_OTHER_VENUE", "This badge is not of this venue.");
+  }
+
+  /** A hosted device of a home server's badge could give receipts in its name. */
+  private static void requireWelcome(Badge host, Badge badge) {
+    if (badge.equals(host)) return;
+    if (isPersonal(host)) throw notHosted("This phone is for its owner's badge only.");
+    if (!isPersonal(badge) || badge.user().equals(host.user())) {
+      throw notHosted("This badge is for a machine.");
+    }
+  }
+
+  private static boolean isPersonal(Badge badge) {
+    return badge.role() == Role.ATTENDEE || badge.role() == Role.ORGANISER;
+  }
+
+  private static MatrixError notHosted(String why) {
+    return new MatrixError(403, "CHAT.HARBOR_NOT_HOSTED", why);
+  }
+}

@@ -1,0 +1,258 @@
+package harbor.node;
+
+import harbor.node.store.Delivery;
+import harbor.node.store.OwnEvent;
+import harbor.node.store.Store;
+import harbor.node.time.Clock;
+import harbor.node.time.OrderMarks;
+import harbor.node.time.Timekeeper;
+import harbor.room.Admission;
+import harbor.room.Change;
+import harbor.room.History;
+import harbor.room.Room;
+import harbor.room.event.Device;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.Notary;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
+import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
+import harbor.room.identity.Venue;
+import harbor.sync.lane.Arrival;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The store and the history over it, written in groups that take effect whole or not at all. */
+final class StoredHistory implements History.Observer {
+  private static final String IMPORTED_NOTE = "imported.";
+  private static final long NEAR_MILLIS = 86_400_000;
+
+  final Store store;
+  final Timekeeper time;
+  final TimeCreditor timeCreditor;
+  final LinkGaps linkGaps;
+  final Backfill backfill;
+  final Searches searches;
+  final Followers followers = new Followers(this);
+  final boolean isHost;
+  final boolean isHome;
+
+  /** What a second holder makes of an own event: the home server's own then lack nothing. */
+  final Delivery deliveryOnceLeft;
+
+  /** Own events that have left, and that the store, being full, still calls unsent. */
+  final Set<EventId> leftWhileFull = new LinkedHashSet<>();
+
+  private final Venue venue;
+  private final DeviceId self;
+  private final Notary notary;
+  private final Set<EventId> opened = new LinkedHashSet<>();
+  private final RefusedEvents refused = new RefusedEvents();
+  private final EarlyStubs earlyStubs;
+  private final WindowNotes windowNotes;
+  private History history;
+  private Group group = new Group();
+
+  StoredHistory(Device device, Store store, OrderMarks marks, Notary notary, Clock clock) {
+    this.store = store;
+    this.earlyStubs = new EarlyStubs(clock);
+    Role role = device.enrolment().badge().role();
+    this.isHost = role == Role.GATEWAY || role == Role.HOME;
+    this.deliveryOnceLeft = role == Role.HOME ? Delivery.REACHED_HOME : Delivery.LEFT_THIS_DEVICE;
+    this.isHome = role == Role.HOME;
+    this.linkGaps = new LinkGaps(clock);
+    this.time = new Timekeeper(role, store, marks, clock);
+    this.timeCreditor = new TimeCreditor(this, device, clock);
+    this.venue = device.venue();
+    this.self = device.id();
+    this.notary = notary;
+    this.history = new History(venue, store.events(), notary, this);
+    this.windowNotes = new WindowNotes(store);
+    this.searches = new Searches(this, clock);
+    this.backfill = new Backfill(this, windowNotes, clock);
+    windowNotes.restore(history);
+  }
+
+  History history() {
+    return history;
+  }
+
+  @Nullable Room open(EventId id) {
+    Room room = history.room(id);
+    if (room != null) opened.add(id);
+    return room;
+  }
+
+  @Nullable OwnEvent own(EventId id) {
+    OwnEvent own = store.own(id);
+    return own == null ? null : withLatestDelivery(own);
+  }
+
+  OwnEvent withLatestDelivery(OwnEvent stored) {
+    return stored.delivery() == Delivery.ONLY_ON_THIS_DEVICE && leftWhileFull.contains(stored.id())
+        ? new OwnEvent(stored.id(), stored.transaction(), deliveryOnceLeft)
+        : stored;
+  }
+
+  UserId owner() {
+    return self.user();
+  }
+
+  Group group() {
+    return group;
+  }
+
+  /** Lets the checks of their signatures begin. */
+  void expect(List<Arrival> arrivals, List<Write> writes) {
+    if (arrivals.size() + writes.size() < 2) return;
+    List<Event> events = new ArrayList<>();
+    for (Arrival each : arrivals) events.add(each.event());
+    for (Write each : writes) if (each.incoming() != null) events.add(each.incoming());
+    history.expect(events);
+  }
+
+  Admission add(Arrival arrival) {
+    Admission admission = offer(arrival);
+    if (admission == Admission.STORED && !refused.isEmpty()) addRetainedBy(arrival.event());
+    if (admission == Admission.STORED
+        && !earlyStubs.isEmpty()
+        && history.erasures().isOrder(arrival.event()))
+      earlyStubs.takeFor(arrival.event()).forEach(this::add);
+    return admission;
+  }
+
+  private Admission offer(Arrival arrival) {
+    Admission admission =
+        history.end() == null ? history.addUnsettled(arrival.event()) : Admission.TOO_LATE;
+    if (admission == Admission.STORED) group.stored.add(arrival);
+    else if (admission == Admission.UNKNOWN_DEVICE) group.orphans.add(arrival);
+    else if (admission == Admission.UNWARRANTED) {
+      if (earlyStubs.add(arrival)) group.doubtedStubs.add(arrival);
+    } else if (admission == Admission.TOO_LATE) group.refused.add(arrival.event());
+    else if (admission == Admission.OVERDRAWN) {
+      group.refused.add(arrival.event());
+      if (arrival.from() != null) refused.add(arrival);
+    }
+    return admission;
+  }
+
+  private void addRetainedBy(Event stored) {
+    Deque<EventId> named = new ArrayDeque<>(stored.authEvents());
+    addLinkOf(stored, named);
+    while (!named.isEmpty()) {
+      EventId id = named.remove();
+      Arrival early = history.isVoid(id) ? null : refused.take(id);
+      if (early == null || offer(early) != Admission.STORED) continue;
+      named.addAll(early.event().ownAuthEvents());
+      addLinkOf(early.event(), named);
+    }
+  }
+
+  private void addLinkOf(Event event, Deque<EventId> named) {
+    EventId link = event instanceof RoomEvent talk ? talk.link() : null;
+    EventId id = link == null ? null : refused.idOfLink(link);
+    if (id != null) named.add(id);
+  }
+
+  Group commit() {
+    history.settle();
+    group.backlog = history.hasBacklog();
+    if (!group.retained.isEmpty())
+      for (Arrival each : group.stored) group.retained.remove(each.event().id());
+    group.placed.forEach(this::moveOrderClock);
+    time.save(group.stored, group.answers::add);
+    store.commit();
+    Group committed = group;
+    group = new Group();
+    return committed;
+  }
+
+  private void moveOrderClock(Placed placed) {
+    EventId room = placed.room();
+    if (time.isPutInDoubtBy(placed)) group.doubtful.add(placed);
+    if (placed.time() <= time.roomMillis(room)) return;
+    if (!keepsClockOf(room)) time.followLater(placed);
+    else if (history.verdict(placed).isAccepted()) time.follow(placed);
+  }
+
+  /** A {@code KEEP} follows what it lists, and must not take its room's order far ahead. */
+  boolean isNearItsRoomsTime(EventId room, long millis) {
+    return millis - time.roomMillis(room) < NEAR_MILLIS;
+  }
+
+  /** A phone only carries other rooms, and does not judge them just for their clocks. */
+  boolean keepsClockOf(EventId room) {
+    return isHost || opened.contains(room) || store.events().latestOf(room, self) != null;
+  }
+
+  /** A revocation puts people's posts into the venue's file, whether or not they have left. */
+  void noteImported(Event event) {
+    if (event instanceof RoomEvent signed && signed.kind().isPost())
+      store.putNote(IMPORTED_NOTE + event.id(), "yes");
+  }
+
+  /** Whether the post has no record of its delivery, and yet did not come from another node. */
+  boolean isOnlyImported(EventId id) {
+    return store.note(IMPORTED_NOTE + id) != null && store.own(id) == null;
+  }
+
+  /** Forgets the group. The history is derived, so it is simply made anew. */
+  void abandon() {
+    store.rollback();
+    group = new Group();
+    renewHistory();
+  }
+
+  /** Call it first in a group. No event that stays may need one of these. */
+  void evict(List<EventId> ids) {
+    Set<EventId> rooms = new LinkedHashSet<>();
+    for (EventId id : ids) {
+      Placed placed = store.events().placed(id);
+      if (placed != null && opened.contains(placed.room())) rooms.add(placed.room());
+      group.evicted.add(Objects.requireNonNull(store.events().held(id)));
+    }
+    store.events().remove(ids);
+    renewHistory();
+    group.resets.addAll(rooms);
+  }
+
+  private void renewHistory() {
+    history = new History(venue, store.events(), notary, this);
+    windowNotes.restore(history);
+    for (EventId id : opened) history.room(id);
+  }
+
+  @Override
+  public void placed(Placed placed) {
+    group.placed.add(placed);
+    linkGaps.placed(placed);
+  }
+
+  @Override
+  public void reset(EventId room) {
+    group.resets.add(room);
+  }
+
+  @Override
+  public void overdrawn() {
+    group.overdrawn = true;
+  }
+
+  @Override
+  public void retained(EventId id) {
+    group.retained.add(id);
+  }
+
+  @Override
+  public void changed(Change change) {
+    group.changes.add(change);
+  }
+}

@@ -1,0 +1,162 @@
+package harbor.sync;
+
+import harbor.sync.frame.Item;
+import harbor.sync.frame.Root;
+import harbor.sync.held.SyncContext;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.link.Link;
+import harbor.sync.pull.Routes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The way towards a gateway, over whichever of this node's links is the fastest. */
+final class GatewayRoute implements Routes {
+  private static final List<Link.Medium> FASTEST_FIRST =
+      List.of(Link.Medium.INTERNET, Link.Medium.WIFI, Link.Medium.BLUETOOTH);
+
+  /** Slow broadcasts are needed for talk, so a radio that can dial is given so long to. */
+  private static final long DIALLING_MILLIS = 20_000;
+
+  private static final int FEW = 4;
+  private static final long HUB_MEMORY_MILLIS = 25_000;
+
+  private final SyncContext context;
+  private final Ports ports;
+
+  /** For each broadcast lane, the hub in earshot that is nearest to where its partition begins. */
+  private final Map<Lane, Beacon> nearest = new HashMap<>();
+
+  private record Beacon(Neighbour hub, Item.Partition partition, long atMillis) {}
+
+  private long connectedAt;
+
+  GatewayRoute(SyncContext context, Ports ports) {
+    this.context = context;
+    this.ports = ports;
+    this.connectedAt = context.timers.now();
+  }
+
+  void heard(Item.Presence presence, Neighbour from) {
+    if (!presence.office().isHub() || !from.lane.isBroadcast()) return;
+    Beacon best = nearest.get(from.lane);
+    Item.Partition partition = presence.partition();
+    if (best == null
+        || best.hub == from
+        || context.timers.since(best.atMillis) > HUB_MEMORY_MILLIS
+        || partition.name() > best.partition.name()
+        || (partition.name() == best.partition.name() && partition.hops() < best.partition.hops()))
+      nearest.put(from.lane, new Beacon(from, partition, context.timers.now()));
+  }
+
+  @Override
+  public @Nullable Neighbour upstream() {
+    for (Link.Medium medium : FASTEST_FIRST) {
+      for (Port port : ports.all()) {
+        if (port.link.medium() != medium || port.cell() != null) continue;
+        Lane parent = port.mesh.upstream();
+        if (parent != null && parent.neighbourTable.lastHeard() != null)
+          return parent.neighbourTable.lastHeard();
+        List<Neighbour> streams = medium == Link.Medium.INTERNET ? peersOn(port) : List.of();
+        if (!streams.isEmpty()) return streams.get(0);
+      }
+      Neighbour hub = hubOn(medium);
+      if (hub != null) return hub;
+    }
+    return null;
+  }
+
+  @Override
+  public List<Root> roots() {
+    List<Root> roots = new ArrayList<>();
+    for (Port port :
+        ports.all()) // The names of wells change with every election, and stand for the same rooms.
+    if (port.mesh.upstream() != null && !port.mesh.root().isWell()) roots.add(port.mesh.root());
+    return roots;
+  }
+
+  @Override
+  public List<Neighbour> subscribers(int room) {
+    List<Neighbour> children = new ArrayList<>();
+    for (Port port : ports.all())
+      for (Lane lane : port.mesh.subscribersOf(room))
+        if (lane.neighbourTable.lastHeard() != null) children.add(lane.neighbourTable.lastHeard());
+    return children;
+  }
+
+  @Override
+  public List<Neighbour> peers() {
+    List<Neighbour> peers = new ArrayList<>();
+    for (Port port : ports.all()) if (port.cell() == null) peers.addAll(peersOn(port));
+    for (Link.Medium medium : FASTEST_FIRST) {
+      LaneHandler air = ports.broadcastOn(medium);
+      if (air == null || !isUsable(air) || !air.lane.hasListeners()) continue;
+      Neighbour other = air.hub() != null ? air.hub() : air.anotherHub();
+      if (air.lane.neighbourTable.size() <= FEW)
+        peers.addAll(
+            air.lane.neighbourTable.latest(
+                FEW, each -> each.silentMillis() - air.lane.silentMillis() < HUB_MEMORY_MILLIS));
+      else if (other != null) peers.add(other);
+      else peers.addAll(air.lane.neighbourTable.latest(1, each -> true));
+    }
+    return peers;
+  }
+
+  /** A dense crowd always has others to dial, and its broadcasts have no air to spare. */
+  @Override
+  public @Nullable Neighbour lastResort() {
+    LaneHandler air = ports.broadcastOn(Link.Medium.BLUETOOTH);
+    Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
+    if (air == null || air.isIgnored() || connections == null || connections.link.isInDenseCrowd())
+      return null;
+    if (peersOn(connections).stream().anyMatch(peer -> peer.gaveCatchUpWithin(DIALLING_MILLIS)))
+      return null;
+    return air.hub() != null ? air.hub() : air.lane.neighbourTable.someone(context.random);
+  }
+
+  @Override
+  public boolean isInServersTree() {
+    Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
+    return connections != null
+        && connections.mesh.plan().spansAll()
+        && connections.mesh.root().leadsToServer();
+  }
+
+  @Override
+  public void seekPeers() {
+    Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
+    if (connections != null && !connections.channel.wasLatelyJammed()) connections.mesh.seekPeers();
+  }
+
+  private static List<Neighbour> peersOn(Port port) {
+    List<Neighbour> peers = new ArrayList<>();
+    for (LaneHandler handler : port.stations.values())
+      if (handler.lane.neighbourTable.lastHeard() != null)
+        peers.add(handler.lane.neighbourTable.lastHeard());
+    return peers;
+  }
+
+  private @Nullable Neighbour hubOn(Link.Medium medium) {
+    LaneHandler air = ports.broadcastOn(medium);
+    if (air == null || !isUsable(air)) return null;
+    if (!air.isResponsible()) return air.hub();
+    Beacon best = nearest.get(air.lane);
+    return best == null || context.timers.since(best.atMillis) > HUB_MEMORY_MILLIS
+        ? null
+        : best.hub;
+  }
+
+  private boolean isUsable(LaneHandler air) {
+    Port connections = ports.connectionsOn(air.lane.link.medium());
+    if (air.isIgnored()) return false;
+    // Only a hub's beacon tells a node that has just started how slow the broadcasts are.
+    boolean isKnown = air.hub() != null || air.isResponsible();
+    if (connections == null || (isKnown && !air.lane.isSlow())) return true;
+    if (connections.hasPeers() || connections.link.isInDenseCrowd())
+      connectedAt = context.timers.now();
+    return context.timers.since(connectedAt) > DIALLING_MILLIS;
+  }
+}

@@ -1,0 +1,95 @@
+package harbor.sync;
+
+import harbor.room.identity.DeviceId;
+import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
+import harbor.sync.held.SyncContext;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.time.BoundedMap;
+import harbor.sync.time.Timers;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/**
+ * What lies beyond the neighbours, read from what they say anyway. It is for people to see, and
+ * decides nothing but whether to ask the time: names and presences can be forged.
+ */
+public final class Reachability {
+  /** It looks up every neighbour's badge, so a crowd of made-up names must not hurry it. */
+  private static final long FRESH_MILLIS = 1_000;
+
+  private static final long OUTDATED_MILLIS = 120_000;
+  private static final int OUTDATED_MAX = 64;
+
+  private final Map<DeviceId, Long> outdatedAt = new BoundedMap<>(OUTDATED_MAX);
+  private final SyncContext context;
+  private final Supplier<List<Lane>> lanes;
+  private long takenAt = Timers.LONG_AGO;
+  private final Set<UserId> gateways = new TreeSet<>();
+  private boolean neighbourOnline;
+  private long unknownItems;
+
+  Reachability(SyncContext context, Supplier<List<Lane>> lanes) {
+    this.context = context;
+    this.lanes = lanes;
+  }
+
+  public boolean hasGateway() {
+    refresh();
+    return !gateways.isEmpty();
+  }
+
+  /** The badges of the gateways among its neighbours. */
+  public Set<UserId> gateways() {
+    refresh();
+    return new TreeSet<>(gateways);
+  }
+
+  /** Whether a neighbour says that it has a stream. Only broadcast links carry that word. */
+  public boolean hasNeighbourOnline() {
+    refresh();
+    return neighbourOnline;
+  }
+
+  /** How many items have been skipped since the start. They show that a later version is near. */
+  public long unknownItems() {
+    return unknownItems;
+  }
+
+  /** Those whose frames were lately dropped, being of a release that cannot read today's events. */
+  public Set<DeviceId> outdated() {
+    outdatedAt.values().removeIf(at -> context.timers.since(at) > OUTDATED_MILLIS);
+    return new LinkedHashSet<>(outdatedAt.keySet());
+  }
+
+  void noteOutdated(DeviceId device) {
+    outdatedAt.put(device, context.timers.now());
+  }
+
+  void noteUnknownItem() {
+    unknownItems++;
+  }
+
+  private void refresh() {
+    if (context.timers.since(takenAt) < FRESH_MILLIS) return;
+    takenAt = context.timers.now();
+    gateways.clear();
+    neighbourOnline = false;
+    for (Lane lane : lanes.get()) {
+      for (Neighbour each : NeighbourCounter.nearOn(lane)) {
+        if (isGateway(each.device)) gateways.add(each.device.user());
+        neighbourOnline |= each.saysOnline();
+      }
+    }
+  }
+
+  boolean isGateway(DeviceId device) {
+    return context.holdings.trustedEnrolments(device).stream()
+        .anyMatch(enrolment -> enrolment.badge().role() == Role.GATEWAY);
+  }
+}

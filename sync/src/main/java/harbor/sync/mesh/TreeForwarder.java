@@ -1,0 +1,223 @@
+package harbor.sync.mesh;
+
+import harbor.room.event.Enrolment;
+import harbor.room.event.Event;
+import harbor.room.event.RoomEvent;
+import harbor.room.identity.DeviceId;
+import harbor.sync.frame.Item;
+import harbor.sync.held.HeldRooms;
+import harbor.sync.held.SyncContext;
+import harbor.sync.lane.Arrival;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.link.Link;
+import harbor.sync.relay.Landmarks;
+import harbor.sync.time.BoundedMap;
+import harbor.sync.time.Timers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends events along the {@link Tree}: all of them up, and down those that a subtree has subscribed
+ * to. It also knows whether the parent's feed is flowing, and so what is not worth asking for.
+ */
+final class TreeForwarder {
+  private static final long CATCH_UP_MILLIS = 5_000;
+  private static final long FLOW_MILLIS = 20_000;
+
+  /** Where nothing is lost, a reminder only tests a parent, and a few are enough. */
+  private static final long REMINDER_GAP_MILLIS = 10_000;
+
+  private static final int NEWCOMERS_MAX = 256;
+
+  private final Link link;
+  private final SyncContext context;
+  private final List<MeshPeer> partners;
+  private final Tree tree;
+  private final Topics topics;
+
+  /** The last devices to enrol, whom few can know yet. */
+  private final Map<DeviceId, Enrolment> newcomers = new BoundedMap<>(NEWCOMERS_MAX);
+
+  private long caughtUpAt = Timers.LONG_AGO;
+
+  private long fedAt = Timers.LONG_AGO;
+  private long remindedAt = Timers.LONG_AGO;
+
+  TreeForwarder(Link link, SyncContext context, List<MeshPeer> partners, Tree tree) {
+    this.link = link;
+    this.context = context;
+    this.partners = partners;
+    this.tree = tree;
+    this.topics = tree.topics;
+  }
+
+  /** For every new event, whether or not there are peers. */
+  void note(Arrival arrival) {
+    if (!arrival.bulk() && arrival.event() instanceof Enrolment fresh)
+      newcomers.put(fresh.device(), fresh);
+    if (link.isLossless() && !arrival.bulk() && !isSecondHand(arrival, sourceOf(arrival)))
+      tree.upstreamLog.add(arrival.event().id().hint());
+  }
+
+  /** Sees to the peers that are in a tree, and takes them out of the audience. */
+  void spread(Arrival arrival, List<Item> preface, List<MeshPeer> audience) {
+    if (!tree.isInside()) return;
+    MeshPeer parent = tree.parent();
+    MeshPeer source = sourceOf(arrival);
+    if (source != null) noteSource(source, arrival);
+    int room = Topics.roomOf(arrival.event());
+    boolean calm = topics.isCalm(room);
+    boolean claimed = arrival.from() == null && arrival.claimed();
+    boolean isSecondHand = !tree.hasRoutes() && isSecondHand(arrival, source);
+    Enrolment signer =
+        !arrival.bulk() && arrival.event() instanceof RoomEvent act && act.kind().isState()
+            ? newcomers.get(act.device())
+            : null;
+    List<MeshPeer> alsoWant = new ArrayList<>();
+    for (MeshPeer meshPeer : audience) {
+      if (!meshPeer.treePeer.isFeeding()) {
+        if (room != HeldRooms.VENUE && meshPeer.treePeer.demand().readersOf(room) > 0)
+          alsoWant.add(meshPeer);
+      } else if (meshPeer == parent && isSecondHand) {
+        passUpSecondHand(meshPeer, arrival, source);
+      } else if (meshPeer == parent || arrival.bulk() || !tree.sharesBroadcasts(meshPeer, room)) {
+        // Each hop would otherwise wait a round trip for it.
+        if (signer != null && meshPeer != parent && meshPeer.treePeer.wants(room))
+          meshPeer.queue.introduce(signer);
+        meshPeer.queue.add(
+            arrival, tree.hasRoutes() ? preface : List.of(), calm, claimed, meshPeer == parent);
+      }
+    }
+    audience.removeIf(
+        meshPeer -> meshPeer.treePeer.isFeeding() || meshPeer.treePeer.heard().isInside());
+    if (topics.isCurrent(room)) remindOne(alsoWant, arrival);
+  }
+
+  /** Whether talk leaves this radio no air to spare. */
+  boolean isFlooded() {
+    return link.isLossless() && tree.plan().isSelective();
+  }
+
+  boolean isHeavy() {
+    return topics.isHeavy() || isFlooded();
+  }
+
+  /** Whether this node is behind on purpose, and being brought up at the pace of the air. */
+  boolean isFed() {
+    // In a dense crowd a feed pauses for seconds between its turns.
+    long pauseMillis = link.isInDenseCrowd() ? FLOW_MILLIS : CATCH_UP_MILLIS;
+    return (isHeavy() && isFlowing())
+        || isFlooded()
+        || (!tree.hasRoutes() && context.timers.since(caughtUpAt) < pauseMillis);
+  }
+
+  /** Whether the peer is this node's parent, and is working through a backlog for it. */
+  boolean isSendingBacklog(MeshPeer meshPeer) {
+    return meshPeer == tree.parent() && context.timers.since(caughtUpAt) < FLOW_MILLIS;
+  }
+
+  boolean isIdle(MeshPeer meshPeer) {
+    return !tree.hasRoutes()
+        && tree.isInside()
+        && meshPeer.treePeer.heard().isInside()
+        && !meshPeer.treePeer.isFeeding();
+  }
+
+  /**
+   * Whether to compare holdings with a peer. Each phone is behind in its own way while its feed
+   * flows, and to find that out would cost more than the feed, and fetch it all a second time.
+   */
+  boolean comparesWith(MeshPeer meshPeer) {
+    if (meshPeer.treePeer.isFeeding()) return meshPeer.queue.lag() == 0;
+    Item.Stand stand = meshPeer.treePeer.heard();
+    if (!stand.isInside() && tree.hasRoutes()) return !meshPeer.lane.channel.isFull();
+    if (!stand.isInside()) return tree.routesNeededInMillis() == 0 || tree.isInside();
+    return !isFed() && (tree.hasRoutes() || !isLinkedOtherwise(stand));
+  }
+
+  /** Whether a difference is worth looking into, where the peer holds so many fewer events. */
+  boolean heeds(MeshPeer meshPeer, long fewer) {
+    if (!meshPeer.treePeer.isFeeding())
+      return comparesWith(meshPeer) || (!tree.hasRoutes() && !isFed());
+    int lag = meshPeer.queue.lag();
+    return (lag == 0 && !isFed()) || (meshPeer != tree.parent() && fewer > lag);
+  }
+
+  /** A child's digest shows its parent what the feed has left out. */
+  boolean reportsTo(MeshPeer meshPeer) {
+    return !isFlooded() && (meshPeer == tree.parent() || comparesWith(meshPeer));
+  }
+
+  /** Whether what the event refers to is of a room that the feed leaves out. */
+  boolean willBringPastOf(Event event) {
+    return isFed() && tree.wanted().readersOf(Topics.roomOf(event)) == 0;
+  }
+
+  /** By a tree that spans both, or as wells of one network. Two with no name may not be one. */
+  private boolean isLinkedOtherwise(Item.Stand stand) {
+    return stand.root().equals(tree.root())
+        && ((link.isLossless() && tree.plan().spansAll())
+            || (tree.parent() == null && stand.isWell()))
+        && tree.root().name() != Item.Partition.ofNetwork(Landmarks.UNNAMED_NETWORK).name();
+  }
+
+  private boolean isFlowing() {
+    return tree.isInside() && context.timers.since(fedAt) < FLOW_MILLIS;
+  }
+
+  private void noteSource(MeshPeer source, Arrival arrival) {
+    MeshPeer parent = tree.parent();
+    if (source == parent && arrival.bulk() && (link.isInDenseCrowd() || !arrival.repaired())) {
+      caughtUpAt = context.timers.now();
+      // On a full channel a backlog comes as a trickle, and would be lost by leaving the tree.
+      topics.noteBacklog();
+    }
+    if (source == parent || source.treePeer.isCrossing()) fedAt = context.timers.now();
+    // It had to be fetched from a bystander. Only a parent that brings nothing is to blame.
+    else if (parent != null && !source.treePeer.isFeeding() && arrival.repaired() && !isFlowing())
+      parent.lapsed();
+  }
+
+  /** Whether it came from the side, as from a former parent, so that the parent may have it too. */
+  private boolean isSecondHand(Arrival arrival, @Nullable MeshPeer source) {
+    Neighbour from = arrival.from();
+    if (from == null || from.lane.link.medium() != link.medium()) return false;
+    return source == null || !(source.lane.isToChild() || source.treePeer.isChild());
+  }
+
+  /** A broadcast is news to the parent only if nobody on its way to the root hears that hub. */
+  private void passUpSecondHand(MeshPeer parent, Arrival arrival, @Nullable MeshPeer source) {
+    boolean isSpanning = link.isLossless() && tree.plan().spansAll();
+    int room = Topics.roomOf(arrival.event());
+    if (source == null && !arrival.bulk() && isSpanning && tree.plan().airs(room)) {
+      if (!tree.sharesBroadcasts(parent, room))
+        parent.queue.add(arrival, List.of(), topics.isCalm(room), false, true);
+    } else if (source == null || !source.treePeer.heard().isInside() || !isSpanning) {
+      Item.Tone tone = arrival.bulk() ? Item.Tone.BULK : Item.Tone.LIVE;
+      parent.name(arrival.event().id().hint(), tone, 2L * parent.lane.roundTripMillis());
+    }
+  }
+
+  /** A second opinion, so that a parent cannot keep a room's talk back unnoticed. */
+  private void remindOne(List<MeshPeer> alsoWant, Arrival arrival) {
+    if (alsoWant.isEmpty()) return;
+    if (link.isLossless() && context.timers.since(remindedAt) < REMINDER_GAP_MILLIS) return;
+    remindedAt = context.timers.now();
+    MeshPeer meshPeer = alsoWant.get(context.random.nextInt(alsoWant.size()));
+    int hint = arrival.event().id().hint();
+    Runnable remind =
+        () -> meshPeer.name(hint, Item.Tone.LIVE, 2L * meshPeer.lane.roundTripMillis());
+    // The peer's own copy may take a much longer way, over the root.
+    if (link.isLossless()) context.timers.alarm(remind).after(REMINDER_GAP_MILLIS / 2);
+    else remind.run();
+  }
+
+  private @Nullable MeshPeer sourceOf(Arrival arrival) {
+    Neighbour from = arrival.from();
+    for (MeshPeer meshPeer : partners)
+      if (from != null && from.lane == meshPeer.lane) return meshPeer;
+    return null;
+  }
+}

@@ -1,0 +1,123 @@
+package harbor.sync.pull;
+
+import harbor.sync.held.SyncContext;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.time.Timers;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The events that one node has ordered for one purpose, until each is stored or given up. */
+final class FetchJob {
+  /** For so long after a start, a missing event may be one that this device must not fork. */
+  private static final long RECOVERY_MILLIS = 300_000;
+
+  private static final long ORPHAN_PATIENCE_MILLIS = 10_000;
+  private static final int ORPHANS_DROPPED_MAX = 2;
+
+  private final SyncContext context;
+  private final PullContext pullContext;
+  private final Transfers transfers;
+  private final Set<Integer> awaited = new LinkedHashSet<>();
+  private final Set<Integer> leftToHost = new HashSet<>();
+  private List<Neighbour> nearby = List.of();
+  private long stuckAt = Timers.NEVER;
+  private int turn;
+  private int gained;
+  private int missed;
+  private boolean hadUnchecked;
+
+  FetchJob(SyncContext context, PullContext pullContext, Transfers transfers) {
+    this.context = context;
+    this.pullContext = pullContext;
+    this.transfers = transfers;
+  }
+
+  /** Orders those of which no event is held. */
+  void addLacking(List<Integer> hints, Neighbour source, boolean urgent, boolean spreads) {
+    for (int hint : hints) if (!context.held.hasHint(hint)) add(hint, source, urgent, spreads);
+  }
+
+  void add(int hint, Neighbour source, boolean urgent, boolean spreads) {
+    if (context.refusedIds.contains(hint)) return;
+    awaited.add(hint);
+    if (urgent && context.timers.since(context.startedAt) < RECOVERY_MILLIS)
+      pullContext.noteGap(hint, source);
+    if (!pullContext.isAtHand(hint)) transfers.want(hint, source, urgent, spreads);
+    deal(hint);
+  }
+
+  /** For an event that has been asked for by name already. */
+  void await(int hint) {
+    awaited.add(hint);
+    leftToHost.add(hint);
+  }
+
+  /** Has these peers take turns at giving what has yet to be asked for. */
+  void dealTo(List<Neighbour> peers) {
+    nearby = peers;
+    awaited.forEach(this::deal);
+  }
+
+  private void deal(int hint) {
+    if (!nearby.isEmpty()) transfers.divert(hint, nearby.get(Math.floorMod(turn++, nearby.size())));
+  }
+
+  /** Takes back what has yet to be asked for. */
+  void cancel() {
+    awaited.forEach(transfers::withdraw);
+  }
+
+  /** How many have yet to be stored. */
+  int review() {
+    dropOrphansIfStuck();
+    for (Iterator<Integer> each = awaited.iterator(); each.hasNext(); ) {
+      int hint = each.next();
+      boolean isAtHand = pullContext.isAtHand(hint);
+      hadUnchecked |= isAtHand;
+      if (transfers.awaits(hint) || isAtHand) continue;
+      if (leftToHost.contains(hint) && pullContext.isFetching(hint)) continue;
+      each.remove();
+      if (context.held.hasHint(hint)) gained++;
+      else if (!context.refusedIds.contains(hint)) missed++;
+    }
+    return awaited.size();
+  }
+
+  /** As of the last review, but exact once the last has been stored. */
+  int awaitedCount() {
+    return transfers.isIdle() && awaited.stream().allMatch(context.held::hasHint)
+        ? 0
+        : awaited.size();
+  }
+
+  int gained() {
+    return gained;
+  }
+
+  /** How many did not come, or were refused. */
+  int missed() {
+    return missed;
+  }
+
+  /** Whether one that was missed may have come, and have waited in vain for its enrolment. */
+  boolean mayHaveLostOrphans() {
+    return missed > 0 && hadUnchecked;
+  }
+
+  /**
+   * A relay may have passed on another event with the same hint. Nobody sends that one's enrolment,
+   * and it would stand in for the right one for as long as orphans are kept.
+   */
+  private void dropOrphansIfStuck() {
+    boolean isStuck =
+        !awaited.isEmpty()
+            && awaited.size() <= ORPHANS_DROPPED_MAX
+            && awaited.stream().allMatch(pullContext::isAtHand);
+    stuckAt = isStuck ? Math.min(stuckAt, context.timers.now()) : Timers.NEVER;
+    if (isStuck && context.timers.since(stuckAt) > ORPHAN_PATIENCE_MILLIS)
+      awaited.forEach(pullContext::dropOrphan);
+  }
+}

@@ -1,0 +1,363 @@
+package harbor.sync.relay;
+
+import harbor.sync.frame.Item;
+import harbor.sync.frame.Item.Office;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Rush;
+import harbor.sync.time.BoundedMap;
+import harbor.sync.time.Timers;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What this node knows of one hub that it has heard: how well it hears it, and whether it works.
+ */
+final class HubRecord {
+  /** The delivery rate is taken over about so many frames. */
+  private static final double FRAMES_REMEMBERED = 30;
+
+  /** A first guess counts for so many. */
+  private static final double FRAMES_GUESSED = 5;
+
+  /** To be sure of a link, so many more frames are counted as lost: two in a row then suffice. */
+  private static final double FRAMES_DOUBTED = 0.75;
+
+  /** Shares of the best delivery rate. Two thresholds keep a link from flapping between them. */
+  private static final double CLEAR_FROM = 0.75;
+
+  private static final double UNCLEAR_BELOW = 0.58;
+
+  /** Below this share, the one listener costs its hub a quarter more air for all that it sends. */
+  private static final double WEAK_BELOW = 0.8;
+
+  private static final double BEACONS_UNTIL_GONE = 3.5;
+  private static final int COUNTS = 256;
+  private static final int PARCELS_MAX = 48;
+  private static final long LEAP_MILLIS = 20_000;
+
+  private static final long EXCUSE_GAP_MILLIS = 30_000;
+  private static final int EVENTS_UNTIL_GONE = 3;
+  private static final long REACTION_MIN_MILLIS = 3_000;
+  private static final double REACTION_ROUND_TRIPS = 1.75;
+
+  /** The sparest honest stream repairs once in 13 events. */
+  private static final int UNREPAIRED_MAX = 30;
+
+  /** Of the count of recent events. */
+  private static final double SILENT_BELOW = 0.5;
+
+  final Neighbour neighbour;
+  final int landmark;
+  Item.Presence presence;
+
+  private final Timers timers;
+  private final double guessedRate;
+  private final boolean metInOffice;
+  private final Map<Integer, Integer> sharesSent = new BoundedMap<>(PARCELS_MAX);
+  private int uncountedSent;
+  private int uncountedHeard;
+  private List<Integer> firstNamed;
+  private long hubSince;
+  private long presentAt;
+  private long samePartitionAt;
+  private int counted;
+  private long countedAt;
+  private long contestedAt = Timers.LONG_AGO;
+  private long excusedAt = Timers.LONG_AGO;
+  private int framesAtCount;
+  private double framesSent;
+  private double framesHeard;
+
+  /** The squares of what each sample lost beyond the usual. Runs of losses make it large. */
+  private double scatter;
+
+  private boolean weak;
+  private boolean clear = true;
+  private boolean measuredClear;
+  private boolean wasEstablished;
+  private boolean deafened;
+
+  /** Live events that this node has stored since it last heard the hub, and when the first came. */
+  private int unanswered;
+
+  /** Claims for receipts that others have put to it since then. */
+  private int claims;
+
+  private long unansweredSince = Timers.LONG_AGO;
+  private int unrepaired;
+  private boolean hasRepaired;
+
+  HubRecord(Neighbour neighbour, Item.Presence presence, double bestRate, Timers timers) {
+    this.neighbour = neighbour;
+    this.landmark = Landmarks.ofHub(neighbour.device, neighbour.lane.link.medium());
+    this.presence = presence;
+    this.timers = timers;
+    this.hubSince = timers.now();
+    this.presentAt = timers.now();
+    this.samePartitionAt = timers.now();
+    this.firstNamed = presence.landmarks();
+    this.counted = presence.frames();
+    this.countedAt = timers.now();
+    this.framesAtCount = neighbour.frameCount();
+    this.guessedRate = bestRate;
+    this.metInOffice = presence.office() == Office.HUB;
+  }
+
+  /** Each beacon says how many frames its sender has sent, which gives the delivery rate. */
+  void heard(Item.Presence latest) {
+    if (!presence.office().isHub()) {
+      hubSince = timers.now();
+      firstNamed = latest.landmarks();
+      unrepaired = 0;
+      deafened = true;
+    }
+    if (latest.office().isHub()) sample(latest.frames());
+    presence = latest;
+    presentAt = timers.now();
+  }
+
+  private void sample(int frames) {
+    int sent = Math.floorMod(frames - counted, COUNTS);
+    int heard = neighbour.frameCount() - framesAtCount;
+    long millis = timers.since(countedAt);
+    // A count that leaps was damaged, forged or overtaken, or else the hub has started anew.
+    boolean plausible = sent <= 3 * heard + 4 + millis / 500;
+    boolean leaps = !plausible && !deafened && millis < LEAP_MILLIS;
+    if (leaps && sent < COUNTS / 2) return;
+    // One that goes back may be the true one, after forged ones that crept ahead of it.
+    if (leaps) {
+      framesSent = Math.max(Math.min(framesSent, framesHeard), framesSent - (COUNTS - sent));
+      contestedAt = timers.now();
+    }
+    // A full channel drops frames, whatever the distance.
+    boolean isFull = measuredClear && neighbour.lane.isCongested();
+    if (plausible && !deafened && !isFull && timers.since(contestedAt) > LEAP_MILLIS) {
+      count(sent, heard);
+    }
+    deafened = false;
+    counted = frames;
+    countedAt = timers.now();
+    framesAtCount = neighbour.frameCount();
+  }
+
+  /**
+   * In a rush the beacons' count wraps round between two that a far listener hears. Shares are
+   * numbered, and give the rate instead.
+   */
+  void heardOfRush(Item.Share share) {
+    skipSample();
+    int before = sharesSent.getOrDefault(share.parcel(), 0);
+    if (share.index() >= before) {
+      sharesSent.put(share.parcel(), share.index() + 1);
+      uncountedSent += share.index() + 1 - before;
+    }
+    uncountedHeard++;
+    if (uncountedSent < 2 * FRAMES_REMEMBERED) return;
+    if (!measuredClear || !neighbour.lane.isCongested()) count(uncountedSent, uncountedHeard);
+    uncountedSent = 0;
+    uncountedHeard = 0;
+  }
+
+  private void count(int sent, int heard) {
+    double kept = StrictMath.exp(-sent / FRAMES_REMEMBERED);
+    double surprise = framesSent < 1 ? 0 : heard - sent * framesHeard / framesSent;
+    scatter = scatter * kept + surprise * surprise / (1 + sent / (1 + framesSent));
+    framesSent = framesSent * kept + sent;
+    framesHeard = framesHeard * kept + heard;
+  }
+
+  double deliveryRate() {
+    return Math.min(
+        1, (framesHeard + FRAMES_GUESSED * guessedRate) / (framesSent + FRAMES_GUESSED));
+  }
+
+  void compareWith(double bestRate) {
+    clear = deliveryRate() >= bestRate * (clear ? UNCLEAR_BELOW : CLEAR_FROM);
+    measuredClear =
+        clear
+            && (measuredClear
+                || framesHeard / (framesSent + FRAMES_DOUBTED) >= bestRate * CLEAR_FROM);
+    wasEstablished |= isEstablished();
+  }
+
+  /**
+   * A quasi-binomial test: the link is weak if it is so many standard errors below the usual rate.
+   * It stays so until its rate has recovered.
+   */
+  void judge(double usualRate, double errors) {
+    double rate = framesSent < 1 ? 1 : framesHeard / framesSent;
+    if (rate >= WEAK_BELOW * usualRate) {
+      weak = false;
+    } else {
+      double dispersion = Math.max(1, scatter / (framesSent * rate * (1 - rate)));
+      weak |=
+          rate
+              < usualRate
+                  - errors * Math.sqrt(dispersion * usualRate * (1 - usualRate) / framesSent);
+    }
+  }
+
+  /** Sounding tests a link after every frame, and one leaf in a thousand loses its first three. */
+  boolean isWellSampled() {
+    return framesSent >= FRAMES_REMEMBERED * 2 / 3;
+  }
+
+  /** Whether it is surely heard much worse than the neighbours hear their hubs. */
+  boolean isWeak() {
+    return weak;
+  }
+
+  /** Whether it is heard nearly as well as this node hears anyone. */
+  boolean isClear() {
+    return clear;
+  }
+
+  void comparePartition(Item.Partition own) {
+    if (presence.partition().name() == own.name()) samePartitionAt = timers.now();
+  }
+
+  /** For how long its beacons have named another partition than this node's. */
+  long otherPartitionMillis() {
+    return presentAt - samePartitionAt;
+  }
+
+  Office office() {
+    return presence.office();
+  }
+
+  /**
+   * This node has not been listening, and what it has missed meanwhile says nothing of the link.
+   */
+  void skipSample() {
+    deafened = true;
+  }
+
+  /**
+   * It has been given up. If it was heard well until then, one of the two has left, and the silence
+   * says nothing of the link that they will have when they meet again. A failing link is excused
+   * only once.
+   */
+  void noteGone() {
+    if (!measuredClear || deafened || timers.since(excusedAt) < EXCUSE_GAP_MILLIS) return;
+    excusedAt = timers.now();
+    skipSample();
+  }
+
+  /** Whether it had long been a hub when it was first heard: one of the two has come from afar. */
+  boolean wasMetInOfficeWithin(long millis) {
+    return metInOffice && timers.since(hubSince) < millis;
+  }
+
+  /** Whether it named the landmark when it took office, and so is a way to it and no rival. */
+  boolean tookOfficeFor(int other) {
+    return office() != Office.HUB && firstNamed.contains(other);
+  }
+
+  long servedMillis() {
+    return timers.since(hubSince);
+  }
+
+  boolean names(int other) {
+    return presence.landmarks().contains(other);
+  }
+
+  /**
+   * Whether it is worth connecting to: it is measured to be clear, and is not one of several that
+   * took office at once, most of which will not last.
+   */
+  boolean isEstablished() {
+    return measuredClear && presentAt - hubSince >= neighbour.lane.roundTripMillis() * 9L / 10;
+  }
+
+  /** Whether it has gone out of range, as far as this node can tell. */
+  boolean isLeftBehind() {
+    return wasEstablished
+        && office() == Office.HUB
+        && neighbour.silentMillis() > BEACONS_UNTIL_GONE * Beacon.paceMillis(presence.brisk());
+  }
+
+  /** An author has had no receipt from it, and asks again. */
+  void noteClaim() {
+    claims++;
+  }
+
+  /** A live event has been stored, which a working hub would soon name and repair. */
+  void noteEvent() {
+    if (neighbour.silentMillis() < timers.since(unansweredSince)) unanswered = 0;
+    if (unanswered++ == 0) {
+      unansweredSince = timers.now();
+      claims = 0;
+    }
+    unrepaired++;
+  }
+
+  /** It has sent a repair that adds up. */
+  void noteRepair() {
+    unrepaired = 0;
+    hasRepaired = true;
+  }
+
+  int unrepaired() {
+    return unrepaired;
+  }
+
+  /**
+   * Anyone can claim the office, so only repairs prove a hub, unless there was nothing to repair.
+   */
+  boolean isProved() {
+    return hasRepaired
+        ? unrepaired < UNREPAIRED_MAX
+        : neighbour.lane.traffic.count() < SILENT_BELOW;
+  }
+
+  boolean hasRepaired() {
+    return hasRepaired;
+  }
+
+  /**
+   * @param patience how many times longer than usual this node may miss a hub that is there
+   */
+  boolean isAlive(double patience) {
+    long pace = Beacon.paceMillis(presence.brisk());
+    // Of a hundred leaves, one is always in a run of losses, and few frames go by to end it.
+    double beacons = BEACONS_UNTIL_GONE + (neighbour.lane.isQuietCrowd() ? 1 : 0);
+    return office().isHub()
+        && neighbour.silentMillis() <= patience * beacons * pace
+        && timers.since(presentAt) <= patience * 8 * pace
+        && !ignoresTalk(patience)
+        && !isOnlyAnAuthor();
+  }
+
+  /**
+   * A far hub that was heard once has a good rate by a guess, and may have resigned unheard. In a
+   * rush everyone posts, which would bring it back as the best of hubs.
+   */
+  private boolean isOnlyAnAuthor() {
+    return !hasRepaired
+        && !wasEstablished
+        && neighbour.lane.rush.wasHeavyWithin(Rush.WAKE_MILLIS)
+        && timers.since(presentAt) > BEACONS_UNTIL_GONE * Beacon.paceMillis(true)
+        && HubTable.isQuickCrowd(neighbour.lane);
+  }
+
+  /**
+   * Under talk a hub sends a frame every second or so, and is missed sooner than by its beacons.
+   */
+  private boolean ignoresTalk(double patience) {
+    long waited = timers.since(unansweredSince);
+    double reaction =
+        Math.max(REACTION_MIN_MILLIS, REACTION_ROUND_TRIPS * neighbour.lane.roundTripMillis());
+    if (neighbour.lane.isHurried()) reaction += 2 * neighbour.lane.lingerMillis();
+    if (!presence.brisk()) reaction += neighbour.lane.lingerMillis();
+    // Of a hundred leaves, one often misses the few frames that three events call for.
+    if (neighbour.lane.isQuietCrowd() && !Election.isSmall(neighbour.lane.neighbourTable))
+      return false;
+    int caution = neighbour.lane.isQuietCrowd() ? 2 : 1;
+    // Anyone can forge a claim, so some of the evidence must be signed events.
+    return unanswered >= EVENTS_UNTIL_GONE
+        && unanswered + claims >= caution * EVENTS_UNTIL_GONE
+        && neighbour.silentMillis() >= waited
+        && waited > patience * reaction
+        && !neighbour.lane.isCongested();
+  }
+}
