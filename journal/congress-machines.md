@@ -93,6 +93,11 @@ Both the code and the gateways' links had changed, so we cannot say which helped
 
 It had the code of `8dd5bf61`, a new seed, and other machines. All 41 servers had one history with all 22,635 messages, every browser got everything, and no send was refused.
 But after 45 s of quiet, **four of the 300 phones each still differed from the servers in one room, and one phone's reader lacked a message.** Phones opened 30 gaps, and were late in every stage. It was not run again.
+
+- Three of them had all the talk, and lacked 86 to 294 of the keynote's joins. They said that they were catching up, and no longer did 13 s later.
+- **The fourth lacked one of a session's 81 messages, and did not know it.** For the last 100 s its status said that nothing was missing, and it stored nothing more. The cause was not traced. A quiet room may be swept only every ten minutes, so it may have healed later.
+
+The phones' surviving gateway was 88% busy, against 56% in the second run, and still lacked 8,752 events after the talk had begun. One machine of phones was 94% busy, and half of its talk from gateways took over 10 s. On the others 7% to 29% did, against at most 3% before.
 The code, the seed and the machines had all changed since the second run, so a regression is not ruled out. What came after `8dd5bf61`, such as the mend for lost orphans, has not run on these machines.
 
 | Stage | Home to home | Gateway to gateway | Home to gateway | Gateway to phone | Phone to gateway |
