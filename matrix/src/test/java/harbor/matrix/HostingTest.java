@@ -3,6 +3,7 @@ package harbor.matrix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import harbor.matrix.session.Devices;
 import harbor.matrix.session.Sessions;
 import harbor.room.event.Cut;
 import harbor.room.event.Device;
@@ -41,7 +42,9 @@ class HostingTest {
   }
 
   private DeviceId deviceOf(Browser browser) {
-    return browser.enrolment(browser.askForChallenge(gateway).ok()).device();
+    UserId user = browser.badge().badge().user();
+    List<DeviceId> all = gateway.node().ask(replica -> Devices.idsOf(replica, user)).join();
+    return all.get(all.size() - 1);
   }
 
   private static String whoIs(Client client) {
@@ -59,14 +62,16 @@ class HostingTest {
   }
 
   @Test
-  void aGuestKeepsOneDeviceAndOneChainAcrossSignInsAndRestarts() {
+  void aGuestKeepsOneDeviceAndOneChainAcrossLoginsAndRestarts() {
     int before = held();
     Client first = ana.signIn(gateway);
     String room = first.createRoom();
     first.say(room, "one");
     gateway.restart();
     first.say(room, "two");
-    ana.signIn(gateway).say(room, "three");
+    gateway
+        .client(logIn("u17", passwordOf(first)).ok().path("access_token").asText())
+        .say(room, "three");
 
     List<RoomEvent> chain = new ArrayList<>();
     for (Event event : gateway.eventsIn(room)) if (event instanceof RoomEvent e) chain.add(e);
@@ -86,6 +91,7 @@ class HostingTest {
     gateway.wipe();
 
     assertThat(whoIs(client)).isEqualTo(UNKNOWN);
+    ana.signIn(gateway);
     assertThat(deviceOf(ana)).isNotEqualTo(lost);
   }
 
@@ -235,8 +241,10 @@ class HostingTest {
   @Test
   void oneSessionTooManyEndsTheOldest() {
     List<Client> clients = new ArrayList<>();
-    for (int i = 0; i <= Sessions.PER_DEVICE_MAX; i++) {
-      clients.add(ana.signIn(gateway));
+    // The session that draws the password is the first, and cannot be pushed out.
+    String password = passwordOf(ana.signIn(gateway));
+    for (int i = 0; i < Sessions.PER_DEVICE_MAX; i++) {
+      clients.add(gateway.client(logIn("u17", password).ok().path("access_token").asText()));
       whoIs(clients.get(i));
     }
 

@@ -71,7 +71,12 @@ final class MatrixSpec {
 
   private static void checkEventsIn(JsonNode json) {
     // What is redacted or withdrawn has no content.
-    if (json.has("event_id") && json.has("type") && !json.path("content").isEmpty()) {
+    // What a browser is to open by itself has only an extension's.
+    JsonNode content = json.path("content");
+    if (json.has("event_id")
+        && json.has("type")
+        && !content.isEmpty()
+        && !content.path("chat.harbor.sealed").isTextual()) {
       String type = json.path("type").asText();
       Path schema = DATA.resolve("event-schemas/schema/" + type + ".yaml");
       if (type.startsWith("m.")) validate(schema.toUri().toString(), json);

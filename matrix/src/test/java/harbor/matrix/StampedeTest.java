@@ -10,6 +10,7 @@ import harbor.matrix.feed.ReadThrottle;
 import harbor.matrix.feed.SyncFilter;
 import harbor.matrix.feed.SyncQuery;
 import harbor.matrix.feed.Syncs;
+import harbor.matrix.session.Reader;
 import harbor.matrix.view.ReadCache;
 import harbor.room.Action;
 import harbor.room.identity.UserId;
@@ -108,7 +109,8 @@ class StampedeTest {
 
   private CompletableFuture<byte[]> sync(UserId user, @Nullable String since, Executor writer) {
     SyncQuery query =
-        new SyncQuery(user, "", since, SyncFilter.parse("{}"), false, ClientKind.HARBOR);
+        new SyncQuery(
+            Reader.keyless(user), "", since, SyncFilter.parse("{}"), false, ClientKind.HARBOR);
     return syncs.sync(
         query,
         new CompletableFuture<>(),

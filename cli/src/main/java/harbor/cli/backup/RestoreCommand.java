@@ -1,5 +1,6 @@
 package harbor.cli.backup;
 
+import harbor.cli.role.RestoredDevices;
 import harbor.node.Replica;
 import harbor.node.folder.Bundle;
 import harbor.node.folder.DataFolder;
@@ -89,7 +90,7 @@ public final class RestoreCommand implements Callable<Integer> {
     if (!finds.hasAllOwn())
       for (Event event : finds.events()) records.put(event.id(), OwnEvent.carried(event.id()));
     for (OwnEvent own : finds.own()) records.put(own.id(), own);
-    handOver(finds.events(), records.values(), isOwnStore(finds));
+    handOver(finds.events(), records.values(), finds.notes(), isOwnStore(finds));
     out.printf("Handed the %d events that could be read to the node.%n", finds.events().size());
     StrandedMessages.print(finds.events(), records, out);
   }
@@ -122,26 +123,37 @@ public final class RestoreCommand implements Callable<Integer> {
     if (!device.venue().equals(saved.venue())) throw new IOException(file + " is of another venue");
     List<Event> events = new ArrayList<>();
     List<OwnEvent> records;
+    Map<String, Set<String>> notes;
     try (DataFolder folder = new DataFolder(unpacked);
         Store store = folder.openStore(Sqlite.NO_QUOTA)) {
       store.events().forEachEvent(events::add);
       records = store.ownUnderway();
+      notes = RestoredDevices.notesIn(store, events);
     }
-    handOver(events, records, device.id().equals(saved.id()));
+    handOver(events, records, notes, device.id().equals(saved.id()));
   }
 
   /**
    * @param isOwnStore whether the events and their records come from this very node
    */
-  private void handOver(List<Event> all, Collection<OwnEvent> records, boolean isOwnStore)
+  private void handOver(
+      List<Event> all,
+      Collection<OwnEvent> records,
+      Map<String, Set<String>> notes,
+      boolean isOwnStore)
       throws IOException {
     Venue venue = DataFolder.venueOf(data);
     Path bundle = data.resolve(DataFolder.RESTORED);
     Path unsentBundle = data.resolve(DataFolder.RESTORED_UNSENT);
     Path carriedBundle = data.resolve(DataFolder.RESTORED_CARRIED);
-    if (Files.exists(bundle) || Files.exists(unsentBundle) || Files.exists(carriedBundle)) {
+    RestoredDevices devices = new RestoredDevices(data);
+    if (devices.isWaiting()
+        || Files.exists(bundle)
+        || Files.exists(unsentBundle)
+        || Files.exists(carriedBundle)) {
       throw new IOException("the node has not yet taken in the last restore, " + bundle);
     }
+    devices.handOver(notes);
     Set<EventId> unsent = new HashSet<>();
     Set<EventId> carried = new HashSet<>();
     for (OwnEvent own : records) {

@@ -228,6 +228,7 @@ abstract class RoleCommand implements Callable<Integer> {
           new Importer(unsent, device.venue(), node, end, Replica::restoreUnsent);
       Path carried = data.resolve(DataFolder.RESTORED_CARRIED);
       Importer carriedRestorer = new Importer(carried, device.venue(), node, end, Replica::adopt);
+      RestoredDevices devices = new RestoredDevices(data);
       HeardFile heard = new HeardFile(data, Clock.SYSTEM);
       GatewaysFile gateways = new GatewaysFile(data);
       try (LagFile lag = new LagFile(data)) {
@@ -235,6 +236,7 @@ abstract class RoleCommand implements Callable<Integer> {
         if (!end.isDone()) announce(facts, device);
         while (!endsSoon(end)) {
           importers.forEach(Importer::poll);
+          devices.consume(node, end);
           unsentRestorer.consume();
           carriedRestorer.consume();
           restorer.consume();

@@ -9,6 +9,7 @@ import harbor.matrix.feed.ReadThrottle;
 import harbor.matrix.feed.Streams;
 import harbor.matrix.feed.Syncs;
 import harbor.matrix.http.Call;
+import harbor.matrix.http.Document;
 import harbor.matrix.http.Routes;
 import harbor.matrix.session.AccountData;
 import harbor.matrix.session.BadgeSignIn;
@@ -61,7 +62,7 @@ public final class Api {
         new Api(new ReadQueue(node, cache, throttle, timer), sessions, new KeyGranter(node, timer));
     api.routes.add("GET", CLIENT + "/versions", call -> completedFuture(ServerApi.versions()));
     ServerApi.addTo(api);
-    new LoginApi(sessions, new BadgeSignIn(node)).addTo(api);
+    new LoginApi(sessions, new BadgeSignIn(node, sessions)).addTo(api);
     api.signing.addTo(api);
     Syncs syncs = new Syncs(node, cache, throttle, timer);
     new SyncApi(syncs, sessions).addTo(api);
@@ -143,6 +144,23 @@ public final class Api {
             sessions
                 .authenticate(call.accessToken())
                 .thenComposeAsync(session -> handler.handle(call), call.loop()));
+  }
+
+  /** With the whole path, for an answer that is a file. */
+  void addDownload(String path, Function<Exchange, CompletableFuture<Document>> endpoint) {
+    addOpenDocument(
+        path,
+        call ->
+            sessions
+                .authenticate(call.accessToken())
+                .thenComposeAsync(
+                    session -> {
+                      Exchange exchange = new Exchange(call, session, reads, this::signHere);
+                      return sessions.isGuest(session)
+                          ? inFlight.run(session.user(), 0, () -> endpoint.apply(exchange))
+                          : endpoint.apply(exchange);
+                    },
+                    call.loop()));
   }
 
   void addOpenDocument(String path, Routes.DocumentHandler handler) {

@@ -52,7 +52,7 @@ record Evidence(UserId author, List<String> versions) {
           || !view.mayRead(each)) continue;
       Entry entry = room.entry(each);
       if (getsHidden || (entry.verdict().isAccepted() && entry.redaction() == null))
-        versions.add(encode(each.roomEvent(), room, session, history));
+        versions.add(encode(each.roomEvent(), view, session, history));
     }
     return new Evidence(named.id().author(), versions);
   }
@@ -66,7 +66,7 @@ record Evidence(UserId author, List<String> versions) {
     return ids;
   }
 
-  private static String encode(RoomEvent post, Room room, Session session, History history) {
+  private static String encode(RoomEvent post, RoomView view, Session session, History history) {
     Device reader = session.device();
     String enrolment =
         history.enrolments(post.device()).stream()
@@ -75,8 +75,8 @@ record Evidence(UserId author, List<String> versions) {
             .map(each -> Secrets.text(each.bytes()))
             .orElse("");
     byte[] key =
-        room.isSealed() && !session.keyInBrowser()
-            ? Sealing.of(history).opener.keyOf(reader, room, post)
+        view.room().isSealed()
+            ? Sealing.of(history).opener.keyOf(view.keys(), view.room(), post)
             : null;
     return Secrets.text(post.bytes())
         + "."

@@ -64,7 +64,7 @@ record Exchange(Call call, Session session, ReadQueue reads, Submitter submitter
   RoomView view(Replica replica) {
     Room room = replica.room(roomId());
     if (room == null) throw missing(replica, Refusals.unknownRoom());
-    return reads.cache.view(replica, room, session.user());
+    return reads.cache.view(replica, room, session.reader());
   }
 
   /** A node that knows that it is behind cannot say that something does not exist. */

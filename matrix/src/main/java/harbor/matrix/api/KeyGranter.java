@@ -16,12 +16,14 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.seal.KeyGrants;
 import harbor.room.seal.KeyShare;
 import harbor.room.seal.Sealing;
 import harbor.room.state.Member;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -92,11 +94,15 @@ final class KeyGranter implements Listener {
     if (room == null) return;
     KeyGrants keyGrants = Sealing.of(now.history()).keyGrants;
     for (Member member : room.members()) {
-      Device device = Devices.of(now, member.user());
-      if (device == null) continue;
-      for (KeyGrants.Due due : keyGrants.dueFrom(device.id(), room)) {
-        Action grant = keyGrants.actionFor(device, due);
-        if (grant != null) now.submit(new Request(device, id, grant, null), retrying(id));
+      for (DeviceId each : Devices.idsOf(now, member.user())) {
+        List<KeyGrants.Due> owed =
+            Devices.maySign(now, each) ? keyGrants.dueFrom(each, room) : List.of();
+        Device device = owed.isEmpty() ? null : Devices.of(now, each);
+        if (device == null) continue;
+        for (KeyGrants.Due due : owed) {
+          Action grant = keyGrants.actionFor(device, due);
+          if (grant != null) now.submit(new Request(device, id, grant, null), retrying(id));
+        }
       }
     }
   }

@@ -188,16 +188,16 @@ final class LoginApi {
 
   private CompletableFuture<JsonNode> whoAmI(Exchange exchange) {
     Session session = exchange.session();
-    return completedFuture(describe(session).put("chat.harbor.hosted", sessions.isGuest(session)));
+    return completedFuture(
+        describe(session.user(), session.client())
+            .put("chat.harbor.hosted", sessions.isGuest(session)));
   }
 
   private static JsonNode describe(Sessions.Grant grant) {
-    return describe(grant.session()).put("access_token", grant.token());
+    return describe(grant.user(), grant.client()).put("access_token", grant.token());
   }
 
-  private static ObjectNode describe(Session session) {
-    return Json.object()
-        .put("user_id", Ids.user(session.user()))
-        .put("device_id", session.client());
+  private static ObjectNode describe(UserId user, String client) {
+    return Json.object().put("user_id", Ids.user(user)).put("device_id", client);
   }
 }

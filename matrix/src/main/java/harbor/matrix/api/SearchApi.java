@@ -77,7 +77,7 @@ final class SearchApi {
                 if (gap != null) gaps.set(Ids.room(room), GapJson.of(gap));
               }
               return new Search(
-                  user,
+                  exchange.session().reader(),
                   rooms,
                   before,
                   entry -> filter.passes(entry.placed()) && words.areIn(entry),
@@ -119,7 +119,7 @@ final class SearchApi {
   private static Surroundings around(
       ClientEvent event, Fields asked, Exchange exchange, Replica replica) {
     Room room = requireNonNull(replica.room(event.placed().room()));
-    RoomView view = exchange.reads().cache.view(replica, room, exchange.session().user());
+    RoomView view = exchange.reads().cache.view(replica, room, exchange.session().reader());
     Context context =
         Context.around(
             event, view, contextSize(asked, "before_limit"), contextSize(asked, "after_limit"));

@@ -47,7 +47,7 @@ final class SyncApi {
     Call call = exchange.call();
     SyncQuery query =
         new SyncQuery(
-            exchange.session().user(),
+            exchange.session().reader(),
             exchange.session().scope(),
             call.query("since"),
             parsed(Objects.toString(call.query("filter"), "{}")),

@@ -115,6 +115,6 @@ final class BatchReader {
   }
 
   private RoomView view(EventId id) {
-    return cache.view(replica, requireNonNull(replica.room(id)), query.user());
+    return cache.view(replica, requireNonNull(replica.room(id)), query.reader());
   }
 }

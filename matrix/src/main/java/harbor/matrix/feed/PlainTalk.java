@@ -1,6 +1,7 @@
 package harbor.matrix.feed;
 
 import harbor.matrix.account.PushEvaluator;
+import harbor.matrix.session.Reader;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.ReadCache;
 import harbor.matrix.view.RoomView;
@@ -39,7 +40,7 @@ final class PlainTalk {
 
   private static final SyncQuery ANY_MEMBER =
       new SyncQuery(
-          new UserId(Integer.MAX_VALUE),
+          Reader.keyless(new UserId(Integer.MAX_VALUE)),
           "",
           null,
           SyncFilter.parse("{\"room\": {\"state\": {\"lazy_load_members\": true}}}"),
@@ -129,7 +130,7 @@ final class PlainTalk {
   }
 
   private RoomView viewOf(EventId room, UserId user) {
-    return cache.view(replica, Objects.requireNonNull(replica.room(room)), user);
+    return cache.view(replica, Objects.requireNonNull(replica.room(room)), Reader.keyless(user));
   }
 
   private TalkTail extend(EventId room, TalkTail tail) {

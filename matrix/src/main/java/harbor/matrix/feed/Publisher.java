@@ -2,6 +2,7 @@ package harbor.matrix.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import harbor.matrix.session.Reader;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.ReadCache;
@@ -30,7 +31,8 @@ final class Publisher {
   private static final long COUNTS_GAP_MILLIS = 1_000;
 
   /** Has sent nothing, and ignores nobody. */
-  private static final SyncQuery ANY_MEMBER = Streams.query(new UserId(Integer.MAX_VALUE), null);
+  private static final SyncQuery ANY_MEMBER =
+      Streams.query(Reader.keyless(new UserId(Integer.MAX_VALUE)), null);
 
   private final Replica replica;
   private final ReadCache cache;
@@ -112,7 +114,7 @@ final class Publisher {
   }
 
   private void read(EventId room, List<RoomBatch> parts) {
-    RoomView view = cache.view(replica, requireNonNull(replica.room(room)), ANY_MEMBER.user());
+    RoomView view = cache.view(replica, requireNonNull(replica.room(room)), ANY_MEMBER.reader());
     RoomBatch part = readForAll(view.asAnyMember());
     if (part == null || part.summary() != null) countsOwed.remove(room);
     if (part == null) {

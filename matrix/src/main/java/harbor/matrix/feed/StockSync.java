@@ -133,7 +133,7 @@ final class StockSync {
   }
 
   RoomView view(Room room) {
-    return cache.view(replica, room, query.user());
+    return cache.view(replica, room, query.reader());
   }
 
   RoomView view(EventId room) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.http.Call;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.http.ResponseStream;
+import harbor.matrix.session.Reader;
 import harbor.matrix.session.Session;
 import harbor.matrix.session.Sessions;
 import harbor.matrix.view.ClientEvent;
@@ -75,8 +76,8 @@ public final class Streams {
     host.sessions().watch(user -> syncs.notifier().join().publisher().dismiss(user));
   }
 
-  static SyncQuery query(UserId user, @Nullable String since) {
-    return new SyncQuery(user, "", since, FILTER, false, ClientKind.STREAM);
+  static SyncQuery query(Reader reader, @Nullable String since) {
+    return new SyncQuery(reader, "", since, FILTER, false, ClientKind.STREAM);
   }
 
   /**
@@ -159,7 +160,7 @@ public final class Streams {
     if (subscriber.hasEnded()) return 0;
     check.accept(replica);
     SyncNotifier news = notifier.join();
-    Batch batch = news.read(query(subscriber.session().user(), since));
+    Batch batch = news.read(query(subscriber.session().reader(), since));
     news.subscribe(subscriber, batch);
     return batch.rooms().stream()
         .flatMap(room -> room.timeline().stream())

@@ -138,7 +138,7 @@ final class SyncNotifier implements Listener {
       each.remove();
       // The user's membership may have been withdrawn since an earlier turn.
       if (replica.followers().member(requireNonNull(replica.room(room)), query.user()) != null)
-        counts.put(room, unread.count(query.user(), room, query.filter().countsByThread()));
+        counts.put(room, unread.count(query.reader(), room, query.filter().countsByThread()));
     }
     return counts;
   }

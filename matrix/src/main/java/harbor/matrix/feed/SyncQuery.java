@@ -1,5 +1,6 @@
 package harbor.matrix.feed;
 
+import harbor.matrix.session.Reader;
 import harbor.matrix.view.Page;
 import harbor.room.identity.UserId;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param token what {@code since} says
  */
 public record SyncQuery(
-    UserId user,
+    Reader reader,
     String client,
     @Nullable String since,
     SyncToken token,
@@ -21,14 +22,14 @@ public record SyncQuery(
   private static final int LINES_AFTER_A_BREAK = 50;
 
   public SyncQuery(
-      UserId user,
+      Reader reader,
       String client,
       @Nullable String since,
       SyncFilter filter,
       boolean fullState,
       ClientKind clientKind) {
     this(
-        user,
+        reader,
         client,
         since,
         SyncToken.parse(since == null ? "" : since),
@@ -45,8 +46,12 @@ public record SyncQuery(
     return clientKind == ClientKind.HARBOR ? filter.timelineLimit() : Page.LINES_MAX;
   }
 
+  public UserId user() {
+    return reader.user();
+  }
+
   SyncQuery from(String next) {
-    return new SyncQuery(user, client, next, filter, fullState, clientKind);
+    return new SyncQuery(reader, client, next, filter, fullState, clientKind);
   }
 
   /**
@@ -59,7 +64,7 @@ public record SyncQuery(
 
   SyncQuery forTheLast(int lines) {
     return new SyncQuery(
-        user, client, since, token, filter.forTheLast(lines), fullState, clientKind);
+        reader, client, since, token, filter.forTheLast(lines), fullState, clientKind);
   }
 
   boolean isStock() {

@@ -12,6 +12,7 @@ import harbor.matrix.account.Receipts.Receipt;
 import harbor.matrix.json.EventJson;
 import harbor.matrix.json.LevelsJson;
 import harbor.matrix.session.AccountData;
+import harbor.matrix.session.Reader;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.ReadCache;
 import harbor.matrix.view.Relations;
@@ -128,12 +129,13 @@ final class UnreadCounter {
   }
 
   /** By thread: {@link Receipts#MAIN}, or the id of a root. The user must be in the room. */
-  Map<String, Counts> count(UserId user, EventId room, boolean byThread) {
+  Map<String, Counts> count(Reader reader, EventId room, boolean byThread) {
+    UserId user = reader.user();
     Account account = accountOf(user);
-    RoomView view = cache.view(replica, requireNonNull(replica.room(room)), user);
+    RoomView view = cache.view(replica, requireNonNull(replica.room(room)), reader);
     Tally tally = account.tallies().get(room);
-    if (tally == null || !tally.follow(view)) {
-      tally = new Tally(user, account.rules(), view);
+    if (tally == null || !tally.holdsFor(reader, view) || !tally.follow(view)) {
+      tally = new Tally(reader, account.rules(), view);
       account.tallies().put(room, tally);
     }
     return asAsked(tally.counts, byThread);
@@ -205,6 +207,7 @@ final class UnreadCounter {
 
   /** One user's counts in one room, up to a moment in the feed. */
   private final class Tally {
+    private final Reader reader;
     private final UserId user;
     private final PushEvaluator rules;
     private final Map<String, Counts> counts = new HashMap<>();
@@ -218,8 +221,9 @@ final class UnreadCounter {
 
     private long position = feed.end();
 
-    Tally(UserId user, PushEvaluator rules, RoomView view) {
-      this.user = user;
+    Tally(Reader reader, PushEvaluator rules, RoomView view) {
+      this.reader = reader;
+      this.user = reader.user();
       this.rules = rules;
       room = view.room().id();
       joined = requireNonNull(view.member()).since().key();
@@ -288,6 +292,11 @@ final class UnreadCounter {
         }
         if (page.size() < STEP) return;
       }
+    }
+
+    /** Push rules match texts, so a count would tell one sign-in what only another can read. */
+    boolean holdsFor(Reader other, RoomView view) {
+      return !view.room().isSealed() || reader.equals(other);
     }
 
     /** Adds what is new in the feed. Returns false if the counts must be made anew instead. */

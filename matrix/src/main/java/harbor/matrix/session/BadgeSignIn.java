@@ -1,6 +1,7 @@
 package harbor.matrix.session;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import harbor.matrix.http.Json;
@@ -10,14 +11,18 @@ import harbor.node.Replica;
 import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
+import harbor.room.event.EventId;
 import harbor.room.identity.Badge;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
+import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
 import harbor.room.identity.VerifyingKey;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,15 +37,19 @@ public final class BadgeSignIn {
   public record Invitation(
       VerifyingKey deviceKey, byte[] challenge, String name, boolean isOwner) {}
 
-  /** The note is null if the device is kept already. */
-  private record Guest(Device device, @Nullable String note) {}
+  /** The salt is null if the device is kept already. */
+  private record Guest(Device device, @Nullable String salt) {}
+
+  /** Each device costs allowance, so no more are made for someone who has no private talk. */
+  private static final int DEVICES_WITHOUT_NEED_MAX = 8;
 
   private final Node node;
   private final CompletableFuture<Venue> venue;
-  private final Devices devices = new Devices();
+  private final Devices devices;
   private final Challenges challenges = new Challenges(Clock.SYSTEM);
 
-  public BadgeSignIn(Node node) {
+  public BadgeSignIn(Node node, Sessions sessions) {
+    this.devices = sessions.devices;
     this.node = node;
     this.venue = node.ask(replica -> replica.device().venue());
   }
@@ -129,21 +138,40 @@ public final class BadgeSignIn {
     if (!keyFor(replica, badge).equals(enrolment.deviceKey())) throw Challenges.stale();
     Device present = present(replica, badge);
     if (present != null) return new Guest(present, null);
-    Devices.Offer offer = devices.offer(replica, badge);
-    Device hosted = new Device(replica.device().venue(), enrolment, offer.key());
-    return new Guest(hosted, offer.noteWith(enrolment));
+    String salt = devices.nextSalt(badge);
+    SigningKey key = HostedDevice.keyOf(replica.device(), badge, salt);
+    return new Guest(new Device(replica.device().venue(), enrolment, key), salt);
   }
 
   /** The enrolment first, since the badge's allowance may refuse it. */
   private CompletableFuture<Device> keep(Guest guest) {
     Device device = guest.device();
-    if (guest.note() == null) return completedFuture(device);
-    String key = Devices.noteOf(device.user());
+    if (guest.salt() == null) return completedFuture(device);
+    HostedDevice hosted = new HostedDevice(guest.salt(), device.enrolment(), "");
+    AtomicBoolean isTaken = new AtomicBoolean();
     return Durably.write(node, (replica, done) -> replica.host(device.enrolment(), done))
         .thenCompose(
             held ->
-                Durably.write(node, (replica, done) -> replica.putNote(key, guest.note(), done)))
-        .thenApply(noted -> device);
+                Durably.write(
+                    node,
+                    (replica, done) ->
+                        replica.reviseNote(
+                            Devices.noteOf(device.user()),
+                            // Judged with the write, so that two sign-ins at once cannot share a
+                            // device.
+                            note -> {
+                              isTaken.set(
+                                  Devices.idsOf(replica, device.user()).contains(device.id()));
+                              return isTaken.get()
+                                  ? requireNonNull(note)
+                                  : devices.noteWith(replica, hosted);
+                            },
+                            done)))
+        .thenApply(
+            noted -> {
+              if (isTaken.get()) throw Challenges.stale();
+              return device;
+            });
   }
 
   private VerifyingKey keyFor(Replica replica, Badge badge) {
@@ -151,16 +179,24 @@ public final class BadgeSignIn {
     requireWelcome(replica.device().enrolment().badge(), badge);
     Device present = present(replica, badge);
     VerifyingKey key =
-        (present != null ? present.key() : devices.offer(replica, badge).key()).verifyingKey();
+        (present != null
+                ? present.key()
+                : HostedDevice.keyOf(replica.device(), badge, devices.nextSalt(badge)))
+            .verifyingKey();
     if (replica.history().isRevoked(DeviceId.of(badge.user(), key)))
       throw revoked(replica, badge.user());
     return key;
   }
 
-  /** Like a phone, a hosted device that was revoked alone can be replaced by the badge's holder. */
+  /** Null if the sign-in is to make a new device, so that a copy of a badge reads no past talk. */
   private static @Nullable Device present(Replica replica, Badge badge) {
-    Device device = Devices.of(replica, badge.user());
-    if (device == null || device.equals(replica.device())) return device;
+    if (badge.user().equals(replica.device().user())) return replica.device();
+    List<DeviceId> ids = Devices.idsOf(replica, badge.user());
+    if (ids.size() < DEVICES_WITHOUT_NEED_MAX) return null;
+    for (EventId room : replica.history().roomsConcerning(badge.user()))
+      if (replica.history().sealedRoom(room) != null) return null;
+    Device device = Devices.of(replica, ids.get(ids.size() - 1));
+    if (device == null || !Devices.maySign(replica, device.id())) return null;
     boolean usable =
         device.enrolment().badge().equals(badge) && !replica.history().isRevoked(device.id());
     return usable ? device : null;

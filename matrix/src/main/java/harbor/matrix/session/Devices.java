@@ -2,77 +2,159 @@ package harbor.matrix.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.room.event.Device;
-import harbor.room.event.Enrolment;
-import harbor.room.event.Event;
 import harbor.room.identity.Badge;
 import harbor.room.identity.DeviceId;
-import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one device that a node has for each user: its own, or one that it hosts. On the node's
- * thread.
+ * The devices whose keys a node has: its own, and one for each sign-in with a guest's badge. On the
+ * node's thread.
  *
  * <p>A hosted key is derived from the node's own key and a salt in the store. So a copy of the
  * store can sign nothing, and a key is lost together with the chains that it signed: after a lost
- * disk the guest gets a new device, which has no chain to fork.
+ * disk the guest gets a new device, which has no chain to fork. A restored key only reads.
  */
 public final class Devices {
-  private static final byte[] PURPOSE = "harbor/1/hosted".getBytes(UTF_8);
-
-  /** A key that waits for its enrolment. */
-  record Offer(byte[] salt, SigningKey key) {
-    String noteWith(Enrolment enrolment) {
-      // Without the name, which no erasure would find here.
-      Event kept = enrolment.isErasable() ? enrolment.stub() : enrolment;
-      return Secrets.text(salt) + " " + Secrets.text(kept.bytes());
-    }
-  }
+  /** What the name of each user's note begins with. */
+  public static final String NOTES = "hosted/";
 
   private final byte[] saltOfThisRun = Secrets.draw(32);
 
+  private final Map<UserId, Integer> madeInThisRun = new HashMap<>();
+
+  /** Those whose clients have called in this run. */
+  private final Set<DeviceId> inUse = new HashSet<>();
+
   public static String noteOf(UserId user) {
-    return "hosted/" + user;
+    return NOTES + user;
   }
 
-  /** Derives no key, so it is cheap enough to ask for whoever claims to be the user. */
-  static @Nullable DeviceId idOf(Replica replica, UserId user) {
-    if (replica.device().user().equals(user)) return replica.device().id();
-    String note = replica.note(noteOf(user));
-    return note == null ? null : enrolmentIn(note).device();
+  private static List<HostedDevice> hosted(Replica replica, UserId user) {
+    return HostedDevice.allIn(replica.note(noteOf(user)));
   }
 
-  private static Enrolment enrolmentIn(String note) {
-    return (Enrolment) Event.decode(Secrets.bytes(note.substring(note.indexOf(' ') + 1)));
+  /** The first stays the first. It derives no key. */
+  public static List<DeviceId> idsOf(Replica replica, UserId user) {
+    if (replica.device().user().equals(user)) return List.of(replica.device().id());
+    List<DeviceId> ids = new ArrayList<>();
+    for (HostedDevice each : hosted(replica, user)) ids.add(each.id());
+    return ids;
+  }
+
+  /** Whether this store has all that it signed. One that came by a restore never had a session. */
+  public static boolean maySign(Replica replica, DeviceId id) {
+    return replica.device().id().equals(id) || replica.note(Sessions.sessionsOf(id)) != null;
   }
 
   /** It may have been revoked. */
-  public static @Nullable Device of(Replica replica, UserId user) {
-    Device own = replica.device();
-    if (own.user().equals(user)) return own;
-    String note = replica.note(noteOf(user));
-    if (note == null) return null;
-    Enrolment enrolment = enrolmentIn(note);
-    SigningKey key =
-        keyOf(own, enrolment.badge(), Secrets.bytes(note.substring(0, note.indexOf(' '))));
-    // They differ if the node's keys were lost, and its store was not.
-    boolean fits = key.verifyingKey().equals(enrolment.deviceKey());
-    return fits ? new Device(own.venue(), enrolment, key) : null;
+  public static @Nullable Device of(Replica replica, DeviceId id) {
+    if (replica.device().id().equals(id)) return replica.device();
+    for (HostedDevice each : hosted(replica, id.user()))
+      if (each.id().equals(id)) return each.at(replica.device());
+    return null;
   }
 
-  /** The same until it is enrolled, and so there is no need to remember it. */
-  Offer offer(Replica replica, Badge badge) {
-    String replaced = replica.note(noteOf(badge.user()));
-    byte[] salt =
-        Secrets.derive(
-            saltOfThisRun, badge.key().bytes(), String.valueOf(replaced).getBytes(UTF_8));
-    return new Offer(salt, keyOf(replica.device(), badge, salt));
+  /** The device, and then those whose heir it is. */
+  public static List<Device> keysOf(Replica replica, DeviceId reader) {
+    List<HostedDevice> hosted = hosted(replica, reader.user());
+    List<DeviceId> ids = new ArrayList<>(List.of(reader));
+    List<Device> keys = new ArrayList<>();
+    for (int i = 0; i < ids.size(); i++) {
+      Device device = of(replica, ids.get(i));
+      if (device != null) keys.add(device);
+      for (HostedDevice each : hosted)
+        if (each.fate().equals(ids.get(i).toString()) && !ids.contains(each.id()))
+          ids.add(each.id());
+    }
+    return keys;
   }
 
-  private static SigningKey keyOf(Device host, Badge badge, byte[] salt) {
-    return new SigningKey(Secrets.derive(host.key().seed(), PURPOSE, salt, badge.key().bytes()));
+  void noteUse(DeviceId device) {
+    inUse.add(device);
+  }
+
+  /** The same until its key is enrolled, and so there is no need to remember it. */
+  String nextSalt(Badge badge) {
+    byte[] count = String.valueOf(madeInThisRun.getOrDefault(badge.user(), 0)).getBytes(UTF_8);
+    return Secrets.text(Secrets.derive(saltOfThisRun, badge.key().bytes(), count));
+  }
+
+  /**
+   * The user's note with one more device. A start may have cost a guest every token, by an older
+   * store, a new one or a new password. So the newcomer is the heir of the badge's devices that
+   * nobody has signed out of, nor used since the start.
+   */
+  String noteWith(Replica replica, HostedDevice newcomer) {
+    List<HostedDevice> all = hosted(replica, newcomer.id().user());
+    all.replaceAll(
+        each -> {
+          boolean isAbandoned =
+              each.fate().isEmpty()
+                  && !inUse.contains(each.id())
+                  && mayInherit(replica, newcomer, each);
+          return isAbandoned ? each.withFate(newcomer.id().toString()) : each;
+        });
+    all.add(newcomer);
+    madeInThisRun.merge(newcomer.id().user(), 1, Integer::sum);
+    return HostedDevice.noteOf(all);
+  }
+
+  private static boolean mayInherit(Replica replica, HostedDevice heir, HostedDevice from) {
+    return heir.enrolment().badge().key().equals(from.enrolment().badge().key())
+        && !replica.history().isRevoked(from.id());
+  }
+
+  static String noteAfterSignOut(@Nullable String note, DeviceId device) {
+    List<HostedDevice> all = HostedDevice.allIn(note);
+    all.replaceAll(
+        each ->
+            each.id().equals(device) && each.fate().isEmpty()
+                ? each.withFate(HostedDevice.SIGNED_OUT)
+                : each);
+    return HostedDevice.noteOf(all);
+  }
+
+  /**
+   * Takes in a note of an earlier store, for reading only. For any thread.
+   *
+   * @param saved the lines of every version of the note that was found
+   */
+  public static CompletableFuture<@Nullable Void> restore(Node node, String name, String saved) {
+    return Durably.write(
+        node,
+        (replica, done) -> replica.reviseNote(name, note -> merged(replica, note, saved), done));
+  }
+
+  /** A guest may have signed in again before the restore. That device is then the heir. */
+  private static String merged(Replica replica, @Nullable String note, String saved) {
+    List<HostedDevice> present = HostedDevice.allIn(note);
+    Map<DeviceId, HostedDevice> found = new LinkedHashMap<>();
+    for (HostedDevice each : HostedDevice.allIn(saved))
+      found.merge(each.id(), each, (one, other) -> one.fate().isEmpty() ? other : one);
+    for (HostedDevice each : present) found.remove(each.id());
+    List<HostedDevice> all = new ArrayList<>(present);
+    for (HostedDevice each : found.values()) {
+      if (each.at(replica.device()) == null) continue;
+      all.add(
+          present.stream()
+              .filter(heir -> each.fate().isEmpty() && !heir.isSignedOut())
+              .filter(heir -> mayInherit(replica, heir, each))
+              .findFirst()
+              .map(heir -> each.withFate(heir.id().toString()))
+              .orElse(each));
+    }
+    return HostedDevice.noteOf(all);
   }
 }

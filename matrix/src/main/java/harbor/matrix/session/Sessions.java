@@ -55,7 +55,7 @@ public final class Sessions {
   private static final Pattern TOKEN = Pattern.compile("u([0-9]{1,9})(?:\\.([0-9a-f]{1,6}))?_.+");
 
   /** What a login gives. */
-  public record Grant(Session session, String token) {}
+  public record Grant(UserId user, String client, String token) {}
 
   /**
    * A device that the caller has proved.
@@ -63,6 +63,9 @@ public final class Sessions {
    * @param passwordNote set if that was with a drawn password
    */
   public record Proof(Device device, @Nullable String passwordNote) {}
+
+  /** A drawn one, which opens sessions of the device whose token drew it. */
+  private record Password(DeviceId device, String note) {}
 
   private final Node node;
   private final byte[] passwordHash;
@@ -74,6 +77,7 @@ public final class Sessions {
   private volatile boolean isOver;
 
   // On the node's thread.
+  final Devices devices = new Devices();
   private final Map<UserId, Set<String>> hashesByUser = new HashMap<>();
   private Consumer<UserId> onDoubt = user -> {};
 
@@ -84,7 +88,8 @@ public final class Sessions {
     }
     this.node = node;
     this.passwordHash = Sha256.of(password.getBytes(UTF_8));
-    this.owner = node.ask(replica -> new Session(replica.device(), PASSWORD_CLIENT));
+    this.owner =
+        node.ask(replica -> new Session(replica.device(), PASSWORD_CLIENT, replica.device().id()));
     node.tell(
         replica -> {
           if (replica.history().end() != null) endAll(replica);
@@ -199,19 +204,29 @@ public final class Sessions {
                   .anyMatch(line -> line.startsWith(hash));
       EndNotice.throwIfDue(replica, mayBeTold && tag == null ? user : null);
     }
-    DeviceId id =
-        tag == null ? Devices.idOf(replica, user) : new DeviceId(user, Integer.parseInt(tag, 16));
-    if (id == null) throw unknownToken();
-    for (String line : lines(replica.note(sessionsOf(id)))) {
-      if (!line.startsWith(hash)) continue;
-      Device device = tag == null ? deviceOf(replica, user) : browserDevice(replica, id);
+    List<DeviceId> ids =
+        tag == null
+            ? Devices.idsOf(replica, user)
+            : List.of(new DeviceId(user, Integer.parseInt(tag, 16)));
+    for (DeviceId id : ids) {
+      String line = lineOf(replica, id, hash);
+      if (line == null) continue;
+      Device device = tag == null ? deviceOf(replica, id) : browserDevice(replica, id);
       if (device == null) break;
-      Session session = new Session(device, withoutParent(line).substring(hash.length()));
+      if (tag == null) devices.noteUse(id);
+      Session session =
+          new Session(device, withoutParent(line).substring(hash.length()), ids.get(0));
       known.put(hash, session);
       hashesByUser.computeIfAbsent(user, same -> new HashSet<>()).add(hash);
       return session;
     }
     throw unknownToken();
+  }
+
+  private static @Nullable String lineOf(Replica replica, DeviceId device, String hash) {
+    for (String line : lines(replica.note(sessionsOf(device))))
+      if (line.startsWith(hash)) return line;
+    return null;
   }
 
   private static @Nullable Device browserDevice(Replica replica, DeviceId id) {
@@ -221,8 +236,8 @@ public final class Sessions {
   }
 
   /** A revoked owner still has the disk, so nothing would be gained by shutting them out. */
-  private static @Nullable Device deviceOf(Replica replica, UserId user) {
-    Device device = Devices.of(replica, user);
+  private static @Nullable Device deviceOf(Replica replica, DeviceId id) {
+    Device device = Devices.of(replica, id);
     if (device == null || device.equals(replica.device())) return device;
     return replica.history().isRevoked(device.id()) ? null : device;
   }
@@ -236,11 +251,10 @@ public final class Sessions {
           EndNotice.throwIfDue(replica, nodes ? replica.device().user() : null);
           if (nodes && user.equals(replica.device().user()))
             return new Proof(replica.device(), null);
-          DeviceId id = Devices.idOf(replica, user);
-          String note = id == null ? null : livePassword(replica, id);
-          if (note != null && Secrets.same(hash, withoutParent(note))) {
-            Device device = deviceOf(replica, user);
-            if (device != null) return new Proof(device, note);
+          Password live = livePassword(replica, user);
+          if (live != null && Secrets.same(hash, withoutParent(live.note()))) {
+            Device device = deviceOf(replica, live.device());
+            if (device != null) return new Proof(device, live.note());
           }
           throw MatrixError.forbidden("Wrong user or password.");
         });
@@ -252,7 +266,7 @@ public final class Sessions {
     return !owner.join().user().equals(session.user());
   }
 
-  /** Replaces the device's last one. It is drawn here, so a plain hash is enough to keep. */
+  /** Replaces the user's last one. It is drawn here, so a plain hash is enough to keep. */
   public CompletableFuture<String> drawPassword(Session session, String token) {
     String password = Passwords.draw();
     DeviceId id = session.device().id();
@@ -269,7 +283,7 @@ public final class Sessions {
             node,
             (replica, done) ->
                 replica.reviseNote(
-                    passwordOf(id),
+                    passwordOf(session.firstDevice()),
                     // Judged with the write, so that no logout can come between them.
                     last -> {
                       saved.set(mayDraw.test(replica));
@@ -289,30 +303,49 @@ public final class Sessions {
     if (client != null && !client.matches("[!-~]{1,64}")) {
       throw MatrixError.invalid("A device id is 1 to 64 visible ASCII characters.");
     }
-    Session session = new Session(device, client != null ? client : Secrets.drawText());
-    Object holder = session.keyInBrowser() ? device.id() : device.user();
+    String name = client != null ? client : Secrets.drawText();
+    Object holder = device.key().isPlaceholder() ? device.id() : device.user();
     String token = holder + "_" + Secrets.text(Secrets.draw(32));
     return revise(
             device.id(),
             (replica, lines) -> {
-              String password = Objects.toString(livePassword(replica, device.id()), "");
+              Password live = livePassword(replica, device.user());
+              String password = live == null ? "" : live.note();
               String proved = proof.passwordNote();
               // If the password has ended since it was checked, so has this session.
               if (proved != null && !proved.equals(password)) return;
               String parent = proved == null ? "" : parentOf(proved);
-              lines.add(hash(token) + session.client() + (parent.isEmpty() ? "" : " " + parent));
+              lines.add(hash(token) + name + (parent.isEmpty() ? "" : " " + parent));
               if (lines.size() > PER_DEVICE_MAX) lines.remove(oldestChildless(lines, password));
             })
-        .thenApply(saved -> new Grant(session, token));
+        .thenApply(saved -> new Grant(device.user(), name, token));
   }
 
   public CompletableFuture<@Nullable Void> close(Session session, String token) {
     if (isPassword(token)) throw MatrixError.forbidden("The password cannot be logged out.");
     String hash = hash(token);
-    return revise(
-        session.device().id(),
-        (replica, lines) ->
-            lines.removeIf(line -> line.startsWith(hash) || parentOf(line).equals(hash)));
+    DeviceId id = session.device().id();
+    CompletableFuture<@Nullable Void> closed =
+        revise(
+            id,
+            (replica, lines) ->
+                lines.removeIf(line -> line.startsWith(hash) || parentOf(line).equals(hash)));
+    boolean isHosted = isGuest(session) && !session.keyInBrowser();
+    return isHosted ? CompletableFuture.allOf(closed, noteIfSignedOut(id)) : closed;
+  }
+
+  /** Nobody inherits the keys of a hosted device whose last session has logged out. */
+  private CompletableFuture<@Nullable Void> noteIfSignedOut(DeviceId id) {
+    return Durably.write(
+        node,
+        (replica, done) ->
+            replica.reviseNote(
+                Devices.noteOf(id.user()),
+                note ->
+                    lines(replica.note(sessionsOf(id))).isEmpty()
+                        ? Devices.noteAfterSignOut(note, id)
+                        : Objects.toString(note, ""),
+                done));
   }
 
   /** Ends every session of a device. If it has none here, nothing is written. */
@@ -337,15 +370,14 @@ public final class Sessions {
   }
 
   /** Null if there is none, or if the session that drew it has ended. */
-  private static @Nullable String livePassword(Replica replica, DeviceId device) {
-    String note = replica.note(passwordOf(device));
+  private static @Nullable Password livePassword(Replica replica, UserId user) {
+    List<DeviceId> ids = Devices.idsOf(replica, user);
+    String note = ids.isEmpty() ? null : replica.note(passwordOf(ids.get(0)));
     if (note == null) return null;
     String parent = parentOf(note);
-    boolean live =
-        parent.isEmpty()
-            || lines(replica.note(sessionsOf(device))).stream()
-                .anyMatch(line -> line.startsWith(parent));
-    return live ? note : null;
+    for (DeviceId id : ids)
+      if (parent.isEmpty() || lineOf(replica, id, parent) != null) return new Password(id, note);
+    return null;
   }
 
   /** Empty if it has none. */
@@ -382,7 +414,7 @@ public final class Sessions {
     return new ArrayList<>(List.of(note.split("\n", -1)));
   }
 
-  private static String sessionsOf(DeviceId device) {
+  static String sessionsOf(DeviceId device) {
     return "sessions/" + device;
   }
 

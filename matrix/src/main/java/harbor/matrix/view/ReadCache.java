@@ -3,6 +3,7 @@ package harbor.matrix.view;
 import static java.util.Objects.requireNonNull;
 
 import harbor.matrix.session.Devices;
+import harbor.matrix.session.Reader;
 import harbor.node.Listener;
 import harbor.node.Node;
 import harbor.node.Replica;
@@ -15,6 +16,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
@@ -36,7 +38,7 @@ public final class ReadCache implements Listener {
   private static final long BYTES_KEPT = Math.max(2 << 20, Runtime.getRuntime().maxMemory() / 128);
   private static final int REFERENCE_BYTES = 16;
 
-  private record Hosted(@Nullable String note, @Nullable Device device) {}
+  private record Hosted(@Nullable String note, List<Device> keys) {}
 
   private record Stretch(boolean backwards, @Nullable OrderKey from, int limit) {}
 
@@ -45,7 +47,7 @@ public final class ReadCache implements Listener {
   private final Map<EventId, Boolean> officialByRoom = new HashMap<>();
   private final Map<EventId, Integer> invitedByRoom = new HashMap<>();
   private final Map<UserId, Set<String>> ignoreLists = new HashMap<>();
-  private final Map<UserId, Hosted> devices = new HashMap<>();
+  private final Map<DeviceId, Hosted> devices = new HashMap<>();
   final StateHistory stateHistory = new StateHistory();
   private @Nullable Names names;
   private final Map<EventId, ThreadIndex> threadsByRoom = new HashMap<>();
@@ -73,7 +75,7 @@ public final class ReadCache implements Listener {
   }
 
   /** The room must have been opened with {@link Replica#room}, so that its changes are told. */
-  public RoomView view(Replica replica, Room room, UserId reader) {
+  public RoomView view(Replica replica, Room room, Reader reader) {
     return new RoomView(replica, this, room, reader);
   }
 
@@ -159,16 +161,16 @@ public final class ReadCache implements Listener {
         .byRoot(history, room);
   }
 
-  /** As {@link Devices#of}, which takes too long to be asked at each reading. */
-  @Nullable Device deviceOf(Replica replica, UserId user) {
-    if (replica.device().user().equals(user)) return replica.device();
-    String note = replica.note(Devices.noteOf(user));
-    Hosted known = devices.get(user);
+  /** As {@link Devices#keysOf}, which takes too long to be asked at each reading. */
+  List<Device> keysOf(Replica replica, DeviceId reader) {
+    if (replica.device().id().equals(reader)) return List.of(replica.device());
+    String note = replica.note(Devices.noteOf(reader.user()));
+    Hosted known = devices.get(reader);
     if (known == null || !Objects.equals(known.note(), note)) {
-      known = new Hosted(note, Devices.of(replica, user));
-      devices.put(user, known);
+      known = new Hosted(note, Devices.keysOf(replica, reader));
+      devices.put(reader, known);
     }
-    return known.device();
+    return known.keys();
   }
 
   int invitedCount(Room room) {

@@ -2,11 +2,11 @@ package harbor.matrix.view;
 
 import static java.util.Objects.requireNonNull;
 
+import harbor.matrix.session.Reader;
 import harbor.node.Replica;
 import harbor.room.Entry;
 import harbor.room.event.EventId;
 import harbor.room.graph.OrderKey;
-import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -31,7 +31,7 @@ public final class Search {
   /** All of the room from this key on has been read. */
   private record Cursor(EventId room, OrderKey at) {}
 
-  private final UserId reader;
+  private final Reader reader;
   private final Predicate<Entry> matches;
   private final int limit;
   private final PriorityQueue<Cursor> cursors =
@@ -40,7 +40,7 @@ public final class Search {
   private int stepsLeft;
 
   public Search(
-      UserId reader, List<EventId> rooms, OrderKey before, Predicate<Entry> matches, int limit) {
+      Reader reader, List<EventId> rooms, OrderKey before, Predicate<Entry> matches, int limit) {
     this.reader = reader;
     this.matches = matches;
     this.limit = limit;

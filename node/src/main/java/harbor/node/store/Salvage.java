@@ -78,6 +78,8 @@ public final class Salvage {
 
   private final Set<DeviceId> owners = new HashSet<>();
 
+  private final Map<String, Set<String>> notes = new HashMap<>();
+
   /** The highest number of a commit so far: see {@link CommitMarkingDatabase}. */
   private @Nullable Integer newest;
 
@@ -99,9 +101,14 @@ public final class Salvage {
    * @param hasAllOwn whether those are all, so that any other event came from another node
    * @param owners the device whose enrolment is the first row, since a node stores its own before
    *     anything else. Damage may leave none, or several
+   * @param notes by name, every value that was found, old ones too
    */
   public record Finds(
-      List<Event> events, List<OwnEvent> own, boolean hasAllOwn, Set<DeviceId> owners) {}
+      List<Event> events,
+      List<OwnEvent> own,
+      boolean hasAllOwn,
+      Set<DeviceId> owners,
+      Map<String, Set<String>> notes) {}
 
   /** Either the file or its log may be gone. */
   public static Finds of(Path database) throws IOException {
@@ -117,7 +124,11 @@ public final class Salvage {
 
   private Finds finds() throws IOException {
     return new Finds(
-        new ArrayList<>(events.values()), new ArrayList<>(own.values()), hasAllOwn(), owners);
+        new ArrayList<>(events.values()),
+        new ArrayList<>(own.values()),
+        hasAllOwn(),
+        owners,
+        notes);
   }
 
   /** Their numbers have no gaps, and the page with the last one is whole and ends its table. */
@@ -292,7 +303,9 @@ public final class Salvage {
     try {
       int size = length(varint(cell));
       long number = varint(cell);
-      OwnEvent record = ownIn(rowAt(cell, size, null, 0), number);
+      ByteBuffer row = rowAt(cell, size, null, 0);
+      takeNote(row.duplicate(), number);
+      OwnEvent record = ownIn(row, number);
       if (record == null) return false;
       // A page may be an old version, and a delivery state only rises.
       own.merge(
@@ -405,6 +418,26 @@ public final class Salvage {
             || (checksum == PositionalTables.oldChecksum(eventId, transaction, delivery)
                 && !isMigrated());
     return isSound ? OwnTable.recordOf(eventId, transaction, delivery) : null;
+  }
+
+  /** Its columns are its name, value and checksum. Only a text has an odd type above 12. */
+  private void takeNote(ByteBuffer row, long number) {
+    int headerBytes = length(varint(row));
+    long nameType = varint(row);
+    if (nameType < BLOB_TYPES_FROM || nameType % 2 == 0) return;
+    long valueType = varint(row);
+    int checksumType = length(varint(row));
+    row.position(headerBytes);
+    String name = text(row, nameType);
+    String value = text(row, valueType);
+    if (integer(row, checksumType) == Checksum.ofRow(number, name, value))
+      notes.computeIfAbsent(name, none -> new HashSet<>()).add(value);
+  }
+
+  private static String text(ByteBuffer row, long type) {
+    byte[] bytes = new byte[length((type - BLOB_TYPES_FROM) / 2)];
+    row.get(bytes);
+    return new String(bytes, UTF_8);
   }
 
   /** If so, records of an older schema lie only in free pages, and say nothing of what is last. */

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,7 +78,8 @@ class SalvageTest {
       }
       store.commit();
     }
-    assertThat(Salvage.of(database)).isEqualTo(new Salvage.Finds(List.of(), own, true, Set.of()));
+    assertThat(Salvage.of(database))
+        .isEqualTo(new Salvage.Finds(List.of(), own, true, Set.of(), Map.of()));
 
     byte[] whole = Files.readAllBytes(database);
     int losses = 0;

@@ -53,8 +53,8 @@ public final class Opener {
     if (keys != null) keys.values().removeIf(key -> key.epoch() == null);
   }
 
-  /** As {@link #open(Device, Room, Placed)}, of a line and of its edit. */
-  public Entry open(@Nullable Device reader, Room room, Entry entry) {
+  /** As {@link #open(List, Room, Placed)}, of a line and of its edit. */
+  public Entry open(List<Device> reader, Room room, Entry entry) {
     if (!room.isSealed() || !entry.placed().kind().isPost()) return entry;
     Placed edit = entry.edit() == null ? null : open(reader, room, entry.edit());
     return new Entry(open(reader, room, entry.placed()), entry.verdict(), edit, entry.redaction());
@@ -64,15 +64,19 @@ public final class Opener {
    * The event as this device reads it, to be shown and never stored. What it cannot read says why
    * in place of its text. So does a post that was not sealed, in a room that is.
    */
-  public Placed open(@Nullable Device reader, Room room, Placed placed) {
+  public Placed open(Device reader, Room room, Placed placed) {
+    return open(List.of(reader), room, placed);
+  }
+
+  /** For a reader who has the keys of any number of devices. */
+  public Placed open(List<Device> reader, Room room, Placed placed) {
     if (!room.isSealed() || !placed.kind().isPost()) return placed;
     return placed.event().isStub() ? placed : placed.with(open(reader, room, placed.roomEvent()));
   }
 
-  private RoomEvent open(@Nullable Device reader, Room room, RoomEvent post) {
+  private RoomEvent open(List<Device> reader, Room room, RoomEvent post) {
     EventId share = SealedBody.shareOf(post);
     if (share == null) return illegible(post, Legibility.DAMAGED);
-    if (reader == null) return illegible(post, Legibility.NO_KEY);
     Key key = keyOf(reader, room, share);
     if (key.epoch() == null) return illegible(post, key.legibility());
     byte[] plain = key.epoch().open(post);
@@ -82,7 +86,7 @@ public final class Opener {
   }
 
   /** The key that opens this post and no other, if the device has its epoch. */
-  public byte @Nullable [] keyOf(Device reader, Room room, RoomEvent post) {
+  public byte @Nullable [] keyOf(List<Device> reader, Room room, RoomEvent post) {
     EventId share = SealedBody.shareOf(post);
     Epoch epoch = share == null ? null : keyOf(reader, room, share).epoch();
     return epoch == null ? null : epoch.keyOf(post);
@@ -97,6 +101,16 @@ public final class Opener {
         };
     String text = post.kind() == Kind.REACTION ? "🔒" : "🔒 " + words;
     return post.readAs(text.getBytes(UTF_8), why);
+  }
+
+  private Key keyOf(List<Device> reader, Room room, EventId share) {
+    Key best = new Key(null, Legibility.NO_KEY);
+    for (Device each : reader) {
+      Key key = keyOf(each, room, share);
+      if (key.epoch() != null) return key;
+      if (best.legibility() == Legibility.NO_KEY) best = key;
+    }
+    return best;
   }
 
   private Key keyOf(Device reader, Room room, EventId share) {

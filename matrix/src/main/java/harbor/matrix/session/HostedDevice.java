@@ -1,0 +1,72 @@
+package harbor.matrix.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import harbor.room.event.Device;
+import harbor.room.event.Enrolment;
+import harbor.room.event.Event;
+import harbor.room.identity.Badge;
+import harbor.room.identity.DeviceId;
+import harbor.room.identity.SigningKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of a user's note of {@link Devices}.
+ *
+ * @param fate empty, {@link #SIGNED_OUT}, or the id of its heir: the device that reads with its key
+ */
+record HostedDevice(String salt, Enrolment enrolment, String fate) {
+  static final String SIGNED_OUT = "out";
+
+  private static final byte[] PURPOSE = "harbor/1/hosted".getBytes(UTF_8);
+
+  /** Derives no key, so it is cheap enough to ask for whoever claims to be the user. */
+  static List<HostedDevice> allIn(@Nullable String note) {
+    List<HostedDevice> all = new ArrayList<>();
+    if (note == null) return all;
+    for (String line : note.split("\n", -1)) {
+      if (line.isEmpty()) continue;
+      String[] parts = line.split(" ", -1);
+      Enrolment enrolment = (Enrolment) Event.decode(Secrets.bytes(parts[1]));
+      all.add(new HostedDevice(parts[0], enrolment, parts.length > 2 ? parts[2] : ""));
+    }
+    return all;
+  }
+
+  static String noteOf(List<HostedDevice> all) {
+    return all.stream().map(HostedDevice::line).collect(Collectors.joining("\n"));
+  }
+
+  static SigningKey keyOf(Device host, Badge badge, String salt) {
+    return new SigningKey(
+        Secrets.derive(host.key().seed(), PURPOSE, Secrets.bytes(salt), badge.key().bytes()));
+  }
+
+  private String line() {
+    // Without the name, which no erasure would find here.
+    Event kept = enrolment.isErasable() ? enrolment.stub() : enrolment;
+    return (salt + " " + Secrets.text(kept.bytes()) + " " + fate).trim();
+  }
+
+  DeviceId id() {
+    return enrolment.device();
+  }
+
+  boolean isSignedOut() {
+    return fate.equals(SIGNED_OUT);
+  }
+
+  HostedDevice withFate(String next) {
+    return new HostedDevice(salt, enrolment, next);
+  }
+
+  /** Null if it was made under other keys than this host's. */
+  @Nullable Device at(Device host) {
+    SigningKey key = keyOf(host, enrolment.badge(), salt);
+    boolean fits = key.verifyingKey().equals(enrolment.deviceKey());
+    return fits ? new Device(host.venue(), enrolment, key) : null;
+  }
+}

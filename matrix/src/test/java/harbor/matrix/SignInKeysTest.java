@@ -1,0 +1,154 @@
+package harbor.matrix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import harbor.matrix.session.Secrets;
+import harbor.room.event.Device;
+import harbor.room.identity.SigningKey;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A host opens sealed talk for a sign-in, and not for all who have its user's badge. */
+class SignInKeysTest {
+  private static final String NO_KEY = "🔒 This message was not encrypted for this device.";
+
+  private final Phone gateway = Phone.gateway(90);
+  private final Browser badge = new Browser(17, "Ana");
+  private final Client ana = badge.signIn(gateway);
+  private final Client ben = new Browser(18, "Ben").signIn(gateway);
+  private final String room =
+      ben.post("/createRoom", "{'invite': ['@u17:harbor']}").path("room_id").asText();
+
+  @BeforeEach
+  void talk() {
+    ana.post("/join/" + room, "");
+    ben.say(room, "walrus");
+  }
+
+  @AfterEach
+  void stop() {
+    gateway.close();
+  }
+
+  private int deviceCount() {
+    return ben.post(Client.HARBOR + "/rooms/" + room + "/audience", "{}").path("enrolments").size();
+  }
+
+  @Test
+  void aCopiedBadgeIsANewDeviceThatReadsNothingEarlier() {
+    Client copy = badge.signIn(gateway);
+    ben.say(room, "later");
+
+    assertThat(copy.texts(room)).containsExactly(NO_KEY, "later");
+    assertThat(copy.get("/sync").toString()).doesNotContain("walrus");
+    assertThat(ana.texts(room)).containsExactly("walrus", "later");
+    assertThat(deviceCount()).isEqualTo(3);
+  }
+
+  @Test
+  void nobodyInheritsFromADeviceThatHasSignedOut() {
+    ana.post("/logout", "");
+    gateway.restart();
+
+    assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY);
+  }
+
+  @Test
+  void whoeverComesBackAfterAStartWithOnlyHerBadgeReadsOnAndNoLaterCopyDoes() {
+    for (int start = 0; start < 2; start++) {
+      gateway.restart();
+      // The answer to this sign-in is lost.
+      badge.signIn(gateway);
+
+      assertThat(badge.signIn(gateway).texts(room)).containsExactly("walrus");
+      assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a host that has started cannot tell whether a guest still has her token")
+  void aCopyThatComesFirstAfterAStartReadsNothingEarlier() {
+    gateway.restart();
+
+    assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY);
+  }
+
+  @Test
+  void aNewPasswordReplacesThatOfAnEarlierSignInAndOpensItsOwnDevice() {
+    String old = ana.post(Client.HARBOR + "/password", "").path("password").asText();
+    String drawn =
+        badge.signIn(gateway).post(Client.HARBOR + "/password", "").path("password").asText();
+
+    assertThat(logIn(old).error()).isEqualTo("403 M_FORBIDDEN");
+    assertThat(clientOf(logIn(drawn).ok()).texts(room)).containsExactly(NO_KEY);
+  }
+
+  @Test
+  void aTransactionIdHoldsAcrossSignIns() {
+    for (int tries = 0; tries < 2; tries++) {
+      String answer = badge.answer(badge.askForChallenge(gateway).ok());
+      clientOf(Browser.present(gateway, "{'device_id': 'APP', " + answer.substring(1)).ok())
+          .put("/rooms/" + room + "/send/m.room.message/same", Client.text("once"));
+    }
+
+    assertThat(ben.texts(room)).containsExactly("walrus", "once");
+  }
+
+  @Test
+  void aBotWithNoPrivateTalkCanSignInWithoutEnd() {
+    Browser bot = new Browser(19, "Bot");
+    for (int i = 0; i < 200; i++) bot.signIn(gateway);
+
+    assertThat(bot.signIn(gateway).createRoom()).isNotEmpty();
+  }
+
+  @Test
+  void aBrowsersTokenFindsNoSealedTextBySearch() {
+    String search = "{'search_categories': {'room_events': {'search_term': 'walrus'}}}";
+
+    assertThat(ana.post("/search", search).findValues("result")).hasSize(1);
+    assertThat(browser().post("/search", search).findValues("result")).isEmpty();
+  }
+
+  @Test
+  void aBrowsersTokenFindsNoSealedTextByAPushRule() {
+    Client browser = browser();
+    browser.put(
+        "/pushrules/global/content/guess",
+        "{'pattern': 'walrus', 'actions': ['notify', {'set_tweak': 'highlight'}]}");
+
+    assertThat(highlights(ana)).containsExactly("1");
+    assertThat(highlights(browser)).containsExactly("0");
+  }
+
+  private static List<String> highlights(Client client) {
+    return client.get("/sync").findValuesAsText("highlight_count");
+  }
+
+  private Client.Reply logIn(String password) {
+    String body = "{'type': 'm.login.password', 'user': 'u17', 'password': '" + password + "'}";
+    return gateway.client(null).call("POST", "/login", body);
+  }
+
+  private Client clientOf(JsonNode grant) {
+    return gateway.client(grant.path("access_token").asText());
+  }
+
+  private Client browser() {
+    Device device = Device.enrol(badge.badge(), new SigningKey(new byte[32]));
+    String enrolment = "{'enrolment': '" + Secrets.text(device.enrolment().bytes()) + "'";
+    Client anyone = gateway.client(null);
+    String challenge =
+        anyone
+            .post(Client.HARBOR + "/device/challenge", enrolment + "}")
+            .path("challenge")
+            .asText();
+    byte[] proof = device.key().sign(device.venue().statement("login", Secrets.bytes(challenge)));
+    String answer = ", 'challenge': '%s', 'proof': '%s'}".formatted(challenge, Secrets.text(proof));
+    return clientOf(anyone.post(Client.HARBOR + "/device/login", enrolment + answer));
+  }
+}
