@@ -53,6 +53,11 @@ public final class Opener {
     if (keys != null) keys.values().removeIf(key -> key.epoch() == null);
   }
 
+  /** As {@link #open(Device, Room, Placed)}, of a line and of its edit. */
+  public Entry open(Device reader, Room room, Entry entry) {
+    return open(List.of(reader), room, entry);
+  }
+
   /** As {@link #open(List, Room, Placed)}, of a line and of its edit. */
   public Entry open(List<Device> reader, Room room, Entry entry) {
     if (!room.isSealed() || !entry.placed().kind().isPost()) return entry;
