@@ -178,8 +178,7 @@ public final class Assembly implements AutoCloseable {
 
   /** No client is served until it has caught up with them. To be said before {@link #serve}. */
   public void expectSiblings(int count) {
-    // A store that a standby takes over is as current as it was a moment ago.
-    if (!storeLease.isUnbroken()) replica.siblings().expect(count);
+    replica.siblings().expect(count);
   }
 
   /**

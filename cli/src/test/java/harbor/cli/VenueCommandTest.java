@@ -35,13 +35,13 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +49,7 @@ import org.junit.jupiter.api.io.TempDir;
 class VenueCommandTest {
   @TempDir Path folder;
   @TempDir Path data;
+  private @Nullable Device office;
 
   @BeforeEach
   void init() {
@@ -123,7 +124,7 @@ class VenueCommandTest {
   @Test
   void aRevocationGoesOnlyByANodeThatIsUpToDate() throws Exception {
     Device ana = enrol("Ana");
-    fillData(ana, List.of(ana.enrolment()));
+    fillData(List.of(ana.enrolment()));
     LagFile lag = new LagFile(data);
     String history = "--history=" + data;
 
@@ -131,8 +132,7 @@ class VenueCommandTest {
     assertThat(venue(1, "revoke", "u1", history)).contains("is still catching up");
     lag.say(LagFile.Lag.ALONE);
     assertThat(venue(1, "revoke", "u1", history)).contains("no other node");
-    lag.say(LagFile.Lag.LEVEL);
-    Files.setLastModifiedTime(data.resolve("behind"), FileTime.fromMillis(0));
+    lag.say(LagFile.Lag.LEVEL, 0);
     assertThat(venue(1, "revoke", "u1", history))
         .as("after a power cut")
         .contains("is not running");
@@ -144,11 +144,36 @@ class VenueCommandTest {
   }
 
   @Test
+  void norByAPhone() throws Exception {
+    Device ana = enrol("Ana");
+    fillData(enrol("Olga", "--role=organiser"), List.of(ana.enrolment()));
+    new LagFile(data).say(LagFile.Lag.LEVEL);
+    hearAnotherNode();
+
+    assertThat(venue(1, "revoke", "u1", "--history=" + data)).contains("is a phone");
+    assertThat(venue(0, "list")).doesNotContain("revoked");
+  }
+
+  @Test
+  void norByAFreshCopyOfALevelServersFolder(@TempDir Path stick) throws Exception {
+    fillData(List.of(enrol("Ana").enrolment()));
+    new LagFile(data).say(LagFile.Lag.LEVEL);
+    hearAnotherNode();
+    Path copy = stick.resolve("data");
+    try (Stream<Path> files = Files.walk(data)) {
+      for (Path each : files.toList()) Files.copy(each, copy.resolve(data.relativize(each)));
+    }
+
+    assertThat(venue(1, "revoke", "u1", "--history=" + copy)).contains("a copy of its folder");
+    venue(0, "revoke", "u1", "--history=" + data);
+  }
+
+  @Test
   void norByOneThatHasAGapInWhatTheBadgeWrote() throws Exception {
     Device ana = enrol("Ana");
     EventId hall = EventId.parse(venue(0, "room", "Hall"));
     Event join = nodeWith(ana).compose(ana, hall, new Action.Join(), 0);
-    fillData(ana, List.of(ana.enrolment(), join));
+    fillData(List.of(ana.enrolment(), join));
     new LagFile(data).say(LagFile.Lag.LEVEL);
     hearAnotherNode();
 
@@ -163,7 +188,7 @@ class VenueCommandTest {
     List<Event> held = new ArrayList<>(Bundle.read(folder.resolve("venue.events")).events());
     held.add(ana.enrolment());
     act(east, ana, hall, new Action.Join(), held);
-    fillData(ana, held);
+    fillData(held);
     new LagFile(data).say(LagFile.Lag.LEVEL);
     act(east, ana, hall, new Action.Post("While the desk was off the Wi-Fi", null), held);
     StringWriter said =
@@ -173,7 +198,7 @@ class VenueCommandTest {
           public void flush() {
             if (!toString().strip().endsWith("half a minute or more.")) return;
             try {
-              fillData(ana, held);
+              fillData(held);
               hearAnotherNode();
             } catch (IOException e) {
               throw new UncheckedIOException(e);
@@ -230,7 +255,7 @@ class VenueCommandTest {
     Event question = act(east, ben, hall, new Action.Post("Anyone?", null), held);
     Event kept = act(east, ana, hall, new Action.Post("Here", question.id()), held);
     act(east, ana, EventId.VENUE, new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL), held);
-    fillData(ana, held);
+    fillData(held);
     new LagFile(data).say(LagFile.Lag.LEVEL);
     hearAnotherNode();
     Event later = east.compose(ana, hall, new Action.Post("Still here", null), 0);
@@ -253,6 +278,11 @@ class VenueCommandTest {
     node.add(event);
     log.add(event);
     return event;
+  }
+
+  private void fillData(List<Event> events) throws IOException {
+    if (office == null) office = enrol("Office", "--role=gateway");
+    fillData(office, events);
   }
 
   private void fillData(Device device, List<Event> events) throws IOException {

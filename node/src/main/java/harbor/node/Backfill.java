@@ -3,7 +3,6 @@ package harbor.node;
 import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.History;
-import harbor.room.Refused;
 import harbor.room.Room;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
@@ -58,7 +57,7 @@ public final class Backfill implements Paging, BackgroundWriter {
   private final StoredHistory storage;
   private final Clock clock;
   private final WindowNotes notes;
-  private final BlindCuts blindCuts;
+  final BlindCuts blindCuts;
 
   /** What sync has reported since the last commit. */
   private final List<Runnable> reports = new ArrayList<>();
@@ -95,14 +94,10 @@ public final class Backfill implements Paging, BackgroundWriter {
     if (next != null) want(next);
   }
 
-  /** Refuses the request if it would withdraw talk unseen, and asks for that talk. */
-  void check(Request request) throws Refused {
-    blindCuts.check(request, storage.history());
-  }
-
   /** A join may be held for a while, and its room need not wait for that. */
   void anticipate(Request request) {
     if (storage.isHost) return;
+    if (request.action() instanceof Action.Leave) blindCuts.forget(request.room());
     if (request.action() instanceof Action.Join)
       want(PageQuery.newest(request.room(), PageQuery.OPENING_MESSAGES));
   }
@@ -131,9 +126,7 @@ public final class Backfill implements Paging, BackgroundWriter {
   private boolean isOfUse(PageQuery query) {
     if (query instanceof PageQuery.Newest) return !hasGap(query.room());
 
-    return query instanceof PageQuery.LastOf
-        ? hasGap(query.room())
-        : query.equals(next(query.room(), SCROLL_MESSAGES));
+    return query instanceof PageQuery.LastOf || query.equals(next(query.room(), SCROLL_MESSAGES));
   }
 
   @Override
@@ -225,6 +218,7 @@ public final class Backfill implements Paging, BackgroundWriter {
 
   @Override
   public void whole(EventId room, boolean byKeeper) {
+    if (byKeeper) blindCuts.proved(room);
     if (!hasGap(room) && reports.isEmpty()) return;
     reports.add(
         () -> {
@@ -242,7 +236,7 @@ public final class Backfill implements Paging, BackgroundWriter {
   private void take(PageQuery query, PageEnd end, boolean byKeeper) {
     EventId room = query.room();
     if (query instanceof PageQuery.LastOf) {
-      blindCuts.fetched(query);
+      if (byKeeper) blindCuts.fetched(query);
       return;
     }
     OrderKey start = startOf(room);
@@ -315,7 +309,7 @@ public final class Backfill implements Paging, BackgroundWriter {
   private void noteClosed(EventId room) {
     fillings.remove(room);
     progress.remove(room);
-    blindCuts.forget(room);
+    blindCuts.proved(room);
     storage.group().gaps.add(room);
   }
 

@@ -1,83 +1,141 @@
 package harbor.node;
 
+import static harbor.node.CatchUpState.FRUITFUL_REFUSAL_MILLIS_MAX;
+
 import harbor.node.time.Clock;
-import harbor.room.Action;
-import harbor.room.History;
-import harbor.room.Refused;
 import harbor.room.event.EventId;
-import harbor.room.event.JoinRule;
+import harbor.room.event.RoomEvent;
 import harbor.room.graph.OrderKey;
 import harbor.room.identity.UserId;
 import harbor.room.window.PageQuery;
+import harbor.sync.time.Timers;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A cut withdraws whatever its signer lacks. So in a room with a gap none is signed until its
- * subject's last events have been fetched, and no closing until all the joins are here.
+ * What the {@link CutGuard} knows of the rooms of a phone that does not hold them all. A server may
+ * be many hops away, so the proof is a keeper's: of the whole room, and of the subject's last
+ * events in it.
  */
 final class BlindCuts {
-  /** If nobody answers for so long, talk in the window is taken for its author's last. */
+  /** In a room that has been fetched, and is kept up with, a keeper gets so long to answer. */
+  private static final long GLANCE_MILLIS = 4_000;
+
+  /** If nobody answers for so long, the talk that is shown is taken for its author's last. */
   private static final long PATIENCE_MILLIS = 30_000;
+
+  private static final long WORD_MILLIS = 60_000;
+  private static final long FORGOTTEN_MILLIS = 300_000;
+
+  /**
+   * @param isOwn this store has had the room since this device created it
+   * @param mayLearnMore it has neighbours, and no server has answered for the scope
+   * @param isFetching a catch-up is coming in
+   */
+  record Outlook(boolean isOwn, boolean mayLearnMore, boolean isFetching) {}
+
+  /** The search for one subject's last events. */
+  private static final class Search {
+    final long since;
+    long wantedAt;
+    long answeredAt = Timers.LONG_AGO;
+
+    Search(long since) {
+      this.since = since;
+    }
+  }
 
   private final Clock clock;
   private final Consumer<PageQuery> want;
-  private final Map<PageQuery, Long> askedAt = new HashMap<>();
-  private final Set<PageQuery> fetched = new HashSet<>();
+  private final Map<PageQuery, Search> searches = new HashMap<>();
+  private final Set<EventId> proved = new HashSet<>();
 
   BlindCuts(Clock clock, Consumer<PageQuery> want) {
     this.clock = clock;
     this.want = want;
   }
 
-  void check(Request request, History history) throws Refused {
-    boolean isBlind = false;
-    for (Map.Entry<EventId, OrderKey> window : history.windows().entrySet()) {
-      EventId room = window.getKey();
-      if (!request.room().equals(room) && !request.room().equals(EventId.VENUE)) continue;
+  /** Whether a cut could withdraw what this phone has yet to fetch. It asks for that. */
+  boolean isBlind(CutScope scope, StoredHistory storage, Outlook outlook) {
+    EventId room = scope.room();
+    OrderKey start = storage.history().windows().get(room);
+    boolean isFetched = start == null && (outlook.isOwn() || proved.contains(room));
+    long now = clock.steadyMillis();
+    searches.values().removeIf(each -> now - each.wantedAt > FORGOTTEN_MILLIS);
+    // Any page from a keeper counts the room, and so shows whether the proof has gone stale.
+    boolean isBlind = scope.spansRoom() && !isFetched;
+    for (UserId subject : scope.spansRoom() ? Set.of(room.author()) : scope.subjects()) {
+      PageQuery.LastOf query = new PageQuery.LastOf(room, subject);
+      if (isFetched && !outlook.mayLearnMore()) continue;
+      Search search = searches.computeIfAbsent(query, same -> new Search(now));
+      search.wantedAt = now;
+      boolean isAnswered = now - search.answeredAt < WORD_MILLIS;
+      if (!isAnswered) want.accept(query);
+      boolean isEnough = scope.spansRoom() ? !outlook.isFetching() : isFetched || start != null;
+      if (isAnswered && isEnough && !isAnyWaiting(query, storage)) continue;
       isBlind |=
-          request.action() instanceof Action.SetJoinRule set && set.rule() == JoinRule.INVITE;
-      for (UserId subject : subjectsOf(request, history))
-        isBlind |=
-            !knowsLastOf(new PageQuery.LastOf(room, subject), window.getValue(), request, history);
+          now - search.since < patienceMillis(isFetched, start, outlook)
+              || !(isFetched || showsTalk(query, start, storage));
     }
-    if (isBlind)
-      throw new Refused(
-          Refused.Reason.CATCHING_UP, "this device is still fetching the room's earlier messages");
+    return isBlind;
   }
 
-  private boolean knowsLastOf(
-      PageQuery.LastOf query, OrderKey start, Request request, History history) {
-    if (fetched.contains(query)) return true;
-    want.accept(query);
-    long since = askedAt.computeIfAbsent(query, same -> clock.steadyMillis());
-    if (clock.steadyMillis() - since < PATIENCE_MILLIS) return false;
-    // A ban from the venue keeps no talk, and a flood must not hold it up for good.
-    if (request.room().equals(EventId.VENUE) && request.action() instanceof Action.Ban) return true;
-    return history.lastOfSender(query.room(), query.user(), 1).stream()
-        .anyMatch(last -> last.event().isTalk() && last.key().compareTo(start) >= 0);
+  private static long patienceMillis(boolean isFetched, @Nullable OrderKey start, Outlook outlook) {
+    if (isFetched) return outlook.isFetching() ? PATIENCE_MILLIS : GLANCE_MILLIS;
+    // With no window, what has come so far need not be the newest.
+    return start == null && outlook.isFetching() ? FRUITFUL_REFUSAL_MILLIS_MAX : PATIENCE_MILLIS;
   }
 
-  private static Set<UserId> subjectsOf(Request request, History history) {
-    Action action = request.action();
-    if (action instanceof Action.Ban ban) return Set.of(ban.user());
-    if (action instanceof Action.Kick kick) return Set.of(kick.user());
-    if (action instanceof Action.Retire retire) return Set.of(retire.user());
-    if (action instanceof Action.SetPower set)
-      return history.demotedBy(request.room(), set.levels());
-    return Set.of();
+  private static boolean showsTalk(
+      PageQuery.LastOf query, @Nullable OrderKey start, StoredHistory storage) {
+    return storage.history().lastOfSender(query.room(), query.user(), 1).stream()
+        .anyMatch(
+            last -> last.event().isTalk() && (start == null || last.key().compareTo(start) >= 0));
   }
 
+  /** A cut can name only what is placed. */
+  private static boolean isAnyWaiting(PageQuery.LastOf query, StoredHistory storage) {
+    AtomicBoolean found = new AtomicBoolean();
+    storage
+        .store
+        .events()
+        .forEachWaiting(
+            event -> {
+              if (event instanceof RoomEvent signed
+                  && signed.roomHint() == query.room().hint()
+                  && signed.sender().equals(query.user())) found.set(true);
+            });
+    return found.get();
+  }
+
+  /** A keeper has answered, and all that it named is stored. */
   void fetched(PageQuery query) {
-    fetched.add(query);
+    Search search = searches.get(query);
+    if (search != null) search.answeredAt = clock.steadyMillis();
   }
 
-  /** When the room's gap has closed or grown. */
+  /** This phone has all of the room that a keeper has. */
+  void proved(EventId room) {
+    proved.add(room);
+  }
+
+  /** An act has been signed on these answers, and the next needs its own. */
+  void spend(CutScope scope) {
+    searches.keySet().removeIf(query -> query.room().equals(scope.room()) && isOf(query, scope));
+  }
+
+  private static boolean isOf(PageQuery query, CutScope scope) {
+    return scope.spansRoom() || scope.subjects().contains(((PageQuery.LastOf) query).user());
+  }
+
+  /** When the room is left, or its gap has grown. */
   void forget(EventId room) {
-    fetched.removeIf(query -> query.room().equals(room));
-    askedAt.keySet().removeIf(query -> query.room().equals(room));
+    proved.remove(room);
+    searches.keySet().removeIf(query -> query.room().equals(room));
   }
 }

@@ -95,12 +95,14 @@ final class CatchUpState {
   private long strayAt;
   private long progressAt;
   private long earlierEventAt;
+  private long backlogSince;
   private boolean backlog;
   private boolean caughtUpOnce;
   private boolean levelOnce;
   private boolean hadRecalled;
   private boolean hadCompany;
   private boolean tookOver;
+  private boolean gaveUpOnHome;
   private boolean doubtsStore = true;
 
   /** Known, that is: a backup that lacks none of the device's own events leaves no trace. */
@@ -154,6 +156,7 @@ final class CatchUpState {
   }
 
   void note(Group group) {
+    if (!backlog) backlogSince = clock.steadyMillis();
     backlog = group.backlog;
     if (startedOld && storeAge == StoreAge.OLD && !hadCompany) {
       // What an old store lacks cannot begin to come back before then.
@@ -220,6 +223,8 @@ final class CatchUpState {
 
   /** A phone may never be online again, so one that has lost nothing waits only for so long. */
   private void reviewHomeCount(Group group) {
+    gaveUpOnHome =
+        hasWaitedForHomeLongEnough() || (gaveUpOnHome && !progress.homeLag().hearsHome());
     if (hasWaitedForHomeLongEnough() && !recovery.isUnderway() && storeAge != StoreAge.OLD)
       progress.homeLag().clear();
     homeCount.review(time);
@@ -231,6 +236,11 @@ final class CatchUpState {
 
   private boolean hasWaitedForHomeLongEnough() {
     return !isServer && homeWait.millis() >= CUT_WAIT_ALONE_MILLIS_MAX;
+  }
+
+  /** Whether this is a phone whose catch-up broke off long ago, and has been offline since. */
+  boolean hasGivenUpOnHome() {
+    return gaveUpOnHome;
   }
 
   /** The home server tells no lies, so a cut waits for all that it is known to hold. */
@@ -441,6 +451,26 @@ final class CatchUpState {
 
   boolean hasBacklog() {
     return backlog;
+  }
+
+  long backlogMillis() {
+    return clock.steadyMillis() - backlogSince;
+  }
+
+  /** When a catch-up last brought anything. */
+  long progressAt() {
+    return progressAt;
+  }
+
+  /** Those that say they are servers, and have lately shown events that may still be missing. */
+  Set<DeviceId> serversAhead() {
+    Set<DeviceId> ahead = progress.homeLag().leads.recent();
+    return ahead.isEmpty() || progress.isBehind() || progress.knowsOfGaps() ? ahead : Set.of();
+  }
+
+  /** Whether other servers may hold what this one has yet to take. */
+  boolean isGathering(DiskProbe disk) {
+    return !disk.canStore() || !isWhole() || !serversAhead().isEmpty();
   }
 
   StoreAge storeAge() {

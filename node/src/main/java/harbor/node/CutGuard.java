@@ -7,28 +7,91 @@ import harbor.node.time.Stopwatch;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.event.EventId;
-import harbor.room.event.JoinRule;
 import harbor.sync.Progress;
+import harbor.sync.Sync;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Makes a ban, a kick or a demotion wait while its cut could withdraw talk that the node lacks. */
+/**
+ * The one guard of every act with a cut. A cut withdraws whatever its signer lacks, so none is
+ * signed until the servers in reach have named their last events in its scope, and those are placed
+ * here. See docs/cuts.md.
+ */
 final class CutGuard {
-  private final CatchUpState state;
-  private final Progress progress;
-  private final Recovery recovery;
-  private final Stopwatch cutsWait;
+  /** What has come and is not placed yet takes less than this, unless it is a flood. */
+  private static final long BACKLOG_WAIT_MILLIS = 3_000;
 
-  CutGuard(CatchUpState state, Progress progress, Clock clock, Recovery recovery) {
+  /** Why an act may not be signed now. */
+  enum Doubt {
+    CATCHING_UP,
+    /** The act spans rooms that this phone does not fetch, so waiting would not help. */
+    OTHER_ROOMS
+  }
+
+  private final StoredHistory storage;
+  private final CatchUpState state;
+  private final Sync sync;
+  private final Progress progress;
+  private final Clock clock;
+  private final Recovery recovery;
+  private final TipPoll poll;
+  private final WholeVenueNote wholeVenue;
+  private final Stopwatch cutsWait;
+  private final Map<CutScope, CutProof> proofs = new HashMap<>();
+
+  CutGuard(
+      StoredHistory storage,
+      CatchUpState state,
+      Sync sync,
+      Clock clock,
+      Recovery recovery,
+      TipPoll poll) {
+    this.storage = storage;
     this.state = state;
-    this.progress = progress;
+    this.sync = sync;
+    this.progress = sync.progress();
+    this.clock = clock;
     this.recovery = recovery;
+    this.poll = poll;
+    this.wholeVenue = new WholeVenueNote(storage, progress);
     this.cutsWait = new Stopwatch(clock);
   }
 
-  boolean holdsUp(Request request, History history) {
-    // A ban from the whole venue keeps no talk, and a flood must not hold it up.
-    boolean waitsForBacklog = state.hasBacklog() && !request.room().equals(EventId.VENUE);
-    return mayCut(request, history)
-        && (waitsForBacklog || state.awaitsHome() || mayWithdrawWhatItShowed());
+  /**
+   * Seeks the proof for a request that was made at that time. Returns whether it is worth waiting a
+   * moment for.
+   */
+  boolean awaitsProof(Request request, long sinceMillis) {
+    CutScope scope = scopeOf(request);
+    if (scope == null && !mayUndoWhatWasLost(request)) return false;
+    boolean awaitsHome = progress.homeLag().hearsHome() && state.awaitsHome();
+    if (scope == null || !scope.isOpenTo(request.author().user(), history())) return awaitsHome;
+    CutProof proof = proofOf(scope);
+    proof.seek(sinceMillis);
+    return lacksRoom(scope, proof.best()) || !proof.isFresh() || awaitsHome || awaitsBacklog(scope);
+  }
+
+  /** Null if the request may be signed now. Its proof is then spent. */
+  @Nullable Doubt doubtAbout(Request request) {
+    CutScope scope = scopeOf(request);
+    if (scope == null && !mayUndoWhatWasLost(request)) return null;
+    if (awaitsBacklog(scope) || state.awaitsHome() || mayWithdrawWhatItShowed())
+      return Doubt.CATCHING_UP;
+    // The rules refuse whoever it is not open to.
+    if (scope == null || !scope.isOpenTo(request.author().user(), history())) return null;
+
+    CutProof proof = proofOf(scope);
+    TipPoll.Round round = proof.best();
+    boolean hasEveryRoom = wholeVenue.holdsEveryRoom() && history().windows().isEmpty();
+    if (scope.spansVenue() && !hasEveryRoom && (round == null || !round.isVouchedFor()))
+      return state.isCatchingUp() || proof.isAsking() ? Doubt.CATCHING_UP : Doubt.OTHER_ROOMS;
+    if (lacksRoom(scope, round)
+        || (round == null && !proof.hasWaitedLongEnough(storage.isHost, state.progressAt())))
+      return Doubt.CATCHING_UP;
+    proofs.remove(scope);
+    storage.backfill.blindCuts.spend(scope);
+    return null;
   }
 
   void timeTheWait() {
@@ -37,28 +100,58 @@ final class CutGuard {
 
   void overslept() {
     cutsWait.skip();
+    proofs.clear();
   }
 
-  /** Whether it would be refused for a comparison with the home server that may be about to end. */
-  boolean awaitsAnswerOfHome(Request request, History history) {
-    return progress.homeLag().hearsHome() && state.awaitsHome() && mayCut(request, history);
+  void write() {
+    wholeVenue.write();
+  }
+
+  /** Nobody can have anything of a room that is being created. */
+  private @Nullable CutScope scopeOf(Request request) {
+    CutScope scope = CutScope.of(request, history());
+    if (scope == null) return null;
+    EventId room = request.room();
+    return storage.group().placed.stream().anyMatch(each -> each.id().equals(room)) ? null : scope;
+  }
+
+  private CutProof proofOf(CutScope scope) {
+    proofs.values().removeIf(CutProof::isAbandoned);
+    return proofs.computeIfAbsent(scope, same -> new CutProof(scope, poll, clock));
+  }
+
+  private boolean lacksRoom(CutScope scope, TipPoll.@Nullable Round round) {
+    if (scope.spansVenue()) return false;
+    if (!storage.backfill.hasGap(scope.room()) && wholeVenue.holdsEveryRoom()) return false;
+    // It has waited its quarter of an hour already, and there is nobody to ask.
+    if (state.hasGivenUpOnHome() && !sync.hasNeighbours() && !scope.spansRoom()) return false;
+    boolean mayLearnMore = sync.hasNeighbours() && (round == null || !round.isVouchedFor());
+    boolean isOwn =
+        !state.hasLostDisk()
+            && state.storeAge() != StoreAge.OLD
+            && storage.own(scope.room()) != null;
+    return storage.backfill.blindCuts.isBlind(
+        scope, storage, new BlindCuts.Outlook(isOwn, mayLearnMore, progress.isFetching()));
+  }
+
+  /** A flood must not hold up its author's ban from the venue, which keeps only acts. */
+  private boolean awaitsBacklog(@Nullable CutScope scope) {
+    if (!state.hasBacklog()) return false;
+    return scope == null
+        || scope.extent() != CutScope.Extent.ACTS
+        || state.backlogMillis() < BACKLOG_WAIT_MILLIS;
   }
 
   /** A promotion withdraws nothing, unless it is built on levels that a lost disk has set back. */
-  private boolean mayCut(Request request, History history) {
+  private boolean mayUndoWhatWasLost(Request request) {
     Action action = request.action();
-    if (action instanceof Action.SetPower set)
-      return state.hasLostDisk() || history.wouldDemote(request.room(), set.levels());
-    if (action instanceof Action.SetJoinRule set)
-      return state.hasLostDisk() || set.rule() == JoinRule.INVITE;
-    return action instanceof Action.Ban
-        || action instanceof Action.Kick
-        || action instanceof Action.Retire;
+    return state.hasLostDisk()
+        && (action instanceof Action.SetPower || action instanceof Action.SetJoinRule);
   }
 
   /**
-   * A cut withdraws whatever the node lacks. After a known loss, any neighbour's word that it lacks
-   * something makes it wait. If the store only may be an old copy, a liar must not hold up a
+   * What a disk has lost may be with phones alone. After a known loss, any neighbour's word that it
+   * lacks something makes it wait. If the store only may be an old copy, a liar must not hold up a
    * moderator: it waits only while events from before its start keep coming.
    */
   private boolean mayWithdrawWhatItShowed() {
@@ -70,5 +163,9 @@ final class CutGuard {
       case NEW -> state.getsEarlierEvents();
       case OLD -> state.getsEarlierEvents() || state.awaitsCompany();
     };
+  }
+
+  private History history() {
+    return storage.history();
   }
 }

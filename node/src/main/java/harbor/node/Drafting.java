@@ -38,8 +38,7 @@ record Drafting(
   public Runnable apply(Group group) throws Refused {
     // The browser uploads its past before it asks for a draft, so there is none to wait for.
     readiness.born(request.author().id());
-    archive.backfill.check(request);
-    readiness.check(request, archive.history());
+    readiness.check(request);
     archive.timeCreditor.prepareForGuest(request.author().id(), request.room());
     try {
       long time =

@@ -65,6 +65,7 @@ public final class Replica {
   private final Readiness readiness;
   private final ContactTracker contactTracker;
   private final Siblings siblings;
+  private final Standing standing;
   private final ClockInquiry inquiry;
   private final Deliveries deliveries;
   private final HeldAtHome heldAtHome;
@@ -105,11 +106,16 @@ public final class Replica {
     cargoNote = new CargoNote(store, sync);
     carrying = storage.isHost ? null : new Carrying(storage, device.user(), sync, clock);
     inquiry = new ClockInquiry(storage, device, clock, recovery.isRestored(), sync);
-    readiness =
-        new Readiness(sync, device, clock, recovery, marks, storage.time, inquiry, homeCount);
-    requests = new RequestQueue(readiness, clock);
+    CatchUpState state =
+        new CatchUpState(sync, device, clock, recovery, marks, storage.time, homeCount);
     siblings =
-        new Siblings(new SiblingsHost(storage, sync, readiness, chores::add), clock::steadyMillis);
+        new Siblings(
+            new SiblingsHost(storage, sync, state, disk, chores::add), clock::steadyMillis);
+    HomeStanding home =
+        new HomeStanding(sync.sideChannel(), sync.progress().homeLag(), storage.isHome);
+    standing = new Standing(state, siblings, home, disk);
+    readiness = guards(random);
+    requests = new RequestQueue(readiness, clock);
     deliveries = new Deliveries(storage, isHome(device), marks);
     heldAtHome = new HeldAtHome(storage, device.enrolment().badge().role(), sync, clock);
     rulesVersion = new RulesVersion(storage, device, readiness, clock);
@@ -118,6 +124,19 @@ public final class Replica {
     addDuties();
     duties.addAll(List.of(eraser, missingTexts, storeWiper, departures));
     for (OwnEvent own : deliveries.load()) track(own);
+  }
+
+  private Readiness guards(Random random) {
+    CatchUpState state = standing.state();
+    SideChannel side = sync.sideChannel();
+    TipPoll poll =
+        new TipPoll(storage, new TipChannel(storage, device, side), standing, side.timers, random);
+    return new Readiness(
+        standing,
+        new ForkGuard(state, sync, device.id(), clock, recovery, storage.time, inquiry),
+        new CutGuard(storage, state, sync, clock, recovery, poll),
+        inquiry,
+        clock);
   }
 
   /** Each sees what those before it have signed. */
@@ -160,6 +179,11 @@ public final class Replica {
     return !hasOverslept()
         && contactTracker.isEstablished()
         && !sync.progress().homeLag().isComparing();
+  }
+
+  /** Whether it or its home server knows of a gap, or is in no state to learn of one. */
+  public boolean mayLackEvents() {
+    return history().end() == null && standing.mayLackEvents();
   }
 
   /** When it last heard another node, by {@link Clock#steadyMillis}. */
@@ -227,6 +251,7 @@ public final class Replica {
 
   public void peerCame(Link link, long peer) {
     sync().peerCame(link, peer);
+    standing.home().streamOpened();
   }
 
   public void sightedOtherPartition(Link link) {
@@ -339,22 +364,30 @@ public final class Replica {
   /** Does what is due. Returns the {@link Clock#steadyMillis} by which it must be called again. */
   public long advance() {
     sync();
-    if (hasOverslept()) {
-      readiness.overslept();
-      contactTracker.lose();
-      siblings.rejoin();
-    }
+    long wokeAt = clock.steadyMillis();
+    if (hasOverslept()) noteFreeze();
     disk.runIfDue();
     if (canStore()) storeWiper.runIfDue();
     long beganAt = clock.steadyMillis();
     Group committed = commit(takeWrites());
     // A failure of the store from here on stops the node: what is durable must not be refused.
     if (committed != null) announce(committed, clock.steadyMillis() - beganAt);
+    if (storage.isHome) standing.home().tell(standing::word);
     dueAt = Math.min(Math.min(sync().advance(), siblings.advance()), nextOwnDeadline());
     contactTracker.review();
     if (recovery.isUnderway())
       dueAt = Math.min(dueAt, clock.steadyMillis() + RECOVERY_REVIEW_MILLIS);
+    // Last, since the next turn cannot tell of a freeze from a time that was set after it.
+    if (clock.steadyMillis() - wokeAt > OVERSLEPT_MILLIS) {
+      noteFreeze();
+      dueAt = Math.min(dueAt, clock.steadyMillis());
+    }
     return dueAt;
+  }
+
+  private void noteFreeze() {
+    readiness.overslept();
+    contactTracker.lose();
   }
 
   /** Run it straight after {@link #advance}. */
@@ -365,7 +398,7 @@ public final class Replica {
   private List<Write> takeWrites() {
     List<Write> writes = new ArrayList<>(chores);
     chores.clear();
-    writes.addAll(requests.take(storage.history()));
+    writes.addAll(requests.take());
     return writes;
   }
 
@@ -417,6 +450,7 @@ public final class Replica {
     if (canStore()) recovery.write(storage, device.id());
     if (canStore()) homeCount.write(storage);
     if (canStore()) cargoNote.write(storage);
+    if (canStore()) readiness.write();
     deliveries.takeEarlyReceipts();
   }
 
@@ -530,6 +564,11 @@ public final class Replica {
     return own == null || own.isCarried() ? null : own;
   }
 
+  /** Whether a request with this transaction has made an event already. */
+  public boolean hasConfirmed(String transaction) {
+    return storage.store.ownByTransaction(transaction) != null;
+  }
+
   public @Nullable String note(String key) {
     return storage.store.note(key);
   }
@@ -541,8 +580,7 @@ public final class Replica {
 
   public Status status() {
     boolean online = sync().hasStream() || isHome(device);
-    boolean catchingUp =
-        history().end() == null && (readiness.isCatchingUp() || siblings.isBehind());
+    boolean catchingUp = history().end() == null && readiness.isCatchingUp();
     return new Status(
         device.enrolment().badge().role(),
         sync.neighbourCount(),

@@ -1,7 +1,6 @@
 package harbor.node;
 
 import harbor.node.time.Clock;
-import harbor.room.History;
 import harbor.room.identity.DeviceId;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
@@ -11,11 +10,11 @@ import java.util.Set;
 
 /**
  * Clients' requests, until they may be signed. All but browsers' talk wait just after a start. An
- * act with a cut also waits for a comparison with the home server that is under way, since that
- * mostly ends in a second and a refusal would send its author away for nothing.
+ * act with a cut also waits for its proof, since that mostly comes in a second and a refusal would
+ * send its author away for nothing.
  */
 final class RequestQueue {
-  private static final long WAIT_MILLIS_MAX = 5_000;
+  private static final long WAIT_MILLIS_MAX = 8_000;
   private static final long REVIEW_MILLIS = 100;
 
   private record Entry(Request request, Write write, long since) {
@@ -45,7 +44,7 @@ final class RequestQueue {
   }
 
   /** Each device's come in the order given. */
-  List<Write> take(History history) {
+  List<Write> take() {
     if (entries.isEmpty()) return List.of();
     boolean isHolding = readiness.state.isHolding();
     if (isHolding && !readiness.state.wasOnlyRestarted()) return List.of();
@@ -56,7 +55,7 @@ final class RequestQueue {
     for (Entry entry : all) {
       DeviceId author = entry.request().author().id();
       boolean mayWait = clock.steadyMillis() - entry.since() < WAIT_MILLIS_MAX;
-      if (mayWait && readiness.awaitsAnswerOfHome(entry.request(), history)) waiting.add(author);
+      if (readiness.awaitsProof(entry.request(), entry.since()) && mayWait) waiting.add(author);
       if (isHolding && !entry.needsNoRecall()) waiting.add(author);
       if (waiting.contains(author)) entries.add(entry);
       else taken.add(entry.write());

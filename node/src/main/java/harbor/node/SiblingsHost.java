@@ -13,7 +13,8 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** A node, as {@link Siblings} sees it. */
-record SiblingsHost(StoredHistory archive, Sync sync, Readiness readiness, Consumer<Write> chores)
+record SiblingsHost(
+    StoredHistory archive, Sync sync, CatchUpState state, DiskProbe disk, Consumer<Write> chores)
     implements Siblings.Host {
   private static final String NOTE = "sibling/";
 
@@ -57,11 +58,21 @@ record SiblingsHost(StoredHistory archive, Sync sync, Readiness readiness, Consu
   @Override
   public void provedWhole() {
     sync.recall().waive();
-    readiness.state.provedWhole();
+    state.provedWhole();
   }
 
   @Override
   public boolean isWhole() {
-    return readiness.state.isWhole();
+    return state.isWhole();
+  }
+
+  @Override
+  public boolean canStore() {
+    return disk.canStore();
+  }
+
+  @Override
+  public boolean isGathering() {
+    return state.isGathering(disk);
   }
 }

@@ -52,8 +52,7 @@ record Submission(
       return followed.creation().roomEvent();
     if (needsNoJoin && !(request.action() instanceof Action.Leave))
       throw readiness.qualify(new Refused(Verdict.LEVEL_TOO_LOW), request.action());
-    archive.backfill.check(request);
-    readiness.check(request, archive.history());
+    readiness.check(request);
     if (request.author().enrolment().badge().role() == Role.ORGANISER) prepareOrganiser();
     if (followed != null && !(request.action() instanceof Action.Join)) signJoin();
     return sign();

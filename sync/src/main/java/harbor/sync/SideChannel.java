@@ -6,12 +6,30 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 
-/** Datagrams that are no part of the history, such as files. They go behind all talk. */
+/** Datagrams that are no part of the history, such as files. */
 public final class SideChannel {
-  private static final int KIND = 64;
+  /** What datagrams are about. Each travels as an extension of its own kind. */
+  public enum Topic {
+    /** These go behind all talk. */
+    FILES(64, Priority.BULK),
+    /** What the servers hold that a cut must keep. */
+    TIPS(65, Priority.CONTROL),
+    /** Whether a home server is level itself. */
+    STANDING(66, Priority.CONTROL);
+
+    private final int kind;
+    private final Priority priority;
+
+    Topic(int kind, Priority priority) {
+      this.kind = kind;
+      this.priority = priority;
+    }
+  }
 
   /** The item's type, its kind and its length. */
   private static final int OVERHEAD_BYTES = 5;
@@ -19,15 +37,36 @@ public final class SideChannel {
   public final Timers timers;
 
   private final Ports ports;
-  private BiConsumer<byte[], Neighbour> receiver = (datagram, from) -> {};
+  private final Map<Topic, BiConsumer<byte[], Neighbour>> receivers = new EnumMap<>(Topic.class);
 
   SideChannel(Ports ports, Timers timers) {
     this.ports = ports;
     this.timers = timers;
   }
 
+  /** For {@link Topic#FILES}. */
   public void receiveWith(BiConsumer<byte[], Neighbour> receiver) {
-    this.receiver = receiver;
+    receiveWith(Topic.FILES, receiver);
+  }
+
+  public void receiveWith(Topic topic, BiConsumer<byte[], Neighbour> receiver) {
+    receivers.put(topic, receiver);
+  }
+
+  /** Those that are near, once for each of the {@link #lanes} on which they are. */
+  public List<Neighbour> neighbours() {
+    List<Neighbour> near = new ArrayList<>();
+    for (Lane lane : lanes()) near.addAll(NeighbourCounter.nearOn(lane));
+    return near;
+  }
+
+  /** Whether or not anything has been heard on them. */
+  public List<Lane> streams() {
+    List<Lane> streams = new ArrayList<>();
+    for (Port port : ports.all())
+      for (LaneHandler handler : port.stations.values())
+        if (handler.lane.isStream()) streams.add(handler.lane);
+    return streams;
   }
 
   /** Those on which someone may answer, and would be heard. */
@@ -47,13 +86,22 @@ public final class SideChannel {
     return lane.queuedBytes(Priority.BULK);
   }
 
+  /** For {@link Topic#FILES}. */
   public static void send(Lane lane, byte[] datagram) {
-    if (lane.isOpen()) lane.send(Priority.BULK, new Item.Extension(KIND, datagram));
+    send(Topic.FILES, lane, datagram);
+  }
+
+  public static void send(Topic topic, Lane lane, byte[] datagram) {
+    if (lane.isOpen()) lane.send(topic.priority, new Item.Extension(topic.kind, datagram));
   }
 
   /** Returns whether the item is one of these. */
   boolean take(Item.Extension item, Neighbour from) {
-    if (item.kind() == KIND) receiver.accept(item.body(), from);
-    return item.kind() == KIND;
+    for (Topic topic : Topic.values()) {
+      if (item.kind() != topic.kind) continue;
+      receivers.getOrDefault(topic, (datagram, sender) -> {}).accept(item.body(), from);
+      return true;
+    }
+    return false;
   }
 }

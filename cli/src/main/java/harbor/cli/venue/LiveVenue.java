@@ -71,14 +71,13 @@ final class LiveVenue implements Closeable {
     // The folder's events are tried out on a copy, and a snapshot of PostgreSQL takes none.
     if (DataFolder.databaseUrl(data) != null)
       throw new IOException(data + " keeps its history in PostgreSQL: name a gateway's folder");
-    // Read before the copy is made: a catch-up that ends meanwhile must not vouch for the copy.
-    Lag lag = LagFile.read(data);
+    HistoryDoubt doubt = HistoryDoubt.about(data);
     List<UserId> servers = venue.servers().stream().map(Register.Entry::user).toList();
     boolean isOnlyServer = servers.equals(List.of(DataFolder.deviceOf(data).user()));
     NodeHistory node = new NodeHistory(data, venue.venue());
     try {
       return new LiveVenue(
-          venue, data, node, lag == Lag.LEVEL || (lag == Lag.ALONE && isOnlyServer));
+          venue, data, node, doubt == null || (doubt == HistoryDoubt.ALONE && isOnlyServer));
     } catch (RuntimeException e) {
       node.close();
       throw e;

@@ -2,7 +2,6 @@ package harbor.cli.venue;
 
 import harbor.node.HeldAtHome;
 import harbor.node.Replica;
-import harbor.node.carry.EvictionNote;
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.Scratch;
 import harbor.node.folder.Snapshot;
@@ -64,10 +63,6 @@ public final class NodeHistory implements Closeable {
 
   public boolean wasRecovering() {
     return Replica.wasRecovering(store);
-  }
-
-  boolean hasEvicted() {
-    return EvictionNote.isAnyNotedIn(store);
   }
 
   public int waitingCount() {

@@ -56,7 +56,7 @@ final class Revoke extends Chore {
       names = "--history",
       paramLabel = "DATA",
       description =
-          "The data folder of a node that is running, in touch with others and up to date.")
+          "The data folder of a server that is running, in touch with others and up to date.")
   @Nullable Path data;
 
   @Option(
@@ -169,9 +169,8 @@ final class Revoke extends Chore {
   private Cut cutFrom(
       Path data, VenueFolder venue, UserId user, @Nullable DeviceId device, PrintWriter out)
       throws IOException {
-    boolean isSilent = !force && LagFile.read(data) == LagFile.Lag.LEVEL && !hearsOthers(data, out);
-    // Read before the copy is made: a catch-up that ends meanwhile must not vouch for the copy.
-    LagFile.Lag lag = LagFile.read(data);
+    boolean isSilent = !force && HistoryDoubt.about(data) == null && !hearsOthers(data, out);
+    HistoryDoubt ofNode = HistoryDoubt.about(data);
     try (NodeHistory node = new NodeHistory(data, venue.venue())) {
       List<DeviceId> known = node.enrolmentsOf(user).stream().map(Enrolment::device).toList();
       if (device == null ? known.isEmpty() : !known.contains(device)) {
@@ -182,7 +181,9 @@ final class Revoke extends Chore {
                 + target
                 + ": try another, or --keep-nothing");
       }
-      String doubt = doubtAbout(node, lag, user);
+      String doubt = ofNode == null ? null : ofNode.words;
+      if (doubt == null && node.hasWaitingEventOf(user))
+        doubt = "waits for some of that badge's events";
       if (doubt == null && isSilent) {
         doubt =
             "has heard no other node for a minute (if the venue is just quiet, post something while this waits)";
@@ -229,16 +230,5 @@ final class Revoke extends Chore {
         throw new InterruptedIOException("nothing was revoked");
       }
     }
-  }
-
-  /** Why the node may lack some of what the user wrote; null if nothing suggests that. */
-  private static @Nullable String doubtAbout(NodeHistory node, LagFile.Lag lag, UserId user) {
-    if (node.hasEvicted()) return "is a phone that has dropped other people's talk";
-    return switch (lag) {
-      case BEHIND -> "is still catching up, or cannot store";
-      case ALONE -> "is in touch with no other node";
-      case STOPPED -> "is not running";
-      case LEVEL -> node.hasWaitingEventOf(user) ? "waits for some of that badge's events" : null;
-    };
   }
 }

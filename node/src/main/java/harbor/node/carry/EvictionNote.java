@@ -48,10 +48,6 @@ public final class EvictionNote {
     isWritten = note != null;
   }
 
-  public static boolean isAnyNotedIn(Store store) {
-    return new EvictionNote(store, 0).evictedCount > 0;
-  }
-
   /** How many events have ever been evicted from the store. */
   public long evictedCount() {
     return evictedCount;

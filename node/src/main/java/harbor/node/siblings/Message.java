@@ -18,8 +18,10 @@ interface Message {
    * @param serves whether it takes clients
    * @param isWhole whether it has no reason to think that it has lost events
    * @param gateways those that have a stream to it
+   * @param isGathering whether other servers may hold what it has yet to take
    */
-  record Report(long latest, boolean serves, boolean isWhole, List<UserId> gateways)
+  record Report(
+      long latest, boolean serves, boolean isWhole, List<UserId> gateways, boolean isGathering)
       implements Message {
     static final int GATEWAYS_MAX = 1_024;
 
@@ -31,6 +33,7 @@ interface Message {
           .bool(serves)
           .bool(isWhole)
           .list(gateways, UserId::write)
+          .bool(isGathering)
           .toBytes();
     }
   }
@@ -66,7 +69,8 @@ interface Message {
               in.fixed(Long.BYTES),
               in.bool(),
               in.bool(),
-              in.list(Report.GATEWAYS_MAX, UserId::read));
+              in.list(Report.GATEWAYS_MAX, UserId::read),
+              in.remaining() > 0 && in.bool());
       case 1 -> new Ask(in.fixed(Long.BYTES), in.fixed(Long.BYTES));
       case 2 -> new Page(in.fixed(Long.BYTES), in.list(IDS_MAX, EventId::read));
       default -> null;

@@ -21,6 +21,9 @@ final class Sibling {
   /** Events are always on their way, so to be level is to hold what the other held this lately. */
   static final long LAG_MILLIS_MAX = 3_000;
 
+  /** For so long one that was ahead counts as that, after it has fallen silent. */
+  static final long MEMORY_MILLIS = 60_000;
+
   final UserId user;
   private final Siblings.Host host;
   private final Consumer<byte[]> out;
@@ -29,6 +32,9 @@ final class Sibling {
   private long mark;
   private long acknowledged = ArrivalOrder.START;
   private long askAt;
+
+  /** An answer that lay in the socket over a freeze says nothing of the present. */
+  private boolean isAskCurrent;
 
   private Message.@Nullable Page page;
   private int placedOfPage;
@@ -87,9 +93,15 @@ final class Sibling {
     if (page != null) check(page, now);
     if (now >= askAt) {
       askAt = Timers.NEVER;
+      isAskCurrent = true;
       send(new Message.Ask(mark, host.arrivals().latestArrival()));
     }
     return askAt;
+  }
+
+  /** After its stream has closed: what it had named may still come by way of others. */
+  void review(long now) {
+    if (page != null) check(page, now);
   }
 
   private void check(Message.Page open, long now) {
@@ -103,16 +115,18 @@ final class Sibling {
     page = null;
     mark = open.through();
     progressAt = now;
-    askAt = open.ids().size() == Message.IDS_MAX ? now : now + ASK_GAP_MILLIS;
+    boolean isLast = open.ids().size() < Message.IDS_MAX;
+    askAt = isLast ? now + ASK_GAP_MILLIS : now;
     if (goal == null || mark < goal) return;
 
-    wasLevel |= now - goalAt <= LAG_MILLIS_MAX;
+    wasLevel |= isAskCurrent && isLast && now - goalAt <= LAG_MILLIS_MAX;
     goal = null;
   }
 
   /** What was proved before now counts for nothing. */
   void doubt(long now) {
     wasLevel = false;
+    isAskCurrent = false;
     progressAt = now;
   }
 
@@ -134,7 +148,19 @@ final class Sibling {
   /** Whether it has events that have been too long in coming here. */
   boolean isAhead(long now) {
     boolean isLate = goal != null && now - goalAt > LAG_MILLIS_MAX;
-    return isLate && now - lackedAt < LAG_MILLIS_MAX && isAlive(now);
+    if (isAlive(now)) return isLate && now - lackedAt < LAG_MILLIS_MAX;
+    // What a server had only just taken when it died is no backlog.
+    boolean wasLate = !wasLevel || (goal != null && heardAt - goalAt > LAG_MILLIS_MAX);
+    return wasLate && now - heardAt < MEMORY_MILLIS && isOwed();
+  }
+
+  /** Whether it has spoken of events that this node has not been shown to hold. */
+  boolean isOwed() {
+    return goal != null && heardAt - lackedAt < LAG_MILLIS_MAX;
+  }
+
+  boolean isGathering(long now) {
+    return report != null && report.isGathering() && isAlive(now);
   }
 
   /** A frozen server's stream stays open for some seconds. */

@@ -28,6 +28,9 @@ public final class Siblings {
   /** A sibling may name an event that it never gives, and must not close this server for good. */
   static final long STALL_MILLIS = 60_000;
 
+  /** It has a turn with every report. One that has had none for so long was frozen. */
+  private static final long FROZEN_MILLIS = 5_000;
+
   private static final long REPORT_GAP_MILLIS = 500;
   private static final long SAVE_GAP_MILLIS = 10_000;
 
@@ -51,6 +54,11 @@ public final class Siblings {
     /** Whether it has no reason to think that it has lost events. */
     boolean isWhole();
 
+    boolean canStore();
+
+    /** Whether other servers may hold what it has yet to take. */
+    boolean isGathering();
+
     /** The node holds all that a home server does which is whole. */
     void provedWhole();
   }
@@ -66,7 +74,12 @@ public final class Siblings {
   private final Host host;
   private final LongSupplier clock;
   private final Map<Long, Sibling> byPeer = new LinkedHashMap<>();
+
+  /** Those whose streams closed while they held more. A reset makes no node level. */
+  private final Map<UserId, Sibling> lost = new LinkedHashMap<>();
+
   private volatile State state = State.SERVING;
+  private volatile long turnAt = Timers.NEVER;
   private int expected;
   private long joiningSince;
   private long reportAt = Timers.LONG_AGO;
@@ -84,7 +97,7 @@ public final class Siblings {
   }
 
   /** The node has heard nothing for a while, as when it was frozen. */
-  public void rejoin() {
+  void rejoin() {
     if (expected == 0 || state == State.LEAVING) return;
     state = State.JOINING;
     joiningSince = clock.getAsLong();
@@ -101,7 +114,10 @@ public final class Siblings {
 
   public void closed(long peer) {
     Sibling gone = byPeer.remove(peer);
-    if (gone != null) save(gone);
+    if (gone == null) return;
+    save(gone);
+    if (gone.isOwed()) lost.put(gone.user, gone);
+    if (state == State.JOINING && gone.isOwed()) joiningSince = clock.getAsLong();
   }
 
   /**
@@ -115,12 +131,15 @@ public final class Siblings {
 
   /** Call it after each commit. Returns when it must be called again. */
   public long advance() {
-    if (byPeer.isEmpty() && state != State.JOINING) return Timers.NEVER;
+    if (byPeer.isEmpty() && lost.isEmpty() && expected == 0) return Timers.NEVER;
     long now = clock.getAsLong();
+    if (wasFrozen(now)) rejoin();
+    if (expected > 0) turnAt = now;
     if (now >= reportAt) report(now);
 
     long dueAt = reportAt;
     for (Sibling each : byPeer.values()) dueAt = Math.min(dueAt, each.advance(now));
+    reviewLost(now);
     if (state == State.JOINING) tryToJoin(now);
     if (now >= saveAt) {
       saveAt = now + SAVE_GAP_MILLIS;
@@ -129,18 +148,29 @@ public final class Siblings {
     return dueAt;
   }
 
+  private void reviewLost(long now) {
+    for (Sibling each : byPeer.values()) if (each.wasLevel()) lost.remove(each.user);
+    lost.values().forEach(each -> each.review(now));
+    lost.values().removeIf(each -> !each.isOwed() || !(each.isAlive(now) || each.isAhead(now)));
+  }
+
   private void report(long now) {
     reportAt = now + REPORT_GAP_MILLIS;
     List<UserId> gateways =
         host.gateways().stream().limit(Message.Report.GATEWAYS_MAX).collect(Collectors.toList());
     Message report =
         new Message.Report(
-            host.arrivals().latestArrival(), state == State.SERVING, host.isWhole(), gateways);
+            host.arrivals().latestArrival(),
+            state == State.SERVING && host.canStore(),
+            host.isWhole(),
+            gateways,
+            host.isGathering());
     for (Sibling each : byPeer.values()) each.send(report);
   }
 
   /** Two that have both lost their disks prove nothing to each other while a third may come. */
   private void tryToJoin(long now) {
+    if (!lost.isEmpty()) return;
     if (any(each -> !each.wasLevel() && each.stalledMillis(now) < STALL_MILLIS)) return;
 
     boolean isLevel = !any(each -> !each.wasLevel());
@@ -156,19 +186,44 @@ public final class Siblings {
 
   /** Begins to send clients away. Returns false, and does not, if no other would take them. */
   public boolean leave() {
-    if (state == State.SERVING && any(each -> each.serves(clock.getAsLong())))
-      state = State.LEAVING;
+    if (state == State.SERVING && areServing()) state = State.LEAVING;
     return state == State.LEAVING;
   }
 
-  /** Any thread may ask. */
+  /** Any thread may ask, and may wake from a freeze before the node's does. */
   public State state() {
-    return state;
+    boolean wasFrozen = wasFrozen(clock.getAsLong());
+    State last = state;
+    return wasFrozen && last == State.SERVING ? State.JOINING : last;
+  }
+
+  private boolean wasFrozen(long now) {
+    return now - FROZEN_MILLIS > turnAt;
   }
 
   /** Whether this node may lack events that another home server has long had. */
   public boolean isBehind() {
-    return state == State.JOINING || any(each -> each.isAhead(clock.getAsLong()));
+    long now = clock.getAsLong();
+    return state() == State.JOINING
+        || any(each -> each.isAhead(now))
+        || lost.values().stream().anyMatch(each -> each.isAhead(now));
+  }
+
+  /** Whether it has only just begun to join, and has yet to meet some of the others. */
+  public boolean isSearching() {
+    return state == State.JOINING
+        && byPeer.size() < expected
+        && clock.getAsLong() - joiningSince < SEARCH_MILLIS;
+  }
+
+  /** Whether another takes clients, and has room for what they send. */
+  public boolean areServing() {
+    return any(each -> each.serves(clock.getAsLong()));
+  }
+
+  /** Whether another has yet to take all that its gateways hold. */
+  public boolean areGathering() {
+    return any(each -> each.isGathering(clock.getAsLong()));
   }
 
   /** Whether another holds all the events up to this node's arrival number. */

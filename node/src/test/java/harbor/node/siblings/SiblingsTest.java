@@ -94,6 +94,16 @@ class SiblingsTest {
     }
 
     @Override
+    public boolean canStore() {
+      return true;
+    }
+
+    @Override
+    public boolean isGathering() {
+      return false;
+    }
+
+    @Override
     public void provedWhole() {
       isProved = true;
     }
@@ -156,6 +166,43 @@ class SiblingsTest {
   }
 
   @Test
+  void aResetEndsNoCatchUpButAServerThatStaysAwayDoes() {
+    List<EventId> all = events(200);
+    Home whole = new Home(0, all);
+    Home back = new Home(1, List.of());
+    back.meet(whole);
+    pass(12_000);
+
+    back.siblings.closed(whole.user.number());
+    pass(20_000);
+    assertThat(back.siblings.state()).isEqualTo(State.JOINING);
+    back.meet(whole);
+    pass(20_000);
+    assertThat(back.siblings.state()).isEqualTo(State.JOINING);
+
+    back.siblings.closed(whole.user.number());
+    pass(61_000);
+    assertThat(back.siblings.state()).isEqualTo(State.SERVING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 20, 30, 40, 50, 60, 70, 80, 90, 100, 110, 120})
+  void whatLayInTheSocketOverAFreezeProvesNothing(int frozenAt) {
+    List<EventId> all = events(5);
+    Home sleeper = new Home(1, all);
+    Home other = new Home(0, all);
+    sleeper.meet(other);
+    pass(1_000 + frozenAt);
+
+    now += 6_000;
+    other.siblings.advance();
+    events(10).forEach(other::place);
+    pass(2_000);
+
+    assertThat(sleeper.siblings.state()).isEqualTo(State.JOINING);
+  }
+
+  @Test
   void twoEmptyDisksWaitForTheThirdServer() {
     Home one = new Home(2, List.of());
     one.meet(new Home(2, List.of()));
@@ -189,7 +236,7 @@ class SiblingsTest {
     List<EventId> missed = events(10);
     missed.forEach(other::place);
     now += 6_000;
-    sleeper.siblings.rejoin();
+    assertThat(sleeper.siblings.state()).as("before its next turn").isEqualTo(State.JOINING);
     pass(20_000);
     assertThat(sleeper.siblings.state()).isEqualTo(State.JOINING);
 

@@ -166,6 +166,20 @@ class BackfillTest {
   }
 
   @Test
+  void aStrangersCopyUnlocksNoBan() {
+    talk(ben, 60);
+    fetch(PageQuery.newest(room, 10));
+    Action ban = new Action.Ban(conference.member("cy").device.user());
+    assertThat(phone.ask(ban, null).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
+
+    PageEnd nothing = PageEnd.at(new OrderKey(0, room));
+    for (PageQuery query : backfill().wanted())
+      phone.tell(replica -> replica.backfill().fetched(query, nothing, false));
+
+    assertThat(phone.ask(ban, null).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
+  }
+
+  @Test
   void aModeratorWhomNobodyAnswersCanStillBanWhoeverTalksInTheWindowButNotCloseTheRoom() {
     List<Event> all = talk(ben, 60);
     fetch(PageQuery.newest(room, 10));

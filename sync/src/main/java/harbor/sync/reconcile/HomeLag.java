@@ -24,6 +24,9 @@ public final class HomeLag {
   /** For a comparison that has shown no lack, and does not end. */
   private static final long PATIENCE_MILLIS = 120_000;
 
+  /** The same of every server, for a short while. */
+  public final ServerLeads leads;
+
   private final SyncContext context;
   private final Pull pull;
   private final Predicate<Neighbour> sweep;
@@ -34,6 +37,11 @@ public final class HomeLag {
   private boolean isLeftToPull;
   private long streamAt;
   private boolean behind;
+
+  /** It fell behind on an earlier stream, which may have led to another home server. */
+  private boolean isInherited;
+
+  private boolean homeIsBehind;
   private boolean isProved = true;
   private long doubtedAt;
   private long sweptAt = Timers.LONG_AGO;
@@ -47,6 +55,7 @@ public final class HomeLag {
     this.pull = pull;
     this.context = context;
     this.sweep = sweep;
+    this.leads = new ServerLeads(context.timers);
     this.review = context.timers.alarm(this::review);
     this.atHome = context.device.enrolment().badge().role() == Role.HOME;
   }
@@ -88,18 +97,35 @@ public final class HomeLag {
     isProved = true;
     owed.clear();
     behind = false;
+    isInherited = false;
     isLeftToPull = false;
     tally = Tally.NONE;
   }
 
+  /** A home server that is behind another cannot make good what that one has shown. */
+  public void setHomeIsBehind(boolean isBehind) {
+    if (awaitsAnotherHome() && !isBehind) {
+      streamAt = context.timers.now();
+      doubt();
+    }
+    homeIsBehind = isBehind;
+  }
+
+  private boolean awaitsAnotherHome() {
+    return isInherited && homeIsBehind;
+  }
+
   /** Catch-up can come before any count. */
   public void fedBy(Neighbour speaker) {
+    leads.shownBy(speaker);
     if (isHome(speaker) && !behind) fallBehind();
   }
 
   void heard(Neighbour speaker) {
     if (!isHome(speaker) || speaker == home) return;
     behind = isBehind();
+    isInherited = behind;
+    homeIsBehind = false;
     home = speaker;
     streamAt = context.timers.now();
     isLeftToPull = false;
@@ -109,9 +135,12 @@ public final class HomeLag {
   }
 
   void counted(Item.Summary summary, Neighbour speaker) {
-    if (!isHome(speaker)) return;
-    for (Item.Digest digest : summary.digests())
-      if (digest.count() > context.held.count(digest.range())) fallBehind();
+    boolean isAhead =
+        summary.digests().stream()
+            .anyMatch(digest -> digest.count() > context.held.count(digest.range()));
+    if (isAhead) leads.shownBy(speaker);
+    if (!isHome(speaker) || awaitsAnotherHome()) return;
+    if (isAhead) fallBehind();
     Tally count = Tally.of(summary);
     if (behind && count.saysMoreThan(tally)) tally = count;
   }
@@ -120,7 +149,9 @@ public final class HomeLag {
    * @param isSwept a sweep has found it, and will not end well without it
    */
   void named(int hint, Neighbour speaker, boolean isSwept) {
-    if (!isHome(speaker) || isSettled(hint)) return;
+    if (isSettled(hint)) return;
+    leads.shownBy(speaker);
+    if (!isHome(speaker)) return;
     owed.put(hint, true);
     if (isSwept) foundBehind(speaker);
     else fallBehind();
@@ -128,6 +159,7 @@ public final class HomeLag {
 
   /** A sweep has shown it, whose own end will be proof enough. */
   void foundBehind(Neighbour speaker) {
+    leads.shownBy(speaker);
     long before = doubtedAt;
     if (isHome(speaker)) fallBehind();
     doubtedAt = before;
@@ -135,6 +167,7 @@ public final class HomeLag {
 
   /** This node holds all that the speaker held at that time. */
   void prove(Neighbour speaker, long atMillis) {
+    leads.madeGood(speaker);
     if (!isHome(speaker)) return;
     tries = 0;
     isProved |= atMillis >= doubtedAt;

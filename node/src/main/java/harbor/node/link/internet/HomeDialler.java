@@ -23,6 +23,9 @@ public final class HomeDialler extends InternetLink {
   /** A server that is well is never silent for over 2.5 s. */
   private static final long SILENCE_MILLIS = 2_600;
 
+  /** The others' head start on a server that was left on purpose: a handshake on a slow line. */
+  private static final long HANDICAP_MILLIS = 8_000;
+
   private record Current(HomeAddress address, Channel channel, IdleTimeout silence) {}
 
   private final EventLoop loop;
@@ -30,6 +33,7 @@ public final class HomeDialler extends InternetLink {
   private final int badge;
   private final List<HomeAddress> addresses = new ArrayList<>();
   private @Nullable Current current;
+  private @Nullable HomeAddress shunned;
 
   /** Attempts that were planned in an earlier round are not begun. */
   private int round;
@@ -79,6 +83,16 @@ public final class HomeDialler extends InternetLink {
         });
   }
 
+  /** A server that is hung up on while it speaks is full or revoked, so the others come first. */
+  @Override
+  void hangingUp() {
+    loop.execute(
+        () -> {
+          if (current != null && !current.silence().isSilent() && addresses.size() > 1)
+            shunned = current.address();
+        });
+  }
+
   private void attemptAllBut(@Nullable HomeAddress silent) {
     int planned = round;
     long delayMillis = 0;
@@ -88,8 +102,10 @@ public final class HomeDialler extends InternetLink {
           () -> {
             if (round == planned) each.attempt();
           };
-      var unused = loop.schedule(attempt, delayMillis, TimeUnit.MILLISECONDS);
-      delayMillis += HEAD_START_MILLIS;
+      boolean isLast = each.equals(shunned);
+      var unused =
+          loop.schedule(attempt, isLast ? HANDICAP_MILLIS : delayMillis, TimeUnit.MILLISECONDS);
+      if (!isLast) delayMillis += HEAD_START_MILLIS;
     }
   }
 
@@ -110,6 +126,7 @@ public final class HomeDialler extends InternetLink {
     long patienceMillis = SILENCE_MILLIS + 4 * address.roundTripMillis();
     IdleTimeout idleTimeout = new IdleTimeout(patienceMillis, () -> attemptAllBut(address));
     channel.pipeline().addFirst(idleTimeout);
+    shunned = null;
     current = new Current(address, channel, idleTimeout);
     adopt(channel, home);
   }

@@ -70,6 +70,11 @@ abstract class InternetLink implements Link {
   @Override
   public final void hangUp(long peer) {
     Stream stream = streams.get(peer);
-    if (stream != null) stream.cut();
+    if (stream == null) return;
+    hangingUp();
+    stream.cut();
   }
+
+  /** On the caller's thread, before the stream is cut. */
+  void hangingUp() {}
 }

@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -128,6 +129,30 @@ class HomeDiallerTest {
     try (ServerSocket frozen = new ServerSocket(0, 5, HERE)) {
       diallerOf(frozen.getLocalPort(), standby.port()).dial();
       assertThat(atGateway.next()).isEqualTo("0 came");
+    }
+  }
+
+  @Test
+  void aServerThatIsLeftOnPurposeComesLastButIsNotGivenUp() throws Exception {
+    Recorder atFull = new Recorder();
+    HomeListener full = new HomeListener(network, atFull, home, new InetSocketAddress(HERE, 0));
+    full.start();
+    try (ServerSocket other = Impostor.honestAs(home).listen()) {
+      int[] ports = {full.port(), other.getLocalPort()};
+      int first = gateway.user().number() % 2;
+      HomeDialler dialler = diallerOf(ports[first], ports[1 - first]);
+      dialler.dial();
+      assertThat(atGateway.next()).isEqualTo("0 came");
+      dialler.hangUp(0);
+      assertThat(atGateway.next()).isEqualTo("0 left");
+
+      long began = System.nanoTime();
+      dialler.dial();
+
+      assertThat(atGateway.next()).isEqualTo("1 came");
+      assertThat(Duration.ofNanos(System.nanoTime() - began))
+          .as("the other's head start")
+          .isGreaterThan(Duration.ofSeconds(7));
     }
   }
 
