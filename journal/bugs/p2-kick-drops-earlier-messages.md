@@ -1,9 +1,10 @@
 # P2. A kick or a demotion dropped what its target had said earlier across a split
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Found by:** the outside review that made the list of bugs
-- **Test:** `KeepTest.whatAGatewayHadBeforeTheActStaysAndWhatCameAfterwardsDoesNot`, and `KicksTest`
-- **Cost:** a change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user
+- **Test:** `KeepTest.whatAGatewayHadBeforeTheActStaysAndWhatCameAfterwardsDoesNot`, and `KicksTest`; `KeepTest.afterAKickALittleOfWhatMetNoServerComesBackHoweverManyServersThereAre`
+- **Cost:** a change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user. With a modified client, someone who is kicked from a closed room can have 32 backdated events restored within a day
+- **Known issue:** what someone said before a demotion, and that met no server in time, stays withdrawn until a moderator restores it. So does such talk after a kick, beyond 32 events or with no server.
 
 The part about public rooms is fixed. For a closed room and for a demotion, [no fix exists](#why-the-rest-has-no-fix).
 
@@ -43,3 +44,7 @@ To say it again, the author needs the text. The app kept it only until the page 
 **Review.** The proof was read, and holds. No way back into a room that is closed after a kick was found by reading. With public kicks treated as before, three cases of `KicksTest` fail.
 
 **Since version 3 of the rules** the proof no longer applies, since it assumed that nobody signs anything more. [A server that had the message in time says so](../restoring-talk.md), and a moderator can restore one that met no server.
+
+**After a kick, that now needs no moderator.** A server restores up to 32 events that are dated before the kick, within a day of it (`LateTalk`). They are labelled and notify nobody. It leaves out edits of older talk, and rooms in which only some may post, since a false announcement is the greater harm.
+
+The kicking device could have signed that `KEEP`, but it may be a browser that is closed by then. A count for each server would let fifty gateways restore fifty batches, so each counts what all have restored.

@@ -11,9 +11,10 @@
 
 **Fix.** A server restores an author's late deletion of any message that shows. The rules already allowed such a `KEEP`, so no stored verdict changes. To accept these deletions by rule would need no server, but would change what existing histories show.
 
+Since [KB4](kb4-ban-withdraws-what-its-node-lacked.md) that holds after a ban too. Organisers can read the text for the day until it is erased, and a report keeps its evidence.
+
 **What is left.** In each of these cases a moderator must delete the message.
 
 - *The deletion gives a reason,* which the app never does. Restoring those was the first design, and let a kicked user go on speaking through her reasons.
-- *She was banned.* A server's `KEEP` yields to a ban in force, so nobody can erase what they were banned for.
 - *Her badge was revoked as lost.* Its finder could otherwise delete all that she had said.
 - *No server is in reach,* until one is.

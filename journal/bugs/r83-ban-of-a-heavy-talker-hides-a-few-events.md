@@ -2,9 +2,9 @@
 
 - **Status:** partly fixed
 - **Found by:** a developer, while fixing R81; a tester of the core showed that it can last for good
-- **Test:** `KeepTest.aCutWhoseLastTipIsLostForGoodIsMended`, `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesLittleOfThatMeanwhileAndNoneInTheEnd`
-- **Cost:** a change of protocol. The ban of someone with over 120 events waits for 10 bytes for each of them, 144 kB at most, and so does its author's later talk in that room. The times are below
-- **Known issue:** a node that is far behind can hide a few of a banned user's older messages until it catches up. If that user's later ones are lost for good, a moderator must restore them.
+- **Test:** `KeepTest.aCutWhoseLastTipIsLostForGoodIsMended`, `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesLittleOfThatMeanwhileAndNoneInTheEnd`, `KeepTest.soIsABanThatOvertookTheTalkOfAGatewayWhichThenLostItsDisk`; expected to fail: `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesNoneOfThatMeanwhile`
+- **Cost:** if the talk that an act names is lost, its subject can have up to 128 backdated events restored in the 15 minutes after it
+- **Known issue:** a node that is far behind can hide up to a thirtieth of a banned user's older messages until it catches up. If that user's later ones are lost for good, the home server restores up to 128, and a moderator the rest.
 
 **How it showed.** It was what was left of [P25](p25-ban-before-its-tip.md) and of the deletions in [R81](r81-ban-is-inexact-until-its-tips-come.md). Then a ban overtook 600 messages on a slow uplink, and was called "reached home".
 The gateway lost its disk, and up to 14 messages that the home server held were withdrawn on every node, for good.
@@ -52,3 +52,7 @@ Each case that is left is a limit that keeps something worse away. Raising one m
 The reference model does not have the lists, so no random history of `ConvergenceTest` holds one.
 
 **Since version 3 of the rules** no lists are written. A cut is no longer final, so the lasting case has a remedy: [a server mends](../restoring-talk.md) a kick's or a demotion's cut by itself, and a moderator a ban's. The passing case is back for every ban of a heavy talker: of 3,000 messages, under 100 are hidden at any moment of a catch-up. In return three bans of heavy talkers cross a thin uplink in 12 kB, and not 150.
+
+**Since version 4** the lasting case is mended for bans too. The rule of [KB4](kb4-ban-withdraws-what-its-node-lacked.md) was not enough, since talk that a ban overtakes reaches the home server too late. But a tip that never comes shows that the ban's author had seen more, so the home server then restores what is dated before the ban (`LateTalk`).
+
+The passing case stays, and its strict test is back as one that is expected to fail. By the argument above it excludes `severalBansOfHeavyTalkersCrossAThinUplinkOnceAndHoldUpNoTalk`, which allows 20 kB for the bans of 15,000 messages. At 11 bits a message, their author would find one that passes in some 2,000 tries.

@@ -74,7 +74,10 @@ class RestoreTest {
     olga.does(room, new Action.Ban(ben.user()));
     olga.tells(phone);
     ben.tells(phone);
-    assertThat(offered()).as("while he is banned").isEmpty();
+    assertThat(offered().toString())
+        .as("while he is banned")
+        .contains(regretted)
+        .doesNotContain("regretted");
     olga.does(room, new Action.Unban(ben.user()));
     olga.tells(phone);
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,34 +56,53 @@ final class KeepSigner {
   private final StoredHistory storage;
   private final Device device;
   private final Readiness readiness;
+  private final RulesVersion rules;
   private final Clock clock;
   private final Set<UserId> warnedOf = new HashSet<>();
   private final Map<Resting, Long> restsUntil = new BoundedMap<>(RESTING_MAX);
 
-  KeepSigner(StoredHistory storage, Device device, Readiness readiness, Clock clock) {
+  KeepSigner(
+      StoredHistory storage, Device device, Readiness readiness, RulesVersion rules, Clock clock) {
+    this.rules = rules;
     this.storage = storage;
     this.device = device;
     this.readiness = readiness;
     this.clock = clock;
   }
 
-  /** Lists as much of the talk, from the start, as is left for its author. */
-  void restore(EventId room, UserId author, List<EventId> talk, Pardon pardon) {
-    int keeps = sign(room, accountFor(room), author, talk, ids -> restoring(room, ids, pardon));
+  /**
+   * Lists as much of the talk, from the start, as is left for its author.
+   *
+   * @param ban the one in force against the author, if any
+   */
+  void restore(
+      EventId room, UserId author, List<EventId> talk, Pardon pardon, @Nullable EventId ban) {
+    // Under earlier rules, a server's word yields to every ban.
+    if (ban != null) rules.announce();
+    int keeps =
+        sign(room, accountFor(room), author, talk, ids -> restoring(room, ids, pardon, ban));
     restsUntil.put(new Resting(room, author), clock.steadyMillis() + keeps * REST_MILLIS);
   }
 
-  private static List<Action.Keep> restoring(EventId room, List<EventId> talk, Pardon pardon) {
+  private static List<Action.Keep> restoring(
+      EventId room, List<EventId> talk, Pardon pardon, @Nullable EventId ban) {
     List<EventId> inTime = new ArrayList<>();
     List<EventId> pardoned = new ArrayList<>();
     for (EventId id : talk) (pardon.talk().contains(id) ? pardoned : inTime).add(id);
+    List<EventId> grounds = new ArrayList<>(pardon.knownActs());
+    grounds.add(room);
+    List<Action.Keep> keeps = listing(inTime, ban == null ? List.of() : List.of(ban));
+    keeps.addAll(listing(pardoned, grounds));
+    return keeps;
+  }
+
+  /** As many as it takes, each with all the grounds. */
+  private static List<Action.Keep> listing(List<EventId> talk, List<EventId> grounds) {
     List<Action.Keep> keeps = new ArrayList<>();
-    if (!inTime.isEmpty()) keeps.add(new Action.Keep(inTime, List.of()));
-    int fitting = Body.Keep.COUNT_MAX - pardon.knownActs().size() - 1;
-    for (int from = 0; from < pardoned.size(); from += fitting) {
-      List<EventId> listed = new ArrayList<>(pardon.knownActs());
-      listed.add(room);
-      listed.addAll(pardoned.subList(from, Math.min(pardoned.size(), from + fitting)));
+    int fitting = Body.Keep.COUNT_MAX - grounds.size();
+    for (int from = 0; from < talk.size(); from += fitting) {
+      List<EventId> listed = new ArrayList<>(grounds);
+      listed.addAll(talk.subList(from, Math.min(talk.size(), from + fitting)));
       keeps.add(new Action.Keep(listed, List.of()));
     }
     return keeps;

@@ -142,11 +142,11 @@ public final class Replica {
   /** Each sees what those before it have signed. */
   private void addDuties() {
     duties.add(storage.backfill);
-    duties.add(rulesVersion);
-    KeepSigner signer = new KeepSigner(storage, device, readiness, clock);
+    KeepSigner signer = new KeepSigner(storage, device, readiness, rulesVersion, clock);
     if (storage.isHome) duties.add(new ModerationRetainer(storage, clock, signer));
     if (storage.isHost) duties.add(new LinkReleaser(storage, readiness, sync, clock, signer));
     if (storage.isHost) duties.add(new TalkRestorer(storage, readiness, sync, clock, signer));
+    duties.add(rulesVersion);
     duties.add(heldAtHome);
     if (carrying != null) duties.add(carrying);
   }

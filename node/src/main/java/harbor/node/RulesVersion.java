@@ -107,13 +107,13 @@ final class RulesVersion implements BackgroundWriter {
 
   private void review() {
     boolean before = needsUpgrade;
-    needsUpgrade = announced() > Event.VERSION;
+    needsUpgrade = announced() > Body.Rules.LATEST;
     if (needsUpgrade && !before) {
       LOG.warn(
           "This node needs an upgrade: the venue follows version {} of the rules, and it knows only"
               + " version {}. Until then it may not show all that is said.",
           announced(),
-          Event.VERSION);
+          Body.Rules.LATEST);
     }
   }
 
@@ -132,10 +132,18 @@ final class RulesVersion implements BackgroundWriter {
     int oldest = FIRST_ANNOUNCED;
     for (Placed room : storage.store.events().creations())
       oldest = Math.min(oldest, room.event().version());
-    if (oldest >= Event.VERSION) return;
-    Action action = new Action.AnnounceRules(Event.VERSION);
+    if (oldest < Event.VERSION) announce();
+  }
+
+  /** Before this server signs what only the latest rules judge as it means. */
+  void announce() {
+    if (announced() >= Body.Rules.LATEST) return;
+    Action action = new Action.AnnounceRules(Body.Rules.LATEST);
     try {
-      new Signing(storage, readiness, clock).sign(new Request(device, EventId.VENUE, action, null));
+      Request request = new Request(device, EventId.VENUE, action, null);
+      Placed placed =
+          storage.history().placed(new Signing(storage, readiness, clock).sign(request).id());
+      if (placed != null) note(placed);
     } catch (Refused refusal) {
       LOG.warn("Cannot announce the version of the rules: {}", refusal.getMessage());
     }

@@ -39,18 +39,21 @@ final class TalkRestorer implements BackgroundWriter {
   /** What came from the home server is left to that server, or every gateway would sign too. */
   private static final long HOME_WAIT_MILLIS = 30_000;
 
+  /** Withdrawn talk may be a flood, which must not have its room resolved with each message. */
+  private static final long GATHER_MILLIS = 5_000;
+
   private static final long RETRY_MILLIS = 1_000;
   private static final int AUTHORS_PER_TURN = 16;
 
   /** One author's talk in one room, which is to be looked at. */
   private static final class Review {
     final long since;
-    long dueAt;
+    long dueAt = Timers.NEVER;
+    long stirredAt;
     boolean awaitsCatchUp;
 
     Review(long since) {
       this.since = since;
-      this.dueAt = since;
     }
   }
 
@@ -125,28 +128,32 @@ final class TalkRestorer implements BackgroundWriter {
         for (UserId user : WithdrawnTalk.subjectsOf(placed))
           unexamined.addAll(history.roomsConcerning(user));
     } else if (kind.isPost() || kind == Kind.REDACTION) {
-      if (history.wouldRestore(placed, true) && (kind == Kind.REDACTION || mayPostAgain(placed)))
-        schedule(placed.room(), placed.id().author());
+      if (!history.wouldRestore(placed, false)) return;
+      boolean isDue = kind == Kind.REDACTION || mayPostAgain(placed);
+      schedule(placed.room(), placed.id().author(), isDue ? 0 : GATHER_MILLIS);
     } else if (kind == Kind.INVITE) {
       UserId guest = requireNonNull(placed.subject());
-      if (!history.lastOfSender(placed.room(), guest, 1).isEmpty()) schedule(placed.room(), guest);
+      if (!history.lastOfSender(placed.room(), guest, 1).isEmpty())
+        schedule(placed.room(), guest, 0);
     } else if (kind.governs() && kind != Kind.CREATE && history.verdict(placed).isAccepted()) {
       unexamined.add(placed.room());
     }
   }
 
-  private void schedule(EventId room, UserId author) {
+  private void schedule(EventId room, UserId author, long delayMillis) {
     Review review =
         reviews
             .computeIfAbsent(room, same -> new TreeMap<>())
             .computeIfAbsent(author, same -> new Review(clock.steadyMillis()));
     review.awaitsCatchUp = false;
+    review.stirredAt = clock.steadyMillis();
+    review.dueAt = Math.min(review.dueAt, review.stirredAt + delayMillis);
   }
 
   private void reviewWhatIsDue(boolean catchingUp) {
     for (EventId room : unexamined.stream().sorted().collect(toList())) {
       WithdrawnTalk withdrawn = storage.history().withdrawnTalk(room);
-      if (withdrawn != null) withdrawn.authors().forEach(author -> schedule(room, author));
+      if (withdrawn != null) withdrawn.authors().forEach(author -> schedule(room, author, 0));
     }
     unexamined.clear();
     int left = AUTHORS_PER_TURN;
@@ -164,23 +171,38 @@ final class TalkRestorer implements BackgroundWriter {
   /** Returns whether it is done with. */
   private boolean review(EventId room, UserId author, Review review, boolean catchingUp) {
     WithdrawnTalk withdrawn = storage.history().withdrawnTalk(room);
-    List<Placed> talk = withdrawn == null ? List.of() : withdrawn.of(author, true);
-    if (withdrawn == null || talk.isEmpty()) return true;
+    if (withdrawn == null) return true;
+    LateTalk lateTalk = new LateTalk(storage, log, withdrawn, room, author);
+    List<Placed> talk = withdrawn.of(author);
+    Placed spamBan = talk.isEmpty() ? null : withdrawn.banForSpam(author);
+    if (spamBan != null)
+      talk.removeIf(each -> !mayPostAgain(each) || each.time() <= spamBan.time());
+    if (talk.isEmpty()) return isDoneUnless(lateTalk.mayPrecedeALostTip(), review);
     long age = clock.steadyMillis() - review.since;
     review.dueAt = retryAt();
     if (signer.isResting(room, author)) return false;
-    if (age < TIPS_WAIT_MILLIS && (awaitsTime(withdrawn) || withdrawn.awaitsTipsOf(author)))
-      return false;
+    Placed ban = withdrawn.banInForce(author);
+    // The deletions that show a ban to be for spam may be a little behind it.
+    boolean awaitsMore =
+        withdrawn.lastAwaitingTipsOf(author) != null || (ban != null && catchingUp);
+    if (age < TIPS_WAIT_MILLIS && (awaitsMore || awaitsTime(withdrawn))) return false;
 
     Map<EventId, ArrivalLog.@Nullable Entry> arrivals = new HashMap<>();
     List<Placed> chosen = new ArrayList<>();
     List<Placed> readmitted = new ArrayList<>();
+    List<Placed> late = new ArrayList<>();
     Map<EventId, ArrivalLog.Entry> firstSigns = firstSignsOf(author, talk);
     for (Placed each : talk) {
       ArrivalLog.Entry came = firstSigns.get(each.id());
       if (came != null && cameInTime(each, came, withdrawn, arrivals)) chosen.add(each);
-      else if (mayPostAgain(each)) readmitted.add(each);
+      else if (!mayPostAgain(each)) late.add(each);
+      else if (!wasSaidUnderABan(each, came, withdrawn)) readmitted.add(each);
     }
+    chosen.addAll(lateTalk.afterAKick(late));
+    List<Placed> stranded = lateTalk.beforeALostTip(late);
+    boolean tipsAreLost =
+        !catchingUp && clock.steadyMillis() - review.stirredAt >= TIPS_WAIT_MILLIS;
+    if (tipsAreLost) chosen.addAll(stranded);
     // What it lacks may be the act that takes the right away again, or another server's KEEP.
     review.awaitsCatchUp = catchingUp && !readmitted.isEmpty();
     if (!review.awaitsCatchUp) chosen.addAll(readmitted);
@@ -191,10 +213,24 @@ final class TalkRestorer implements BackgroundWriter {
     if (!chosen.isEmpty()) {
       KeepSigner.Pardon pardon =
           new KeepSigner.Pardon(Set.copyOf(ids(readmitted)), withdrawn.lastActsAgainst(author));
-      signer.restore(room, author, ids(chosen), pardon);
+      signer.restore(room, author, ids(chosen), pardon, ban == null ? null : ban.id());
     }
     review.dueAt = clock.steadyMillis();
-    return !review.awaitsCatchUp;
+    return !review.awaitsCatchUp
+        && isDoneUnless(
+            lateTalk.mayPrecedeALostTip() || !(tipsAreLost || stranded.isEmpty()), review);
+  }
+
+  private boolean isDoneUnless(boolean awaitsTips, Review review) {
+    review.dueAt = clock.steadyMillis() + TIPS_WAIT_MILLIS / 4;
+    return !awaitsTips;
+  }
+
+  /** An unban lets its subject speak again. It does not publish what was written meanwhile. */
+  private boolean wasSaidUnderABan(
+      Placed talk, ArrivalLog.@Nullable Entry came, WithdrawnTalk withdrawn) {
+    long saidAt = Math.min(madeAt(talk), came == null ? Long.MAX_VALUE : came.atMillis());
+    return withdrawn.wasBannedBefore(talk.id().author(), act -> madeAt(act) > saidAt);
   }
 
   private static List<EventId> ids(List<Placed> talk) {

@@ -11,6 +11,7 @@ import harbor.room.identity.UserId;
 import harbor.room.state.RoomState;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the talk in one room that a {@code KEEP} would restore, and tells whether it came before
@@ -27,6 +29,9 @@ import java.util.stream.Collectors;
 public final class WithdrawnTalk {
   /** Of one author's events in the room, the last so many are looked at. */
   public static final int EVENTS_READ_MAX = 1_024;
+
+  /** One or two deletions are of abuse, and say nothing of what else its author wrote. */
+  private static final int SPAM_FROM = 3;
 
   private final History history;
   private final EventStore store;
@@ -69,9 +74,9 @@ public final class WithdrawnTalk {
   }
 
   /** What a server's or a moderator's {@code KEEP} would restore, the earliest first. */
-  public List<Placed> of(UserId author, boolean byServer) {
+  public List<Placed> of(UserId author) {
     List<Placed> talk = new ArrayList<>(store.lastOfSender(room, author, EVENTS_READ_MAX));
-    talk.removeIf(each -> !state.wouldRestore(each, byServer));
+    talk.removeIf(each -> !state.wouldRestore(each, false));
     Collections.reverse(talk);
     return talk;
   }
@@ -81,14 +86,61 @@ public final class WithdrawnTalk {
     return state.lastActsAgainst(author);
   }
 
-  /** Whether a cut names events of the author that have yet to come, and may keep more then. */
-  public boolean awaitsTipsOf(UserId author) {
-    for (Placed act : acts) {
-      for (EventId tip : act.event().cut().all())
-        if (tip.author().equals(author) && store.placed(tip) == null && !history.isVoid(tip))
-          return true;
+  /** An act whose cut names events of the author that have yet to come, and may keep more then. */
+  public @Nullable Placed lastAwaitingTipsOf(UserId author) {
+    Predicate<EventId> isAwaited =
+        tip -> tip.author().equals(author) && store.placed(tip) == null && !history.isVoid(tip);
+    return lastAccepted(act -> act.event().cut().all().stream().anyMatch(isAwaited));
+  }
+
+  public @Nullable Placed banInForce(UserId author) {
+    return state.banInForce(author);
+  }
+
+  /** The last accepted act of that kind on the author's membership here. */
+  public @Nullable Placed lastOf(Kind kind, UserId author) {
+    return lastAccepted(act -> act.kind() == kind && isAbout(author, act));
+  }
+
+  /** Whether the author was banned here before the later acts were made. */
+  public boolean wasBannedBefore(UserId author, Predicate<Placed> isLater) {
+    Placed last =
+        lastAccepted(
+            act ->
+                (act.kind() == Kind.BAN || act.kind() == Kind.UNBAN)
+                    && isAbout(author, act)
+                    && !isLater.test(act));
+    return last != null && last.kind() == Kind.BAN;
+  }
+
+  /**
+   * The author's last ban, if moderators have deleted every message from before it. They meant to
+   * remove it all, so what they had not seen is not to come back unasked.
+   */
+  public @Nullable Placed banForSpam(UserId author) {
+    Placed ban = lastOf(Kind.BAN, author);
+    Room live = history.room(room);
+    if (ban == null || live == null) return null;
+    int deleted = 0;
+    for (Placed each : store.lastOfSender(room, author, EVENTS_READ_MAX)) {
+      if (each.kind() != Kind.MESSAGE || each.time() > ban.time()) continue;
+      Entry entry = live.entry(each);
+      Placed deletion = entry.redaction();
+      if (deletion == null && entry.verdict().isAccepted()) return null;
+      if (deletion != null && !deletion.id().author().equals(author)) deleted++;
     }
-    return false;
+    return deleted >= SPAM_FROM ? ban : null;
+  }
+
+  private boolean isAbout(UserId author, Placed act) {
+    return act.room().equals(room) && author.equals(act.subject());
+  }
+
+  private @Nullable Placed lastAccepted(Predicate<Placed> wanted) {
+    return acts.stream()
+        .filter(wanted.and(act -> history.verdict(act).isAccepted()))
+        .max(Comparator.comparing(Placed::key))
+        .orElse(null);
   }
 
   /** Whether that holds for any act that can withdraw talk here. */

@@ -28,6 +28,9 @@ export function titleOf(level: number): string | undefined {
 const UNSEEN =
   "that this device has not received yet is withdrawn everywhere, even if others have seen it";
 
+const EARLIER_TALK =
+  "Their earlier messages stay if this device or a server has them. Any others may be withdrawn everywhere.";
+
 /** What anyone may do about anyone else, for themselves alone. */
 export function blockingOf({ blocked }: Session, user: string, name: string): Deed {
   return blocked.has(user)
@@ -73,7 +76,7 @@ function removals(room: Room, { user, name, membership }: Member): Deed[] {
     label: "Unban",
     icon: "check",
     question: `Unban ${name}?`,
-    consequence: "They may join again. What the ban withdrew stays withdrawn.",
+    consequence: "They may join again. What they wrote while banned stays withdrawn.",
     verb: "Unban",
     perform: () => session.request("POST", roomPath(id, "unban"), { user_id: user }),
   };
@@ -84,7 +87,7 @@ function removals(room: Room, { user, name, membership }: Member): Deed[] {
     consequence:
       state.joinRule.value === "public"
         ? "They can come back, and their messages stay."
-        : `They can come back if invited. Anything of theirs ${UNSEEN}.`,
+        : `They can come back if invited. ${EARLIER_TALK}`,
     verb: "Kick",
     danger: true,
     perform: ask("kick"),
@@ -93,7 +96,7 @@ function removals(room: Room, { user, name, membership }: Member): Deed[] {
     label: "Ban",
     icon: "ban",
     question: `Ban ${name}?`,
-    consequence: `They cannot come back until unbanned. The messages of theirs that you can see now stay. Anything ${UNSEEN}.`,
+    consequence: `They cannot come back until unbanned. ${EARLIER_TALK}`,
     verb: "Ban",
     danger: true,
     perform: ask("ban"),

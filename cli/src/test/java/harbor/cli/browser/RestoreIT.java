@@ -76,7 +76,7 @@ class RestoreIT extends BrowserTest {
     PrintedBadge badge =
         PrintedBadge.parse(Files.readString(folder.resolve("v/badges/u1.badge")).strip());
     Device home = Device.enrol(badge, SigningKey.generate(new Random(1)));
-    Body rules = new Body.Rules(Event.VERSION + 1);
+    Body rules = new Body.Rules(Body.Rules.LATEST + 1);
     long now = System.currentTimeMillis();
     Event newer =
         home.sign(

@@ -93,14 +93,15 @@ final class RestoreApi implements Listener {
         page -> json(page, exchange.session()));
   }
 
-  /** What a ban in force withdrew is not offered, nor what was said after the right was lost. */
+  /** A banned spammer's talk is not offered, nor what was said after the right was lost. */
   private static List<Placed> find(Replica replica, Room room) {
     WithdrawnTalk withdrawn = requireNonNull(replica.history().withdrawnTalk(room.id()));
     List<Placed> found = new ArrayList<>();
     for (UserId author : withdrawn.authors()) {
-      if (room.membership(author) == Membership.BANNED) continue;
+      if (room.membership(author) == Membership.BANNED && withdrawn.banForSpam(author) != null)
+        continue;
       Set<EventId> offered = new HashSet<>();
-      for (Placed talk : withdrawn.of(author, false)) {
+      for (Placed talk : withdrawn.of(author)) {
         // A key share counts whatever its verdict.
         if (KeyShare.is(talk)) continue;
         // A message must not come back without its deletion, whenever that was made.

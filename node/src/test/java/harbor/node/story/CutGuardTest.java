@@ -242,6 +242,37 @@ class CutGuardTest {
     if (!act.spansVenue() || !signer.replica().isPartial()) assertThat(reply.refusals).isEmpty();
   }
 
+  /** No guard can see across a split, so here the servers make good what the ban had not seen. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void acrossRandomSplitsABanKeepsWhatAServerHadBeforeItAndNothingLater(long seed) {
+    Story story = new Story(seed, false);
+    Random random = story.venue.random;
+    Peer signer = story.servers.get(random.nextInt(4));
+    story.olgaJoins(signer);
+    story.settle();
+    story.lines.cutOff(signer);
+    story.lines.cutOff(story.east);
+    story.lines.cutOff(story.west);
+    for (Peer each : story.servers) story.liven(each, random.nextInt(100));
+    List<RoomEvent> before = List.copyOf(story.made);
+    Peer restarted = story.servers.get(random.nextInt(4));
+    story.lines.restart(restarted, restarted::restart);
+    story.venue.pass(2_000 + random.nextInt(MINUTE));
+
+    story.insist(signer, Act.BAN).event();
+    story.venue.pass(2_000);
+    for (Peer each : story.servers) if (each != signer) story.liven(each, random.nextInt(20));
+    story.lines.bitsPerSecond = THIN_LINE;
+    story.lines.mend();
+    story.venue.pass(5 * MINUTE);
+    story.settle();
+
+    for (RoomEvent talk : story.made.stream().filter(RoomEvent::isTalk).toList())
+      for (Peer each : story.servers)
+        assertThat(Story.accepts(each, talk)).as("at %s", each).isEqualTo(before.contains(talk));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aHomeServerWaitsForWhatAHallOrAnotherHomeServerHasAndTakesTalkMeanwhile(boolean atSibling) {

@@ -176,9 +176,11 @@ class HostileKeepTest {
   @Test
   void aPardonCoversAllThatAnAccountAllows() {
     venue.meet(gateway, olga, ana);
-    gateway.publish(olga.act(new Action.Ban(ana.device.user())));
     List<Event> said = new ArrayList<>();
-    for (int i = 0; i < 256; i++) said.add(say("Said " + i));
+    for (int i = 0; i < 256; i++) said.add(ana.post("Said " + i));
+    venue.pass(2_000);
+    gateway.publish(olga.act(new Action.Ban(ana.device.user())));
+    said.forEach(gateway::publish);
 
     gateway.publish(olga.act(new Action.Unban(ana.device.user(), "")));
     venue.pass(MINUTE);

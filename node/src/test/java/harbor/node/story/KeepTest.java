@@ -44,6 +44,7 @@ class KeepTest {
   enum Loss {
     KICK_FROM_A_CLOSED_ROOM,
     DEMOTION,
+    BAN,
     LOST_BADGE
   }
 
@@ -137,13 +138,13 @@ class KeepTest {
   }
 
   @Test
-  void aBanInForceWithdrawsItAndAnUnbanBringsItBack() {
+  void anUnbanDoesNotPublishWhatWasWrittenDuringTheBan() {
     split();
     Event said = sayAt(gateway, "Before");
     olga.act(new Action.Ban(ana.device.user()));
+    sayAt(gateway, "Abuse");
     heal();
-    assertThat(home.timeline()).isEmpty();
-    assertThat(keeps()).isEmpty();
+    assertThat(home.timeline()).containsExactly(said);
 
     olga.act(new Action.Unban(ana.device.user(), ""));
     venue.pass(2 * MINUTE);
@@ -214,6 +215,8 @@ class KeepTest {
   @CsvSource({
     "KICK_FROM_A_CLOSED_ROOM, true, true",
     "KICK_FROM_A_CLOSED_ROOM, false, true",
+    "BAN, true, true",
+    "BAN, false, true",
     "LOST_BADGE, true, false",
     "LOST_BADGE, false, false"
   })
@@ -299,6 +302,73 @@ class KeepTest {
     venue.pass(2 * MINUTE);
 
     assertThat(gateway.timeline()).containsExactly(first);
+  }
+
+  @Test
+  void soIsABanThatOvertookTheTalkOfAGatewayWhichThenLostItsDisk() {
+    split();
+    List<Event> said = new ArrayList<>();
+    for (int i = 0; i < 600; i++) said.add(sayAt(gateway, "Said " + i));
+    Reply ban = new Reply();
+    gateway.tell(each -> each.submit(olga.request(new Action.Ban(ana.device.user()), null), ban));
+    venue.within(10_000, ban::hasCome);
+    home.publish(ban.event());
+    int crossed = 300;
+    while (ban.event().cut().all().contains(said.get(crossed - 1).id())) crossed++;
+    venue.pass(MINUTE);
+
+    said.subList(0, crossed).forEach(home::publish);
+    venue.pass(3 * MINUTE);
+
+    assertThat(home.timeline()).isEqualTo(said.subList(0, crossed));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "5, false"})
+  void whatABanHadNotSeenStaysOutOnlyIfAllTheRestWasDeletedAsSpam(int seen, boolean returns) {
+    List<Event> spam = new ArrayList<>();
+    for (int i = 0; i < seen; i++) spam.add(ana.post("Seen " + i));
+    split();
+    Event unseen = sayAt(gateway, "Unseen");
+    olga.act(new Action.Ban(ana.device.user()));
+    for (Event each : spam) olga.act(new Action.Redact(each.id()));
+
+    heal();
+
+    assertThat(home.shows(unseen)).isEqualTo(returns);
+  }
+
+  @Test
+  void afterAKickALittleOfWhatMetNoServerComesBackHoweverManyServersThereAre() {
+    Event old = ana.post("Old");
+    split();
+    Event rewrite = ana.act(new Action.Edit(old.id(), "Rewritten"));
+    List<Event> said = new ArrayList<>(List.of(old));
+    for (int i = 0; i < 40; i++) said.add(ana.post("Only on her phone " + i));
+    venue.pass(2_000);
+    takeAnasRight(Loss.KICK_FROM_A_CLOSED_ROOM);
+    heal();
+
+    venue.meet(gateway, ana);
+    venue.pass(5 * MINUTE);
+
+    assertThat(home.timeline()).isEqualTo(said.subList(0, 33));
+    assertThat(home.replica().history().verdict(placedAtHome(rewrite)).isAccepted()).isFalse();
+  }
+
+  @Test
+  void theFirstTalkThatIsKeptDespiteABanComesWithWordOfTheNewRules() {
+    split();
+    sayAt(gateway, "Before");
+    takeAnasRight(Loss.BAN);
+
+    heal();
+
+    assertThat(olga.disk.events().pageAfter(EventId.VENUE, null, 99))
+        .filteredOn(each -> each.kind() == Kind.RULES)
+        .extracting(each -> each.roomEvent().body())
+        .containsExactly(new Body.Rules(4));
+    assertThat(olga.replica().status().needsUpgrade()).isFalse();
   }
 
   @Test
@@ -443,6 +513,7 @@ class KeepTest {
         yield olga.act(new Action.Kick(ana.device.user()));
       }
       case DEMOTION -> olga.act(new Action.SetPower(PowerLevels.USUAL.with(ana.device.user(), -1)));
+      case BAN -> olga.act(new Action.Ban(ana.device.user()));
       case LOST_BADGE -> revokeAna(Revocation.Reason.LOST);
     };
   }

@@ -23,7 +23,7 @@ class RulesVersionTest {
   @Test
   void aNodeThatHearsOfLaterRulesAsksForAnUpgradeAndRefusesNothing() {
     Peer olga = new Peer(venue, venue.organiser);
-    gateway.actIn(EventId.VENUE, new Action.AnnounceRules(Event.VERSION + 1));
+    gateway.actIn(EventId.VENUE, new Action.AnnounceRules(Body.Rules.LATEST + 1));
     venue.meet(gateway, olga, ana);
     olga.restart();
     venue.pass(30_000);
@@ -35,7 +35,7 @@ class RulesVersionTest {
 
   @Test
   void aRevocationTakesThatBack() {
-    gateway.actIn(EventId.VENUE, new Action.AnnounceRules(Event.VERSION + 1));
+    gateway.actIn(EventId.VENUE, new Action.AnnounceRules(Body.Rules.LATEST + 1));
     venue.meet(gateway, ana);
 
     ana.publish(venue.revoke(gateway.device.user(), Revocation.Reason.STOLEN, Cut.KEEPS_NOTHING));
@@ -45,8 +45,8 @@ class RulesVersionTest {
 
   @Test
   void anAttendeesWordAndTodaysVersionAskForNothing() {
-    ana.actIn(EventId.VENUE, new Action.AnnounceRules(Event.VERSION + 1));
-    gateway.actIn(EventId.VENUE, new Action.AnnounceRules(Event.VERSION));
+    ana.actIn(EventId.VENUE, new Action.AnnounceRules(Body.Rules.LATEST + 1));
+    gateway.actIn(EventId.VENUE, new Action.AnnounceRules(Body.Rules.LATEST));
     venue.meet(gateway, ana);
 
     assertThat(gateway.replica().status().needsUpgrade()).isFalse();
@@ -62,7 +62,7 @@ class RulesVersionTest {
     gateway.restart();
     venue.pass(30_000);
 
-    assertThat(announcements()).containsExactly(new Body.Rules(Event.VERSION));
+    assertThat(announcements()).containsExactly(new Body.Rules(Body.Rules.LATEST));
   }
 
   private List<Body> announcements() {

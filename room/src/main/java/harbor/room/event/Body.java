@@ -366,6 +366,9 @@ public sealed interface Body {
 
   /** A server's word on the version of the rules that it follows. Its form never changes. */
   record Rules(int version) implements Body {
+    /** Rules can change while the form of events, {@link Event#VERSION}, does not. */
+    public static final int LATEST = 4;
+
     @Override
     public Kind kind() {
       return Kind.RULES;

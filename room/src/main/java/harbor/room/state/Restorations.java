@@ -22,10 +22,15 @@ import org.jspecify.annotations.Nullable;
  * whoever received it in time can, and says so with a {@code KEEP}.
  */
 final class Restorations {
-  /** The times of the latest that list an event, or 0. */
-  private record Listing(long byMember, long byServer) {
+  /**
+   * The times of the latest that list an event, or 0.
+   *
+   * @param despiteBan of a member's, or of a server's that lists the ban in force and is no pardon
+   */
+  private record Listing(long despiteBan, long unlessBanned) {
     Listing or(Listing other) {
-      return new Listing(Math.max(byMember, other.byMember), Math.max(byServer, other.byServer));
+      return new Listing(
+          Math.max(despiteBan, other.despiteBan), Math.max(unlessBanned, other.unlessBanned));
     }
   }
 
@@ -47,15 +52,17 @@ final class Restorations {
   void add(Placed keep) {
     Body.Keep body = (Body.Keep) keep.roomEvent().body();
     if (body.onlyReleases()) return;
-    Listing listing =
-        keep.isServersKeep() ? new Listing(0, keep.time()) : new Listing(keep.time(), 0);
     boolean isPardon = keep.isServersKeep() && body.lists(keep.room());
     Map<UserId, Boolean> isInformed = new HashMap<>();
     Function<UserId, Boolean> knewAllActs =
         author -> lastActsAgainst(author, keep.time()).stream().allMatch(body::lists);
-    for (EventId id : body.talk())
-      if (!isPardon || isInformed.computeIfAbsent(id.author(), knewAllActs))
-        listings.merge(id, listing, Listing::or);
+    for (EventId id : body.talk()) {
+      if (isPardon && !isInformed.computeIfAbsent(id.author(), knewAllActs)) continue;
+      Placed ban = banInForce(id.author());
+      boolean overrules =
+          !keep.isServersKeep() || (!isPardon && ban != null && body.lists(ban.id()));
+      listings.merge(id, new Listing(overrules ? keep.time() : 0, keep.time()), Listing::or);
+    }
   }
 
   /**
@@ -79,15 +86,18 @@ final class Restorations {
   boolean vouchFor(Placed talk) {
     Listing listing = listings.get(talk.id());
     return listing != null
-        && (listing.byMember > talk.time() || (listing.byServer > talk.time() && !isBarred(talk)));
+        && (listing.despiteBan > talk.time()
+            || (listing.unlessBanned > talk.time() && !isBarred(talk)));
   }
 
-  /** Whether the ban in force leaves it out. Only a moderator can overrule that. */
+  /** Whether the ban in force leaves it out. */
   boolean isBarred(Placed talk) {
-    UserId sender = talk.roomEvent().sender();
-    if (!walk.isBanned(sender)) return false;
-    Placed ban = walk.banOf(sender);
-    return !cuts.keeps(ban.event(), ban.event().cut(), talk);
+    Placed ban = banInForce(talk.roomEvent().sender());
+    return ban != null && !cuts.keeps(ban.event(), ban.event().cut(), talk);
+  }
+
+  @Nullable Placed banInForce(UserId user) {
+    return walk.isBanned(user) ? walk.banOf(user) : null;
   }
 
   /** Whether it is of a restorable kind, and would be accepted if no cut existed. */

@@ -99,9 +99,18 @@ class KeepingTest {
       Placed held = requireNonNull(node.placed.get(talk.id()));
       outcome.require(node.history().wouldRestore(held, false), talk, "is beyond a moderator");
       add(keeping(talk, node), NEW_GATEWAY.key(), story, node);
-      if (outcome.reference.banInForce(sender(talk), talk.room()) == null)
-        outcome.require(node.history().isRestored(held), talk, "is beyond a server");
+      Placed ban = outcome.reference.banInForce(sender(talk), talk.room());
+      if (ban != null) {
+        Action keep = new Action.Keep(List.of(talk.id(), ban.id()), List.of());
+        add(
+            node.history().compose(NEW_GATEWAY, talk.room(), keep, 0),
+            NEW_GATEWAY.key(),
+            story,
+            node);
+      }
+      outcome.require(node.history().isRestored(held), talk, "is beyond a server");
     }
+    ConvergenceTest.assertShows(node, new Reference(story.events, story.witness), story);
   }
 
   /**

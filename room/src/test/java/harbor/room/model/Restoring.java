@@ -39,7 +39,14 @@ final class Restoring {
         .filter(keep -> Needs.listedBy(keep.event()).contains(event.id()))
         .filter(keep -> !Needs.listedBy(keep.event()).contains(EventId.VENUE))
         .filter(keep -> !isAnUninformedPardon(keep, event))
-        .anyMatch(keep -> couldRestore(event, Needs.isServersKeep(keep.event())));
+        .anyMatch(keep -> couldRestore(event, yieldsToTheBan(keep, event)));
+  }
+
+  private boolean yieldsToTheBan(Placed keep, Placed event) {
+    Placed ban = walk.banInForce(sender(event));
+    List<EventId> listed = Needs.listedBy(keep.event());
+    return Needs.isServersKeep(keep.event())
+        && (ban == null || listed.contains(keep.room()) || !listed.contains(ban.id()));
   }
 
   private boolean isAnUninformedPardon(Placed keep, Placed event) {

@@ -92,6 +92,21 @@ class KeepTest extends Story {
     assertThat(hall.texts()).containsExactly("first", "second");
   }
 
+  @Test
+  void aServersKeepOverrulesTheBanThatItListsUnlessItIsAPardon() throws Refused {
+    Site garden = hall.split();
+    Event first = garden.post(ben, "first");
+    Event second = garden.post(ben, "second");
+    Event ban = hall.act(mod, new Action.Ban(ben.user()));
+    hall.meet(garden);
+
+    keep(gateway, first, ban);
+    hall.act(gateway, new Action.Keep(List.of(second.id(), ban.id(), hall.roomId), List.of()));
+
+    assertThat(hall.texts()).containsExactly("first");
+    assertThat(hall.membership(ben)).isEqualTo(Membership.BANNED);
+  }
+
   @ParameterizedTest
   @EnumSource(names = "OVER", mode = EnumSource.Mode.EXCLUDE)
   void onlyALostBadgesTalkIsRestored(Revocation.Reason reason) throws Refused {
