@@ -19,6 +19,7 @@ import harbor.room.Refused;
 import harbor.room.event.Attachment;
 import harbor.room.event.BlobId;
 import harbor.room.event.Device;
+import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
@@ -216,6 +217,59 @@ class ExportTest {
     assertThat(Organiser.harbor(1, command)).contains("already exists");
   }
 
+  @Test
+  void theArchiveHasARoomWhoseCreatorIsBannedFromTheVenue() throws Exception {
+    act(ben, new Action.Post("Still here", null));
+    Device olga = enrol(4, Role.ORGANISER, "Olga");
+    events.add(2, olga.enrolment());
+    history.add(olga.enrolment());
+    room = EventId.VENUE;
+    act(olga, new Action.Ban(ana.user()));
+
+    assertThat(archive()).contains("1 message in 1 public room");
+  }
+
+  @Test
+  void theArchiveSaysWhatItLeavesOut() throws Exception {
+    Files.delete(desk.resolve("data/files/" + attach("lost.pdf", "application/pdf")));
+    createLobby();
+    act(ana, new Action.Post("Said in public", null));
+    act(ana, new Action.SetJoinRule(JoinRule.INVITE));
+
+    assertThat(archive()).contains("'Lobby' is left out", room.toString(), "lacks 1 file");
+  }
+
+  @Test
+  void theArchiveKeepsAFilesNameAsText() throws Exception {
+    attach("\"><b>.csv", "text/csv");
+
+    archive();
+
+    assertThat(desk.resolve("pages/room-" + room + "-1.html"))
+        .content()
+        .contains("download=\"&#34;&gt;&lt;b&gt;.csv\"")
+        .doesNotContain("<b>");
+  }
+
+  @Test
+  void eachPersonsLastVoteCounts() throws Exception {
+    EventId poll = act(ana, new Action.Post("📊 Lunch?\n1️⃣ Soup\n2️⃣ Pie", null));
+    for (Device voter : List.of(ana, ben)) act(voter, new Action.React(poll, "1️⃣"));
+    act(ana, new Action.React(poll, "2️⃣"));
+    act(ben, new Action.React(poll, "2\u20e3"));
+    fillANode();
+
+    export(0, "Lobby", "a.txt");
+
+    assertThat(desk.resolve("a.txt")).content().endsWith("Pie [2️⃣ 2]\n");
+  }
+
+  private String archive() throws IOException {
+    owner = enrol(3, Role.GATEWAY, "Hall");
+    fillANode();
+    return Organiser.harbor(0, "archive", desk + "/data", desk + "/pages");
+  }
+
   /** Sends a file that holds its own name, and returns that of its blob. */
   private String attach(String name, String type) throws IOException, Refused {
     String key = MediaId.drawKey();
@@ -238,8 +292,11 @@ class ExportTest {
   }
 
   private Device enrol(int number, String name) {
-    PrintedBadge badge =
-        PrintedBadge.issue(organiser, new UserId(number), Role.ATTENDEE, name, random);
+    return enrol(number, Role.ATTENDEE, name);
+  }
+
+  private Device enrol(int number, Role role, String name) {
+    PrintedBadge badge = PrintedBadge.issue(organiser, new UserId(number), role, name, random);
     return Device.enrol(badge, SigningKey.generate(random));
   }
 
@@ -254,9 +311,10 @@ class ExportTest {
     return event.id();
   }
 
-  /** After the two enrolments, the events reach it in any order. */
+  /** After the enrolments, the events reach it in any order. */
   private void fillANode() throws IOException {
-    Collections.shuffle(events.subList(2, events.size()), random);
+    int enrolments = (int) events.stream().takeWhile(Enrolment.class::isInstance).count();
+    Collections.shuffle(events.subList(enrolments, events.size()), random);
     try (DataFolder folder = new DataFolder(desk.resolve("data"));
         Store store = folder.openStore(Sqlite.NO_QUOTA)) {
       folder.enrol(owner);

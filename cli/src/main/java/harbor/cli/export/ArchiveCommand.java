@@ -63,13 +63,21 @@ public final class ArchiveCommand implements Callable<Integer> {
       String title = "Harbor";
       for (Placed creation : node.store().creations()) {
         Room room = history.room(creation.id());
-        if (room == null || room.isSealed() || room.joinRule() != JoinRule.PUBLIC) continue;
-        if (history.isBanned(creation.roomEvent().sender())) continue;
+        if (room == null || room.isSealed()) continue;
+        if (room.joinRule() != JoinRule.PUBLIC) {
+          spec.commandLine()
+              .getErr()
+              .printf(
+                  "Warning: '%s' is left out, since it is not public now. To keep it, export %s.%n",
+                  PlainText.nameOf(room), room.id());
+          continue;
+        }
         if (creation.roomEvent().sender().isVenue())
           title = Objects.requireNonNullElse(room.setting(Setting.EVENT), title);
         pages.add(
             room, history.isOfficial(room), new Transcript(history, node.store(), room).items());
       }
+      warnings.addAll(pages.warnings());
       spec.commandLine().getOut().println(pages.finish(title, warnings));
       warnings.forEach(warning -> spec.commandLine().getErr().println("Warning: " + warning));
     }

@@ -82,6 +82,13 @@ final class ArchivePages {
                     fileOf(room.id(), 0), escaped(name), counted(messages, "message"), topic)));
   }
 
+  List<String> warnings() {
+    int lacking = files.lackingCount();
+    return lacking == 0
+        ? List.of()
+        : List.of("This server lacks " + counted(lacking, "file") + ". Another may have them all.");
+  }
+
   /** Returns what to tell the user. */
   String finish(String title, List<String> warnings) throws IOException {
     String total =

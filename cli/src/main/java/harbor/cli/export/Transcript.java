@@ -92,23 +92,30 @@ final class Transcript {
         placed.target(),
         text != null && entry.edit() != null,
         removed,
-        text == null ? Map.of() : reactionsTo(placed),
+        text == null ? Map.of() : reactionsTo(entry),
         text != null && event.body() instanceof Body.Message message
             ? message.options().attachment()
             : null);
   }
 
-  private Map<String, Integer> reactionsTo(Placed message) {
+  /** In a poll, only each person's last vote counts. */
+  private Map<String, Integer> reactionsTo(Entry message) {
+    Poll poll = Poll.in(message);
+    Map<UserId, String> votes = new HashMap<>();
     Map<String, Set<UserId>> people = new HashMap<>();
-    for (Placed each : Pages.related(store, Relation.REACTION, message.id())) {
+    for (Placed each : Pages.related(store, Relation.REACTION, message.placed().id())) {
       if (!each.room().equals(room.id())) continue;
       if (!(each.roomEvent().body() instanceof Body.Reaction reaction)) continue;
       Entry entry = room.entry(each);
       if (!entry.verdict().isAccepted() || entry.redaction() != null) continue;
-      people.computeIfAbsent(reaction.key(), key -> new HashSet<>()).add(each.roomEvent().sender());
+      UserId sender = each.roomEvent().sender();
+      String vote = poll.voteIn(reaction.key());
+      if (vote != null) votes.put(sender, vote);
+      else people.computeIfAbsent(reaction.key(), key -> new HashSet<>()).add(sender);
     }
     Map<String, Integer> counts = new TreeMap<>();
     people.forEach((key, users) -> counts.put(key, users.size()));
+    for (String vote : votes.values()) counts.merge(vote, 1, Integer::sum);
     return counts;
   }
 

@@ -156,6 +156,9 @@ public final class BadgeSheet {
 
   /** For between tags, and not for an attribute. */
   public static String escaped(String text) {
-    return text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
+    return text.replace("&", "&amp;")
+        .replace("<", "&lt;")
+        .replace(">", "&gt;")
+        .replace("\"", "&#34;");
   }
 }
