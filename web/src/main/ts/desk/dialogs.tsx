@@ -75,7 +75,8 @@ export function Retire({ holder: { badge, name, replaced_by } }: { holder: Holde
     >
       <p>
         This badge of <bdi>{name}</bdi> stops working for good. What it has written so far stays.{" "}
-        {replaced_by && `Badge u${replaced_by} gets its bans and its rights as a moderator.`}
+        {replaced_by &&
+          `Badge u${replaced_by} gets its rights as a moderator, and its bans unless it was stolen. Once u${replaced_by} is in use, only the app bans it from the venue.`}
       </p>
       <Reasons />
     </FormDialog>
@@ -100,7 +101,7 @@ function Reasons() {
         <input type="radio" name="reason" value="lost" defaultChecked /> It was lost
       </label>
       <label class="choice">
-        <input type="radio" name="reason" value="stolen" /> It was stolen or misused
+        <input type="radio" name="reason" value="stolen" /> It was stolen, or used by someone else
       </label>
     </div>
   );

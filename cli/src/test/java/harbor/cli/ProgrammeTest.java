@@ -94,6 +94,19 @@ class ProgrammeTest {
   }
 
   @Test
+  void aListedRoomStaysWhenItsOnlyTalkMovesOutOrIn() throws IOException {
+    String listed = XML + "[room Workshops]";
+    make(0, listed, example);
+    EventId workshops = room("Workshops").id();
+
+    make(0, listed, example.replace("Workshops", "Garden"));
+    assertThat(room("Workshops").id()).isEqualTo(workshops).isNotEqualTo(room("Garden").id());
+
+    make(0, listed, example);
+    assertThat(room("Workshops").id()).isEqualTo(workshops);
+  }
+
+  @Test
   void jsonIsReadAndShownInTheVenuesZoneAcrossAChangeOfTheClocks() throws IOException {
     organiser.write(
         "schedule.json",

@@ -37,6 +37,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.StdIo;
 
 /** Ben moderates the lobby by the venue's file, and one gateway of two is on this machine. */
 class ReplacementBadgeTest {
@@ -176,6 +179,65 @@ class ReplacementBadgeTest {
 
     assertThat(lobby.membership(eve.user())).isEqualTo(Membership.BANNED);
     assertThat(node.verdict(requireNonNull(node.placed(said))).isAccepted()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--reason=stolen", "--reason=lost", "--keep-nothing"})
+  void oneThatIsInUseIsNeverBannedFromTheVenue(String how) throws Exception {
+    UserId old = enrol("Eve").user();
+    revokeAndReplace(old, how);
+    Device eve = enrol("Eve");
+    act(eve, lobby.id(), new Action.Join());
+    EventId said = act(eve, lobby.id(), new Action.Post("It is me again", null));
+    act(olga, EventId.VENUE, new Action.Ban(old));
+
+    make(0);
+
+    assertThat(node.isBanned(eve.user())).isFalse();
+    assertThat(node.verdict(requireNonNull(node.placed(said))).isAccepted()).isTrue();
+  }
+
+  @Test
+  void aTheftsVictimGetsHerLevelAndNoneOfTheThiefsBans() throws Exception {
+    Device thief = enrol("Ben");
+    UserId stolen = thief.user();
+    act(thief, lobby.id(), new Action.Join());
+    act(olga, lobby.id(), new Action.Ban(stolen));
+    act(olga, EventId.VENUE, new Action.Ban(stolen));
+
+    assertThat(revokeAndReplace(stolen, "--reason=stolen")).contains("none of its bans");
+    replace("Ben");
+
+    assertThat(node.isBanned(userOf("Ben"))).isFalse();
+    assertThat(lobby.membership(userOf("Ben"))).isEqualTo(Membership.NONE);
+    assertThat(levelOf("Ben")).isEqualTo(50);
+  }
+
+  @Test
+  @StdIo({"no"})
+  void whereAThiefMayHaveEarnedAVenueBanTheOrganiserIsAsked() throws Exception {
+    assertThat(replaceABannedBadgeThatKeepsNothing()).contains("Say no if a thief");
+    assertThat(node.isBanned(userOf("Eve"))).isFalse();
+  }
+
+  @Test
+  @StdIo({"yes", "u7"})
+  void andOnHerWordItIsHandedOn() throws Exception {
+    replaceABannedBadgeThatKeepsNothing();
+    assertThat(node.isBanned(userOf("Eve"))).isTrue();
+  }
+
+  private String replaceABannedBadgeThatKeepsNothing() throws Exception {
+    UserId old = enrol("Eve").user();
+    act(olga, EventId.VENUE, new Action.Ban(old));
+    return revokeAndReplace(old, "--keep-nothing");
+  }
+
+  private String revokeAndReplace(UserId badge, String how) throws IOException {
+    store.commit();
+    if (how.equals("--keep-nothing")) venue(0, "revoke", badge.toString(), how);
+    else venue(0, "revoke", badge.toString(), how, "--history=" + data, "--force");
+    return replace();
   }
 
   @Test

@@ -15,6 +15,7 @@ import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Room;
 import harbor.room.event.Device;
+import harbor.room.event.EventId;
 import harbor.room.event.Notary;
 import harbor.room.graph.MemoryEventStore;
 import harbor.room.identity.PrintedBadge;
@@ -38,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.StdIo;
 import picocli.CommandLine.ParseResult;
 
 class VenueMakeTest {
@@ -158,6 +160,59 @@ class VenueMakeTest {
     Files.writeString(csv, "name,email\n" + name + ",we@a.example\n");
 
     assertThat(make(0)).contains("(" + fresh + " new)");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Jose Garcia,we@a.example/Ben,we@a.example | José García,we@a.example/Ben,we@a.example | 0
+          Anne Marie Roux,                          | Anne-Marie Roux,                          | 0
+          Tom Troll,                                | Tom Troll,tom@a.example                   | 0
+          Troll,tom@a.example                       | Tom Troll,tom@a.example                   | 0
+          Lee,we@a.example                          | Ana Lee,we@a.example/Bo Lee,we@a.example  | 2
+          Ana Lee,                                  | Ana Lee,a@a.example/Ana Lee,b@a.example   | 2
+          Jose,we@a.example                         | Jose,we@a.example/José,we@a.example       | 1
+          Jose,                                     | Jose,/José,                               | 1
+          Ana Lee,a@a.example                       | Ana Lee,b@a.example                       | 1
+          """)
+  void aRowThatIsCorrectedKeepsItsBadgeUnlessThatCouldBeAnothers(
+      String before, String after, int fresh) throws Exception {
+    Files.writeString(conf, "name = Fest");
+    Files.writeString(csv, "name,email\n" + before.replace('/', '\n'));
+    make(0);
+    Files.writeString(csv, "name,email\n" + after.replace('/', '\n'));
+
+    assertThat(make(0)).contains("badges (" + fresh + " new)");
+    assertThat(make(0)).contains("badges (0 new)");
+  }
+
+  @Test
+  @StdIo({"yes", "end the event"})
+  void noBadgeIsMadeAfterTheEnd() throws Exception {
+    Files.writeString(conf, "name = Fest");
+    Files.writeString(csv, "name\nAna");
+    make(0);
+    Organiser.harbor(0, "venue", "end", fest.toString());
+    Files.writeString(csv, "name\nAna\nBen");
+
+    assertThat(make(1)).contains("has ended");
+    assertThat(Organiser.harbor(1, "venue", "badge", fest.toString(), "Cy")).contains("has ended");
+  }
+
+  @Test
+  void aRoomByInvitationIsSealedAndNoPublicRoomOfItsName() throws Exception {
+    Files.writeString(conf, "name = Fest\nhome = a.example");
+    Files.writeString(csv, "name\nAna");
+    make(0);
+    EventId staff =
+        EventId.parse(
+            Organiser.harbor(0, "venue", "room", fest.toString(), "Staff", "--kind=invite"));
+    Files.writeString(conf, "name = Fest\n[room Staff]");
+
+    assertThat(requireNonNull(node().room(staff)).isSealed()).isTrue();
+    assertThat(make(0)).contains("2 rooms (1 new)");
   }
 
   @Test

@@ -1,8 +1,5 @@
 package harbor.cli.venue;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
-
 import harbor.cli.venue.plan.Holder;
 import harbor.cli.venue.plan.Plan;
 import harbor.cli.venue.print.BadgeSheet;
@@ -19,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Which badge is whose. All keep the one that they have, unless it is revoked.
@@ -38,19 +34,13 @@ record Allotment(
     Register register = venue.register();
     Set<UserId> revoked = venue.revokedBadges();
     Set<Register.Entry> unclaimed = new LinkedHashSet<>();
-    Map<String, List<Register.Entry>> latestFirst = new HashMap<>();
-    for (Register.Entry each : register.entries()) {
-      if (each.holder().isEmpty()) continue;
-      unclaimed.add(each);
-      latestFirst.computeIfAbsent(each.holder(), key -> new ArrayList<>()).add(0, each);
-    }
-    Map<String, Long> sharers = holders.stream().collect(groupingBy(Holder::key, counting()));
+    for (Register.Entry each : register.entries())
+      if (!each.holder().isEmpty()) unclaimed.add(each);
+    HolderIndex index = new HolderIndex(register, holders);
     Map<Holder, Register.Entry> holdings = new HashMap<>();
     List<Holder> toPrint = new ArrayList<>();
     for (Holder holder : holders) {
-      List<Register.Entry> issued = latestFirst.getOrDefault(holder.key(), List.of());
-      Register.Entry held =
-          heldBy(holder, issued, sharers.getOrDefault(holder.key(), 0L) > 1, revoked);
+      Register.Entry held = index.heldBy(holder, revoked);
       if (held != null) holdings.put(holder, held);
       if (holder.isPerson() && (held == null || revoked.contains(held.user()))) toPrint.add(holder);
     }
@@ -60,7 +50,6 @@ record Allotment(
     List<Register.Entry> fresh = new ArrayList<>();
     Map<UserId, Replacement> replacements = new LinkedHashMap<>();
     for (Holder holder : holders) {
-      List<Register.Entry> issued = latestFirst.getOrDefault(holder.key(), List.of());
       Register.Entry held = holdings.get(holder);
       Role role = held == null || plan.givesRoles() ? holder.role() : held.role();
       unclaimed.remove(held);
@@ -79,46 +68,15 @@ record Allotment(
         fresh.add(entry);
       }
       badges.put(holder, entry);
-      List<Register.Entry> earlier = revokedBefore(entry, issued, revoked);
+      List<Register.Entry> earlier =
+          index.badgesOf(
+              holder, each -> revoked.contains(each) && each.compareTo(entry.user()) < 0);
       if (holder.isPerson() && !earlier.isEmpty())
         replacements.put(entry.user(), new Replacement(entry, earlier, !entry.equals(held)));
     }
     unclaimed.removeIf(each -> revoked.contains(each.user()));
     if (!unclaimed.isEmpty()) notes.accept(aboutTheUnlisted(List.copyOf(unclaimed)));
     return new Allotment(badges, fresh, replacements);
-  }
-
-  /** The same person's, of those that were issued under one key. */
-  private static List<Register.Entry> revokedBefore(
-      Register.Entry badge, List<Register.Entry> issued, Set<UserId> revoked) {
-    return issued.stream()
-        .filter(each -> revoked.contains(each.user()) && each.user().compareTo(badge.user()) < 0)
-        .filter(
-            each ->
-                each.name().equalsIgnoreCase(badge.name())
-                    || Spelling.mayCorrect(each.name(), badge.name()))
-        .toList();
-  }
-
-  /**
-   * Of the badges issued under the holder's key, the latest first, the one with the holder's name.
-   * Someone who has an email to themselves also keeps their badge when their name is corrected. If
-   * the email has had other names, or the new one is unlike the old, it is someone else's.
-   */
-  private static Register.@Nullable Entry heldBy(
-      Holder holder, List<Register.Entry> issued, boolean isShared, Set<UserId> revoked) {
-    for (Register.Entry each : issued) {
-      if (each.name().equalsIgnoreCase(holder.name()) && !revoked.contains(each.user()))
-        return each;
-    }
-    for (Register.Entry each : issued) {
-      if (each.name().equalsIgnoreCase(holder.name())) return each;
-    }
-    if (isShared || issued.isEmpty()) return null;
-    Register.Entry latest = issued.get(0);
-    boolean hadOneName =
-        issued.stream().allMatch(each -> each.name().equalsIgnoreCase(latest.name()));
-    return hadOneName && Spelling.mayCorrect(latest.name(), holder.name()) ? latest : null;
   }
 
   UserId userOf(Holder holder) {

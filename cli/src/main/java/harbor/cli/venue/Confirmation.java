@@ -10,22 +10,27 @@ import java.util.Objects;
 
 /** Asks twice before what cannot be undone. A script gives the two answers on standard input. */
 final class Confirmation {
-  private Confirmation() {}
+  private final BufferedReader in = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+  private final PrintWriter out;
+
+  Confirmation(PrintWriter out) {
+    this.out = out;
+  }
 
   /**
    * @param word what must be typed the second time
    */
   static void require(String consequence, String word, PrintWriter out) throws IOException {
-    BufferedReader in = new BufferedReader(new InputStreamReader(System.in, UTF_8));
-    boolean isConfirmed =
-        ask(consequence + " Go on? [y/N]", in, out).matches("(?i)y(es)?")
-            && ask("This cannot be undone. Type '" + word + "' to do it:", in, out)
-                .equalsIgnoreCase(word);
-    if (!isConfirmed) throw new IOException("that was not confirmed, so nothing was done");
+    if (!new Confirmation(out).isGiven(consequence, word))
+      throw new IOException("that was not confirmed, so nothing was done");
   }
 
-  private static String ask(String question, BufferedReader in, PrintWriter out)
-      throws IOException {
+  boolean isGiven(String consequence, String word) throws IOException {
+    return ask(consequence + " Go on? [y/N]").matches("(?i)y(es)?")
+        && ask("This cannot be undone. Type '" + word + "' to do it:").equalsIgnoreCase(word);
+  }
+
+  private String ask(String question) throws IOException {
     out.println(question);
     out.flush();
     return Objects.toString(in.readLine(), "").strip();

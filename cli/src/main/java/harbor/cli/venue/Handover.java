@@ -31,10 +31,12 @@ final class Handover {
   private final VenueFolder venue;
   private final LiveVenue live;
   private final History history;
+  private final Confirmation confirmation;
   private final Consumer<String> notes;
   private @Nullable Device signer;
 
-  Handover(VenueFolder venue, LiveVenue live, Consumer<String> notes) {
+  Handover(VenueFolder venue, LiveVenue live, Confirmation confirmation, Consumer<String> notes) {
+    this.confirmation = confirmation;
     this.venue = venue;
     this.live = live;
     this.history = live.history();
@@ -49,6 +51,7 @@ final class Handover {
     List<Replacement> due =
         all.stream().filter(each -> each.isFresh() || live.isCaughtUp()).toList();
     if (due.isEmpty() || !(live.isCaughtUp() || mayGoOnBlindly(due, force))) return;
+    due.stream().filter(Replacement::isFresh).forEach(this::noteTheft);
     for (Replacement each : due) handOverVenueBan(each);
     for (Placed creation : live.store().creations()) {
       handOver(requireNonNull(history.room(creation.id())), due);
@@ -87,12 +90,39 @@ final class Handover {
     return true;
   }
 
-  private void handOverVenueBan(Replacement replacement) throws Refused {
+  private void handOverVenueBan(Replacement replacement) throws IOException, Refused {
     UserId heir = replacement.badge().user();
     if (replacement.badge().role() != Role.ATTENDEE || history.isBanned(heir)) return;
-    if (replacement.earlier().stream().noneMatch(each -> history.isBanned(each.user()))) return;
-    sign(EventId.VENUE, new Action.Ban(heir));
-    notes.accept(replacement + " is banned from the venue, as the earlier badge was.");
+    Register.Entry banned = replacement.decidedOnlyEarlier(history.bannedUsers());
+    if (banned == null || Thefts.in(history).include(banned.user())) return;
+    String fact = "The earlier badge %s is banned from the venue".formatted(banned.user());
+    if (Inheritance.mayIncludeVenueBan(history, heir, banned.user())
+        && (isSurelyEarned(replacement, banned)
+            || confirmation.isGiven(
+                "%s, so %s will be too. Say no if a thief earned that."
+                    .formatted(fact, replacement),
+                heir.toString()))) {
+      sign(EventId.VENUE, new Action.Ban(heir));
+      notes.accept(replacement + " is banned from the venue, as the earlier badge was.");
+    } else {
+      notes.accept(
+          "%s, but %s is not. If its holder earned that, ban it in the app, or revoke it."
+              .formatted(fact, replacement));
+    }
+  }
+
+  /** Not if the ban came late, was passed over before, or is of a used badge that kept nothing. */
+  private boolean isSurelyEarned(Replacement replacement, Register.Entry banned) {
+    return replacement.isFresh()
+        && banned.equals(replacement.earlier().get(0))
+        && (venue.keepsAnythingOf(banned) || history.badgeOf(banned.user()) == null);
+  }
+
+  private void noteTheft(Replacement fresh) {
+    UserId earlier = fresh.earlier().get(0).user();
+    if (Thefts.in(history).include(earlier))
+      notes.accept(
+          "%s was stolen, so %s gets none of its bans or mutes.".formatted(earlier, fresh));
   }
 
   private void handOver(Room room, List<Replacement> due) throws Refused {

@@ -25,11 +25,19 @@ import java.util.function.Function;
  *
  * <p>The latest of a person's badges about which anybody has decided anything is the one that
  * counts. So nothing is signed twice, what moderators decide about the new badge stays, and a ban
- * that comes in late is still handed on.
+ * that comes in late is still handed on. No ban or mute is handed on after a {@link Thefts theft}.
  *
  * @param results the same in words
  */
 public record Inheritance(List<Action> actions, List<String> results) {
+  /** Such a ban is final, and withdraws all talk. So a badge that is in use never inherits it. */
+  public static boolean mayIncludeVenueBan(History history, UserId heir, UserId earlier) {
+    return history.isBanned(earlier)
+        && !history.isBanned(heir)
+        && history.badgeOf(heir) == null
+        && !Thefts.in(history).include(earlier);
+  }
+
   /** Between two attendees' badges. */
   public static Inheritance in(Room room, History history, UserId heir, UserId earlier) {
     // Few rooms say anything of a badge, and this spares reading the others' events.
@@ -45,6 +53,7 @@ public record Inheritance(List<Action> actions, List<String> results) {
 
   static Inheritance in(Room room, History history, List<Replacement> due) {
     Decided decided = decidedIn(room, history);
+    Thefts thefts = Thefts.in(history);
     PowerLevels levels = room.levels();
     List<Action> actions = new ArrayList<>();
     List<String> results = new ArrayList<>();
@@ -52,7 +61,9 @@ public record Inheritance(List<Action> actions, List<String> results) {
       Register.Entry heir = each.badge();
       if (heir.role() == Role.ORGANISER && room.joinRule() == JoinRule.PUBLIC) continue;
       Register.Entry banned = each.decidedOnlyEarlier(decided.bans());
-      if (banned != null && room.membership(banned.user()) == Membership.BANNED) {
+      if (banned != null
+          && !thefts.include(banned.user())
+          && room.membership(banned.user()) == Membership.BANNED) {
         actions.add(new Action.Ban(heir.user(), banOf(banned.user(), room).reason()));
         results.add(each + " is banned");
       }
@@ -61,7 +72,7 @@ public record Inheritance(List<Action> actions, List<String> results) {
       if (ranked == null || (ranked.role() != heir.role() && heir.role() != Role.ORGANISER))
         continue;
       int level = levelOf(ranked.user(), room);
-      if (level == levels.of(heir.user())) continue;
+      if (level == levels.of(heir.user()) || (level < 0 && thefts.include(ranked.user()))) continue;
       levels = levels.with(heir.user(), level);
       results.add(each + " has the level " + level);
     }

@@ -47,6 +47,7 @@ final class IssueBadges extends Chore {
   @Override
   void run(PrintWriter out) throws IOException, Refused {
     try (VenueFolder venue = new VenueFolder(path)) {
+      venue.requireNotEnded();
       List<Register.Entry> entries = new ArrayList<>();
       for (String name : names) {
         entries.add(
@@ -91,7 +92,8 @@ final class IssueBadges extends Chore {
   private void handOver(List<Replacement> replacements, VenueFolder venue, Consumer<String> notes)
       throws IOException, Refused {
     try (LiveVenue live = LiveVenue.open(path, venue, handover.data, notes)) {
-      new Handover(venue, live, notes).toAll(replacements, handover.force);
+      new Handover(venue, live, new Confirmation(spec.commandLine().getErr()), notes)
+          .toAll(replacements, handover.force);
     }
   }
 }

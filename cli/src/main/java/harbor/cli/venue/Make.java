@@ -48,12 +48,13 @@ final class Make extends Chore {
     if (!VenueFolder.exists(path)) VenueFolder.create(path, VenueFolder.USUAL_FOUNDER_NAME);
     try (VenueFolder venue = new VenueFolder(path);
         LiveVenue live = LiveVenue.open(path, venue, handover.data, notes::add)) {
+      venue.requireNotEnded();
       Allotment allotment = Allotment.of(plan, venue, notes::add);
       venue.enter(allotment.fresh());
       RoomKeeper keeper = new RoomKeeper(venue, live, allotment, notes::add);
       int newRooms = keeper.follow(plan);
       if (handover.data != null) keeper.noteWhatStays();
-      new Handover(venue, live, notes::add)
+      new Handover(venue, live, new Confirmation(out), notes::add)
           .toAll(List.copyOf(allotment.replacements().values()), handover.force);
       GatewayRoll.complete(venue, allotment.badges().values());
       for (Holder each : plan.holders())

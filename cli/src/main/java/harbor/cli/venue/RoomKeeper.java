@@ -1,7 +1,5 @@
 package harbor.cli.venue;
 
-import static java.util.Objects.requireNonNull;
-
 import harbor.cli.venue.plan.Plan;
 import harbor.cli.venue.plan.RoomPlan;
 import harbor.cli.venue.plan.Talk;
@@ -11,6 +9,7 @@ import harbor.room.Refused;
 import harbor.room.Room;
 import harbor.room.event.Body.Setting;
 import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
@@ -41,7 +40,8 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
     ProgrammeKeeper programme = new ProgrammeKeeper(venue);
     Map<EventId, Room> unlisted = new LinkedHashMap<>();
     for (Room room : venue.rooms())
-      if (!ProgrammeKeeper.holdsSchedule(room)) unlisted.put(room.id(), room);
+      if (room.joinRule() == JoinRule.PUBLIC && !ProgrammeKeeper.holdsSchedule(room))
+        unlisted.put(room.id(), room);
     Map<String, Room> known = claim(whole.rooms(), programme.successors(whole.rooms()), unlisted);
     Map<Talk, EventId> talks = new HashMap<>();
     List<Room> rooms = new ArrayList<>();
@@ -67,11 +67,10 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
     return rooms.size() - known.size();
   }
 
-  /** Takes the room of each plan out of the unclaimed ones: by its talks, or else by its name. */
+  /** Takes the room of each plan out of the unclaimed ones: by its name, or else by its talks. */
   private static Map<String, Room> claim(
       List<RoomPlan> plans, Map<String, EventId> byTalks, Map<EventId, Room> unclaimed) {
     Map<String, Room> claimed = new HashMap<>();
-    byTalks.forEach((name, id) -> claimed.put(name, requireNonNull(unclaimed.remove(id))));
     Map<String, Room> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     for (Room room : unclaimed.values()) {
       boolean isAnnouncements = room.setting(Setting.ANNOUNCEMENTS) != null;
@@ -83,6 +82,7 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
       if (room != null && claimed.putIfAbsent(plan.name(), room) == null)
         unclaimed.remove(room.id());
     }
+    byTalks.forEach((name, id) -> claimed.computeIfAbsent(name, none -> unclaimed.remove(id)));
     return claimed;
   }
 

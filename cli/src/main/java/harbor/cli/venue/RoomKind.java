@@ -13,6 +13,7 @@ import java.util.Collection;
 /** The rooms that an organiser can make. */
 enum RoomKind {
   PUBLIC,
+  /** End-to-end encrypted. */
   INVITE,
   /** Every badge follows it, and organisers post. */
   ANNOUNCEMENTS;
@@ -26,7 +27,7 @@ enum RoomKind {
     if (this == INVITE) levels = raise(levels, venue.organisers(), ORGANISER_LEVEL);
     if (this == ANNOUNCEMENTS) levels = levels.requiring(Right.POST, ORGANISER_LEVEL);
     JoinRule rule = this == INVITE ? JoinRule.INVITE : JoinRule.PUBLIC;
-    EventId room = venue.act(EventId.VENUE, new Action.Create(rule, levels));
+    EventId room = venue.act(EventId.VENUE, new Action.Create(rule, levels, this == INVITE));
     venue.act(room, new Action.Configure(Setting.NAME, name));
     if (this == ANNOUNCEMENTS) venue.act(room, new Action.Configure(Setting.ANNOUNCEMENTS, "true"));
     return room;

@@ -19,7 +19,7 @@ final class Spelling {
   }
 
   /** Only Latin accents go. In other scripts a mark may be a vowel. */
-  private static String lettersOf(String name) {
+  static String lettersOf(String name) {
     String bare = Normalizer.normalize(name, Normalizer.Form.NFKD).toLowerCase(Locale.ROOT);
     return bare.replaceAll("[\\u0300-\\u036f]|[^\\p{L}\\p{M}\\p{N}]", "");
   }

@@ -148,6 +148,12 @@ final class VenueFolder implements Closeable {
       throw new IOException("there is no badge " + user);
   }
 
+  void requireNotEnded() throws IOException {
+    if (history.end() != null)
+      throw new IOException(
+          "the event of " + path + " has ended, so no badge of it works: name a new folder");
+  }
+
   String nameOf(UserId issued) {
     return desks.contain(issued)
         ? "a badge from a desk"

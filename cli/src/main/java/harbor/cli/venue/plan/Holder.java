@@ -29,8 +29,12 @@ public record Holder(Place place, Role role, String name, String surname, String
     return switch (role) {
       case HOME -> "home" + name.substring(HOME_NAME.length()).replace(' ', '-');
       case GATEWAY -> "gateway-" + folded(name).replaceAll("[^\\p{L}\\p{N}]+", "-");
-      case ATTENDEE, ORGANISER -> "person " + folded(email.isEmpty() ? name : email);
+      case ATTENDEE, ORGANISER -> keyOfPerson(email.isEmpty() ? name : email);
     };
+  }
+
+  public static String keyOfPerson(String emailOrName) {
+    return "person " + folded(emailOrName);
   }
 
   /**

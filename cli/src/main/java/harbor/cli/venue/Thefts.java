@@ -1,0 +1,34 @@
+package harbor.cli.venue;
+
+import harbor.room.History;
+import harbor.room.event.Body;
+import harbor.room.event.Cut;
+import harbor.room.event.Revocation;
+import harbor.room.event.Revocation.Reason;
+import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import java.util.HashSet;
+import java.util.Set;
+
+/** The badges whose sanctions a thief has earned, so that their replacements inherit none. */
+public record Thefts(Set<UserId> badges) {
+  /** A revocation that keeps nothing says "stolen" by default, and so tells of no thief. */
+  public static Thefts in(History history) {
+    Set<UserId> badges = new HashSet<>();
+    for (Placed each : history.venueSanctions()) {
+      if (each.event() instanceof Revocation revocation) {
+        if (revocation.reason() == Reason.STOLEN
+            && revocation.device() == null
+            && !revocation.cut().equals(Cut.KEEPS_NOTHING)) badges.addAll(revocation.users());
+      } else if (each.roomEvent().body() instanceof Body.Retire retire
+          && retire.why() == Reason.STOLEN) {
+        badges.add(retire.subject());
+      }
+    }
+    return new Thefts(badges);
+  }
+
+  public boolean include(UserId badge) {
+    return badges.contains(badge);
+  }
+}
