@@ -9,7 +9,6 @@ import harbor.matrix.account.UrgentAnnouncement;
 import harbor.matrix.session.AccountData;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.Names;
-import harbor.matrix.view.Person;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.room.Change;
@@ -23,10 +22,7 @@ import harbor.room.identity.UserId;
 import harbor.room.seal.Sealing;
 import harbor.room.state.Member;
 import harbor.room.state.Membership;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Picks the messages that are worth a notification, by the same rules as the web app. */
 public final class Mailbox implements harbor.node.Listener {
@@ -60,27 +56,13 @@ public final class Mailbox implements harbor.node.Listener {
     if (isNew && placed.kind() == Kind.REDACTION && placed.target() != null)
       notices.retract(placed.target());
     if (replica.history().isRestored(placed)) return;
-    EventId concerned = messageConcernedBy(placed);
+    EventId concerned = UrgentAnnouncement.messageConcernedBy(placed, replica);
     if (concerned == null) return;
     UrgentAnnouncement urgent = UrgentAnnouncement.of(concerned, room, replica);
     if (urgent != null) tellUrgently(urgent, room);
     else if (placed.kind() == Kind.SETTING && RoomView.isAnnouncements(room, replica))
       notices.retract(concerned);
     else if (isNew && placed.kind() == Kind.MESSAGE) consider(placed, room);
-  }
-
-  /** The message that an event is, pins or rewords. Another organiser's pin can come before it. */
-  private @Nullable EventId messageConcernedBy(Placed placed) {
-    return switch (placed.kind()) {
-      case MESSAGE -> placed.id();
-      case EDIT -> placed.target();
-      case SETTING -> UrgentAnnouncement.pinnedBy(((Body.Setting) placed.roomEvent().body()).key());
-      case REDACTION -> {
-        Placed deleted = placed.target() == null ? null : replica.history().placed(placed.target());
-        yield deleted != null && deleted.kind() == Kind.EDIT ? deleted.target() : null;
-      }
-      default -> null;
-    };
   }
 
   /** Whatever the owner's choice of notifications, and anew for each wording. */
@@ -99,7 +81,9 @@ public final class Mailbox implements harbor.node.Listener {
     Entry message =
         Sealing.of(replica.history()).opener.open(replica.device(), room, room.entry(placed));
     boolean isDirect = room.isSealed() && room.setting(RoomView.DIRECT) != null;
-    if (isDirect || mentionsOwner(message, room) || RoomView.isAnnouncements(room, replica)) {
+    if (isDirect
+        || Mentions.areFor(owner, message, room, names)
+        || RoomView.isAnnouncements(room, replica)) {
       tell(message, room, Importance.MENTION);
     } else if (interest.equals("everything")) {
       tell(message, room, Importance.USUAL);
@@ -112,7 +96,7 @@ public final class Mailbox implements harbor.node.Listener {
             message.placed().id(),
             Ids.room(room.id()),
             Objects.toString(room.shownSetting(Body.Setting.NAME), ""),
-            nameOf(message.placed().roomEvent().sender()),
+            Mentions.nameOf(message.placed().roomEvent().sender(), names),
             Mentions.textOf(message),
             importance));
   }
@@ -133,26 +117,5 @@ public final class Mailbox implements harbor.node.Listener {
     return member != null
         && member.membership() == Membership.JOINED
         && placed.key().compareTo(member.since().key()) > 0;
-  }
-
-  private boolean mentionsOwner(Entry message, Room room) {
-    return Mentions.areForUser(message.placed(), owner)
-        || (Mentions.mayBeInText(message)
-            && Mentions.areInText(
-                Mentions.textOf(message), owner, nameOf(owner), () -> othersIn(room)));
-  }
-
-  private List<String> othersIn(Room room) {
-    List<String> others = new ArrayList<>();
-    for (Member each : room.members()) {
-      if (each.membership() == Membership.JOINED && !each.user().equals(owner))
-        others.add(nameOf(each.user()));
-    }
-    return others;
-  }
-
-  private String nameOf(UserId user) {
-    Person person = names.of(user);
-    return person == null ? Ids.user(user) : person.name();
   }
 }

@@ -1,47 +1,53 @@
 package harbor.cli.push;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.account.Mentions;
 import harbor.matrix.account.UrgentAnnouncement;
-import harbor.matrix.http.Json;
-import harbor.matrix.view.Ids;
 import harbor.matrix.view.Names;
-import harbor.matrix.view.Person;
 import harbor.matrix.view.RoomView;
 import harbor.node.Listener;
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.node.time.Clock;
 import harbor.room.Change;
 import harbor.room.Entry;
 import harbor.room.Room;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
-import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.Member;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
-/** Picks whom to tell of each new message, and in which words. It runs on the node's thread. */
+/** Picks whom to tell of each new message and invitation. It runs on the node's thread. */
 final class Notifier implements Listener {
-  private static final int LETTERS_MAX = 200;
-
   /** An announcement goes to everyone, and must not hold up the node's thread. */
   private static final int USERS_PER_TURN = 200;
+
+  private static final Executor SOON =
+      CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS);
+
+  /** An urgent announcement is told of once for each pinning and each wording. */
+  private record Edition(EventId pin, String text) {}
 
   private final Node node;
   private final Replica replica;
   private final Subscriptions subscriptions;
   private final PushQueue queue;
   private final Names names;
+  private final Wording wording;
+  private final LateNews late = new LateNews();
+  private final Map<EventId, Edition> editions = new HashMap<>();
 
   Notifier(Node node, Replica replica, Subscriptions subscriptions, PushQueue queue) {
     this.node = node;
@@ -49,95 +55,116 @@ final class Notifier implements Listener {
     this.subscriptions = subscriptions;
     this.queue = queue;
     this.names = new Names(replica);
+    this.wording = new Wording(replica, names);
   }
 
   @Override
   public void changed(Change change) {
     names.changed(change);
-    if (change.withdraws()) queue.withdraw(change.placed().id());
+    if (change.withdraws()) consider(change.placed());
   }
 
   @Override
   public void placed(Placed placed) {
     names.placed(placed);
-    EventId id = subscriptions.isEmpty() ? null : messageConcernedBy(placed);
+    consider(placed);
+  }
+
+  private void consider(Placed placed) {
+    if (subscriptions.isEmpty()) return;
+    EventId id =
+        placed.kind() == Kind.INVITE
+            ? placed.id()
+            : UrgentAnnouncement.messageConcernedBy(placed, replica);
     long ageMillis = System.currentTimeMillis() - Math.max(placed.event().clock(), placed.time());
     if (id == null || ageMillis > PushQueue.LIFETIME.toMillis()) return;
     Room room = replica.room(placed.room());
-    if (room == null || !room.entry(placed).verdict().isAccepted()) return;
-    if (placed.kind() == Kind.REDACTION) {
-      Placed target = replica.history().placed(id);
-      if (target != null && room.entry(target).redaction() != null) queue.withdraw(id);
+    if (room == null) return;
+    UrgentAnnouncement urgent = UrgentAnnouncement.of(id, room, replica);
+    if (urgent != null) {
+      wording.noteUrgent(id);
+      Edition edition = new Edition(urgent.pin().id(), urgent.text());
+      if (!edition.equals(editions.put(id, edition)))
+        admit(new News(id, room.id(), true), ageMillis);
+    } else if (room.entry(placed).verdict().isAccepted()) {
+      if (id.equals(placed.id())) admit(new News(id, room.id(), false), ageMillis);
+      else if (UrgentAnnouncement.isUrgentPin(placed, room, replica)) wording.noteUrgent(id);
+    }
+  }
+
+  /** A date that lies ahead says nothing of an event's age, so that counts as late too. */
+  private void admit(News news, long ageMillis) {
+    if (Math.abs(ageMillis) < LateNews.LATE_MILLIS) {
+      tell(news);
       return;
     }
-    UrgentAnnouncement urgent = UrgentAnnouncement.of(id, room, replica);
-    if (urgent != null) tell(subscriptions.users(), urgent.message(), room, true);
-    else if (placed.kind() == Kind.MESSAGE)
-      tell(addressees(placed, room), room.entry(placed), room, false);
-    else if (placed.roomEvent().body() instanceof Body.Setting pin && pin.value().isEmpty())
-      queue.withdraw(id);
+    if (late.isEmpty()) reviewSoon();
+    late.hold(news, Math.max(LateNews.LATE_MILLIS, ageMillis), Clock.SYSTEM.steadyMillis());
   }
 
-  /** An announcement is told of again when it is pinned as urgent, and for each new wording. */
-  private static @Nullable EventId messageConcernedBy(Placed placed) {
-    return switch (placed.kind()) {
-      case MESSAGE -> placed.id();
-      case EDIT, REDACTION -> placed.target();
-      case SETTING -> UrgentAnnouncement.pinnedBy(((Body.Setting) placed.roomEvent().body()).key());
-      default -> null;
-    };
+  private void reviewSoon() {
+    SOON.execute(() -> node.tell(same -> review()));
   }
 
-  /** In a sealed room this server cannot see who is mentioned, so it tells every member. */
-  private List<UserId> addressees(Placed message, Room room) {
-    if (RoomView.isAnnouncements(room, replica)) return subscriptions.users();
+  private void review() {
+    late.takeDue(Clock.SYSTEM.steadyMillis(), replica.status().catchingUp()).forEach(this::tell);
+    if (!late.isEmpty()) reviewSoon();
+  }
+
+  private void tell(News news) {
+    Placed placed = replica.history().placed(news.event());
+    Room room = replica.room(news.room());
+    if (placed == null || room == null) return;
+    List<UserId> users = candidates(room.entry(placed), room);
+    if (!users.isEmpty() && wording.payloadOf(news) != null) tellInTurns(news, users);
+  }
+
+  private List<UserId> candidates(Entry entry, Room room) {
+    Placed placed = entry.placed();
     Set<UserId> users = new TreeSet<>();
-    if (room.isSealed()) {
-      for (Member member : room.members()) users.add(member.user());
-    } else if (message.roomEvent().body() instanceof Body.Message body) {
-      users.addAll(body.options().mentions());
-      if (message.target() != null) users.add(message.target().author());
+    if (placed.roomEvent().body() instanceof Body.SetMembership invitation) {
+      users.add(invitation.subject());
+    } else if (RoomView.isAnnouncements(room, replica)) {
+      return subscriptions.users();
+    } else {
+      if (room.isSealed() || Mentions.mayBeInText(entry))
+        for (Member member : room.members()) users.add(member.user());
+      if (placed.roomEvent().body() instanceof Body.Message body)
+        users.addAll(body.options().mentions());
+      if (placed.target() != null) users.add(placed.target().author());
     }
     users.removeIf(user -> !subscriptions.has(user));
     return new ArrayList<>(users);
   }
 
-  private void tell(List<UserId> users, Entry message, Room room, boolean isUrgent) {
-    if (users.isEmpty() || message.redaction() != null) return;
-    UserId sender = message.placed().roomEvent().sender();
-    String topic = isUrgent ? Ids.event(message.placed().id()) : Ids.room(room.id());
-    String payload = wordsFor(message, room).put("tag", topic).put("urgent", isUrgent).toString();
-    inTurns(
-        users,
-        to -> {
-          UserId user = to.device().user();
-          boolean reads = replica.followers().membership(room, user) == Membership.JOINED;
-          if (!user.equals(sender) && (isUrgent || (reads && to.wants(room.id(), sender))))
-            queue.add(to, topic, message.placed().id(), payload);
-        });
-  }
-
-  private void inTurns(List<UserId> users, Consumer<Subscription> action) {
+  private void tellInTurns(News news, List<UserId> users) {
+    Placed placed = replica.history().placed(news.event());
+    Room room = replica.room(news.room());
+    if (placed == null || room == null) return;
+    UserId sender = placed.roomEvent().sender();
+    Entry entry = room.entry(placed);
     int count = Math.min(users.size(), USERS_PER_TURN);
-    for (UserId user : users.subList(0, count)) subscriptions.of(user).forEach(action);
+    for (UserId user : users.subList(0, count)) {
+      if (user.equals(sender) || !(news.isUrgent() || isFor(user, entry, room))) continue;
+      for (Subscription to : subscriptions.of(user)) {
+        if (news.isUrgent() || to.wants(room.id(), sender))
+          queue.add(to, news, () -> node.ask(same -> Optional.ofNullable(wording.payloadOf(news))));
+      }
+    }
     if (count < users.size())
-      node.tell(same -> inTurns(users.subList(count, users.size()), action));
+      node.tell(same -> tellInTurns(news, users.subList(count, users.size())));
   }
 
-  private ObjectNode wordsFor(Entry message, Room room) {
-    UserId sender = message.placed().roomEvent().sender();
-    Person person = names.of(sender);
-    String name = person == null ? sender.toString() : person.name();
-    String place = Objects.toString(room.shownSetting(Body.Setting.NAME), "");
-    boolean isPublic = !room.isSealed() && room.joinRule() == JoinRule.PUBLIC;
-    return Json.object()
-        .put("title", shortened(place.isEmpty() ? name : name + " in " + place))
-        .put("body", isPublic ? shortened(Mentions.textOf(message)) : "A private message")
-        .put("route", "#/room/" + Ids.room(room.id()));
-  }
-
-  private static String shortened(String text) {
-    if (text.codePointCount(0, text.length()) <= LETTERS_MAX) return text;
-    return text.substring(0, text.offsetByCodePoints(0, LETTERS_MAX)) + "…";
+  /**
+   * In a sealed room this server cannot see who is mentioned, so it tells everyone who may read.
+   */
+  private boolean isFor(UserId user, Entry entry, Room room) {
+    Membership membership = replica.followers().membership(room, user);
+    if (membership == Membership.INVITED)
+      return room.isSealed() || entry.placed().kind() == Kind.INVITE;
+    return membership == Membership.JOINED
+        && (room.isSealed()
+            || RoomView.isAnnouncements(room, replica)
+            || Mentions.areFor(user, entry, room, names));
   }
 }

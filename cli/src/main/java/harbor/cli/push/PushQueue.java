@@ -1,16 +1,18 @@
 package harbor.cli.push;
 
-import harbor.room.event.EventId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,77 +28,105 @@ final class PushQueue implements AutoCloseable {
   private static final int REQUESTS_AT_ONCE = 128;
   private static final long GAP_MILLIS = 2_000;
   private static final long RETRY_MAX_MILLIS = 60_000;
+  private static final Duration COMPLAINT_GAP = Duration.ofMinutes(1);
 
-  private record Slot(String endpoint, String topic) {}
+  /** Each has its own threads. So no service waits for another, and no alarm for other talk. */
+  private record Lane(String service, boolean isUrgent) {}
+
+  private record Slot(Lane lane, String endpoint, String tag) {}
 
   private record Push(
-      Subscription to,
-      EventId message,
-      String payload,
-      long sinceNanos,
-      AtomicBoolean isWithdrawn) {}
+      Subscription to, Supplier<Future<Optional<String>>> payload, long sinceNanos) {}
 
   private final PushServices services;
   private final Consumer<Subscription> onGone;
   private final Map<Slot, Push> owed = new ConcurrentHashMap<>();
-  private final Map<Integer, Boolean> reported = new ConcurrentHashMap<>();
-  private final ScheduledExecutorService senders =
-      new ScheduledThreadPoolExecutor(REQUESTS_AT_ONCE, new ThreadPoolExecutor.DiscardPolicy());
+  private final Map<String, Long> complainedAtNanos = new ConcurrentHashMap<>();
+  private final Map<Lane, ScheduledExecutorService> senders = new ConcurrentHashMap<>();
 
   PushQueue(PushServices services, Consumer<Subscription> onGone) {
     this.services = services;
     this.onGone = onGone;
   }
 
-  void add(Subscription to, String topic, EventId message, String payload) {
-    Slot slot = new Slot(to.endpoint(), topic);
-    if (owed.put(slot, new Push(to, message, payload, System.nanoTime(), new AtomicBoolean()))
-        == null) after(0, () -> send(slot, GAP_MILLIS));
-  }
-
-  /** For a message that is deleted or withdrawn, or an urgent one that is over. */
-  void withdraw(EventId message) {
-    for (Push each : owed.values())
-      if (each.message().equals(message)) each.isWithdrawn().set(true);
+  /**
+   * @param payload is asked before each attempt, and gives nothing once the news no longer stands
+   */
+  void add(Subscription to, News news, Supplier<Future<Optional<String>>> payload) {
+    String service = services.serviceOf(to.endpoint());
+    if (service == null) {
+      onGone.accept(to);
+      return;
+    }
+    Slot slot = new Slot(new Lane(service, news.isUrgent()), to.endpoint(), news.tag());
+    if (owed.put(slot, new Push(to, payload, System.nanoTime())) == null)
+      after(0, slot, () -> send(slot, GAP_MILLIS));
   }
 
   private void send(Slot slot, long retryMillis) {
     Push push = owed.get(slot);
     if (push == null) return;
-    if (!isDealtWith(push)) {
-      after(retryMillis, () -> send(slot, Math.min(RETRY_MAX_MILLIS, 2 * retryMillis)));
+    Optional<Duration> wait = attempt(slot, push);
+    if (wait.isPresent()) {
+      long millis = Math.max(retryMillis, wait.get().toMillis());
+      after(millis, slot, () -> send(slot, Math.min(RETRY_MAX_MILLIS, 2 * retryMillis)));
       return;
     }
     after(
         GAP_MILLIS,
+        slot,
         () -> {
           if (!owed.remove(slot, push)) send(slot, GAP_MILLIS);
         });
   }
 
-  private boolean isDealtWith(Push push) {
+  /** Returns how long the next attempt must wait at least, if one is needed. */
+  private Optional<Duration> attempt(Slot slot, Push push) {
     Duration left = LIFETIME.minusNanos(System.nanoTime() - push.sinceNanos());
-    if (left.isNegative() || push.isWithdrawn().get()) return true;
     try {
-      int status = services.send(push.to(), push.payload(), left);
-      if (status == 404 || status == 410) onGone.accept(push.to());
-      else if (status >= 300 && reported.put(status, true) == null)
-        LOG.warn("A push service has answered {}. This is said only once.", status);
-      return status != 429 && status < 500;
+      Optional<String> payload = left.isNegative() ? Optional.empty() : push.payload().get().get();
+      if (payload.isEmpty()) return Optional.empty();
+      PushServices.Answer answer = services.send(push.to(), slot.tag(), payload.get(), left);
+      if (answer.isGone()) onGone.accept(push.to());
+      else if (answer.status() >= 300) complain(slot, "it answered " + answer.status());
+      return answer.isPassing() ? Optional.of(answer.retryAfter()) : Optional.empty();
     } catch (IOException unreachable) {
-      return false;
+      complain(slot, String.valueOf(unreachable.getMessage()));
+      return Optional.of(Duration.ZERO);
+    } catch (ExecutionException unread) {
+      complain(slot, "its message could not be read");
+      return Optional.of(Duration.ZERO);
     } catch (InterruptedException stopping) {
       Thread.currentThread().interrupt();
-      return true;
+      return Optional.empty();
     }
   }
 
-  private void after(long millis, Runnable task) {
-    var unused = senders.schedule(task, millis, TimeUnit.MILLISECONDS);
+  private void complain(Slot slot, String cause) {
+    long now = System.nanoTime();
+    complainedAtNanos.values().removeIf(at -> now - at > COMPLAINT_GAP.toNanos());
+    String complaint = "A push through " + slot.lane().service() + " has failed: " + cause;
+    if (complainedAtNanos.putIfAbsent(complaint, now) == null)
+      LOG.warn("{}. This is said once a minute at most.", complaint);
+  }
+
+  private void after(long millis, Slot slot, Runnable task) {
+    var unused =
+        senders
+            .computeIfAbsent(slot.lane(), lane -> newSenders())
+            .schedule(task, millis, TimeUnit.MILLISECONDS);
+  }
+
+  private static ScheduledExecutorService newSenders() {
+    var threads =
+        new ScheduledThreadPoolExecutor(REQUESTS_AT_ONCE, new ThreadPoolExecutor.DiscardPolicy());
+    threads.setKeepAliveTime(RETRY_MAX_MILLIS, TimeUnit.MILLISECONDS);
+    threads.allowCoreThreadTimeOut(true);
+    return threads;
   }
 
   @Override
   public void close() {
-    senders.shutdownNow();
+    senders.values().forEach(ScheduledExecutorService::shutdownNow);
   }
 }

@@ -8,6 +8,8 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.microsoft.playwright.CDPSession;
 import com.microsoft.playwright.options.AriaRole;
+import harbor.cli.push.MockPushService;
+import harbor.cli.role.Shell;
 import harbor.cli.role.SmallVenue;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +48,7 @@ class WebPushIT extends BrowserTest {
 
       Map<String, ?> direct = Map.of("is_direct", true, "invite", List.of("@u4:harbor"));
       String id = olga.call("POST", "createRoom", direct).path("room_id").asText();
+      assertThat(service.next().toString()).contains(id, "An invitation");
       ben.page().navigate(home.publicAddress() + "/#/room/" + id);
       ben.tab().button("Accept").click();
       ben.composer().waitFor();
@@ -70,16 +73,22 @@ class WebPushIT extends BrowserTest {
       olga.say(news, "Lunch is served");
       assertThat(service.next().path("body").asText()).isEqualTo("Lunch is served");
 
-      deliver(mention, ben, home);
-      // Seldom, since Chromium may forget a notification that is listed while it is being shown.
-      ben.page()
-          .evaluate(
-              """
-              () => void setInterval(async () => {
-                window.shown = await (await navigator.serviceWorker.ready).getNotifications();
-              }, 3000)
-              """);
-      ben.tab().awaitTrue("window.shown?.[0]?.body === 'Look, <b>Ben</b>'");
+      // Chromium may forget a notification that is listed while it is being shown.
+      Shell.await(
+          "the notification is shown",
+          () -> {
+            deliver(mention, ben, home);
+            return (Boolean)
+                ben.page()
+                    .evaluate(
+                        """
+                        async () => {
+                          await new Promise((later) => setTimeout(later, 3000));
+                          const shown = await (await navigator.serviceWorker.ready).getNotifications();
+                          return shown.some(({ body }) => body === 'Look, <b>Ben</b>');
+                        }
+                        """);
+          });
     }
   }
 

@@ -1,7 +1,10 @@
 package harbor.matrix.account;
 
 import harbor.matrix.view.Ids;
+import harbor.matrix.view.Names;
+import harbor.matrix.view.Person;
 import harbor.room.Entry;
+import harbor.room.Room;
 import harbor.room.TextFolding;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
@@ -9,10 +12,14 @@ import harbor.room.event.Kind;
 import harbor.room.event.MessageOptions;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import harbor.room.state.Member;
+import harbor.room.state.Membership;
 import java.lang.Character.UnicodeScript;
 import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -48,6 +55,28 @@ public final class Mentions {
   private static final int OUTDONE_MAX = 64;
 
   private Mentions() {}
+
+  /** Whether the message mentions the user in any of these ways. */
+  public static boolean areFor(UserId user, Entry message, Room room, Names names) {
+    return areForUser(message.placed(), user)
+        || (mayBeInText(message)
+            && areInText(
+                textOf(message), user, nameOf(user, names), () -> othersIn(room, user, names)));
+  }
+
+  private static List<String> othersIn(Room room, UserId user, Names names) {
+    List<String> others = new ArrayList<>();
+    for (Member each : room.members()) {
+      if (each.membership() == Membership.JOINED && !each.user().equals(user))
+        others.add(nameOf(each.user(), names));
+    }
+    return others;
+  }
+
+  public static String nameOf(UserId user, Names names) {
+    Person person = names.of(user);
+    return person == null ? Ids.user(user) : person.name();
+  }
 
   /** Whether the message lists the user or answers the user. */
   public static boolean areForUser(Placed message, UserId user) {

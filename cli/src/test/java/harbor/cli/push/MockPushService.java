@@ -1,4 +1,4 @@
-package harbor.cli.browser;
+package harbor.cli.push;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,7 +31,7 @@ import org.bouncycastle.crypto.generators.HKDFBytesGenerator;
 import org.bouncycastle.crypto.params.HKDFParameters;
 
 /** A push service on loopback with one browser's keys. It reads pushes as RFC 8291 and 8292 say. */
-final class MockPushService implements AutoCloseable {
+public final class MockPushService implements AutoCloseable {
   private static final int POINT_BYTES = 65;
   private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -39,8 +39,10 @@ final class MockPushService implements AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record Push(String authorization, byte[] body) {}
 
-  /** So many requests are answered with 503 first. */
-  final AtomicInteger failures = new AtomicInteger();
+  /** So many requests are refused first. */
+  public final AtomicInteger failures = new AtomicInteger();
+
+  volatile int failureStatus = 503;
 
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -48,7 +50,7 @@ final class MockPushService implements AutoCloseable {
   private final byte[] auth = "sixteen bytes ok".getBytes(UTF_8);
   private final KeyPair keys;
 
-  MockPushService() throws Exception {
+  public MockPushService() throws Exception {
     KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
     generator.initialize(256);
     keys = generator.generateKeyPair();
@@ -59,27 +61,34 @@ final class MockPushService implements AutoCloseable {
           Push push = new Push(authorization, call.getRequestBody().readAllBytes());
           boolean fails = failures.getAndUpdate(left -> Math.max(0, left - 1)) > 0;
           if (!fails) taken.add(push);
-          call.sendResponseHeaders(fails ? 503 : 201, -1);
+          call.sendResponseHeaders(fails ? failureStatus : 201, -1);
           call.close();
         });
     server.start();
   }
 
-  String origin() {
+  public String origin() {
     return "http://127.0.0.1:" + server.getAddress().getPort();
   }
 
   /** Has a page's subscriptions lead here. The browser's own would need its maker's service. */
-  String script() {
+  public String script() {
     return """
         PushManager.prototype.getSubscription = async () => null;
         PushManager.prototype.subscribe = async () =>
-          ({ toJSON: () => ({ endpoint: "%s/ben", keys: { p256dh: "%s", auth: "%s" } }) });
+          ({ toJSON: () => (%s) });
+        """
+        .formatted(subscription());
+  }
+
+  String subscription() {
+    return """
+        {"endpoint": "%s/ben", "keys": {"p256dh": "%s", "auth": "%s"}}
         """
         .formatted(origin(), BASE64.encodeToString(ownPoint()), BASE64.encodeToString(auth));
   }
 
-  JsonNode next() throws Exception {
+  public JsonNode next() throws Exception {
     Push push = taken.poll(60, TimeUnit.SECONDS);
     if (push == null) throw new AssertionError("no push came");
     checkToken(push.authorization());

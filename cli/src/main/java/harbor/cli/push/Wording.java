@@ -1,0 +1,81 @@
+package harbor.cli.push;
+
+import harbor.matrix.account.Mentions;
+import harbor.matrix.account.UrgentAnnouncement;
+import harbor.matrix.http.Json;
+import harbor.matrix.view.Ids;
+import harbor.matrix.view.Names;
+import harbor.matrix.view.Person;
+import harbor.node.Replica;
+import harbor.room.Entry;
+import harbor.room.Room;
+import harbor.room.event.Body;
+import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
+import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import harbor.room.state.Membership;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What a push says, by the history as it is now. Only for the node's thread. */
+final class Wording {
+  private static final int LETTERS_MAX = 200;
+
+  private final Replica replica;
+  private final Names names;
+  private final Set<EventId> onceUrgent = new HashSet<>();
+
+  Wording(Replica replica, Names names) {
+    this.replica = replica;
+    this.names = names;
+  }
+
+  /** From now on the message is told of as urgent or not at all. */
+  void noteUrgent(EventId message) {
+    onceUrgent.add(message);
+  }
+
+  /** Null if it has been deleted or withdrawn, or is over. */
+  @Nullable String payloadOf(News news) {
+    Placed placed = replica.history().placed(news.event());
+    Room room = replica.room(news.room());
+    if (placed == null || room == null) return null;
+    Entry entry = room.entry(placed);
+    if (!stands(news, entry, room)) return null;
+    UserId sender = placed.roomEvent().sender();
+    Person person = names.of(sender);
+    String name = person == null ? sender.toString() : person.name();
+    String place = Objects.toString(room.shownSetting(Body.Setting.NAME), "");
+    return Json.object()
+        .put("title", shortened(place.isEmpty() ? name : name + " in " + place))
+        .put("body", bodyOf(entry, room))
+        .put("route", "#/room/" + Ids.room(room.id()))
+        .put("tag", news.tag())
+        .put("urgent", news.isUrgent())
+        .toString();
+  }
+
+  private boolean stands(News news, Entry entry, Room room) {
+    if (news.isUrgent()) return UrgentAnnouncement.of(news.event(), room, replica) != null;
+    if (entry.placed().roomEvent().body() instanceof Body.SetMembership invitation
+        && room.membership(invitation.subject()) != Membership.INVITED) return false;
+    return entry.verdict().isAccepted()
+        && entry.redaction() == null
+        && !onceUrgent.contains(news.event());
+  }
+
+  private static String bodyOf(Entry entry, Room room) {
+    if (entry.placed().kind() == Kind.INVITE) return "An invitation";
+    boolean isPublic = !room.isSealed() && room.joinRule() == JoinRule.PUBLIC;
+    return isPublic ? shortened(Mentions.textOf(entry)) : "A private message";
+  }
+
+  private static String shortened(String text) {
+    if (text.codePointCount(0, text.length()) <= LETTERS_MAX) return text;
+    return text.substring(0, text.offsetByCodePoints(0, LETTERS_MAX)) + "…";
+  }
+}

@@ -1,0 +1,252 @@
+package harbor.cli.push;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.cli.Organiser;
+import harbor.cli.role.Shell;
+import harbor.matrix.http.Json;
+import harbor.node.Node;
+import harbor.node.Replica;
+import harbor.node.folder.Bundle;
+import harbor.node.store.MemoryStore;
+import harbor.node.time.Clock;
+import harbor.room.Action;
+import harbor.room.History;
+import harbor.room.Refused;
+import harbor.room.event.Device;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.event.Notary;
+import harbor.room.event.PowerLevels;
+import harbor.room.identity.DeviceId;
+import harbor.room.identity.PrintedBadge;
+import harbor.room.identity.SigningKey;
+import harbor.room.identity.UserId;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A home server, at which Ben's browser has subscribed. Olga is an organiser. */
+class NotifierTest {
+  private static final long A_MINUTE = 60_000;
+
+  private final Random random = new Random(1);
+  private MockPushService service;
+  private ServerSocket silentService;
+  private History elsewhere;
+  private Node node;
+  private PushQueue queue;
+  private Subscriptions subscriptions;
+  private PrintedBadge olgasBadge;
+  private Device olga;
+  private Device ben;
+  private Device eve;
+  private EventId news;
+  private EventId lobby;
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws Exception {
+    Organiser organiser = new Organiser(folder);
+    organiser.make(
+        0,
+        "name = Fest\nhome = localhost\norganisers = Olga\n[room Lobby]",
+        organiser.write("list.csv", "name\nOlga\nBen\nEve"));
+    news = requireNonNull(organiser.rooms().get("Announcements")).id();
+    lobby = requireNonNull(organiser.rooms().get("Lobby")).id();
+    elsewhere = organiser.node();
+    Path setup = organiser.fest().resolve("setup/home");
+    Device home =
+        Device.enrol(
+            PrintedBadge.parse(Files.readString(setup.resolve("badge")).strip()),
+            SigningKey.generate(random));
+    node = new Node(new Replica(home, new MemoryStore(), Notary.PLAIN, Clock.SYSTEM, random));
+    node.start();
+    Bundle.read(setup.resolve("venue.events")).events().forEach(this::hear);
+    olgasBadge = organiser.badges().get(0);
+    olga = enrol(olgasBadge);
+    ben = enrol(organiser.badges().get(1));
+    eve = enrol(organiser.badges().get(2));
+    hear(sign(olga, news, new Action.Join(), A_MINUTE));
+
+    service = new MockPushService();
+    silentService = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress());
+    List<URI> origins = List.of(URI.create(service.origin()), URI.create(silentOrigin()));
+    queue = new PushQueue(new PushServices(home.key(), origins), gone -> {});
+    subscriptions = node.ask(Subscriptions::new).join();
+    node.tell(replica -> replica.listen(new Notifier(node, replica, subscriptions, queue)));
+    subscribe(ben.id(), service.subscription());
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    queue.close();
+    node.close();
+    service.close();
+    silentService.close();
+  }
+
+  @Test
+  void anAlarmThatComesLateWithItsEndIsNotPushed() throws Exception {
+    Event alarm = sign(olga, news, new Action.Post("Leave the building", null), A_MINUTE);
+    hear(
+        alarm,
+        sign(olga, news, pin(alarm.id(), "urgent"), A_MINUTE),
+        sign(olga, news, pin(alarm.id(), ""), A_MINUTE),
+        sign(eve, lobby, new Action.Post("@Ben, that is over", null), A_MINUTE));
+
+    assertThat(nextBody()).isEqualTo("@Ben, that is over");
+    assertNothingElseComes();
+  }
+
+  @Test
+  void norIsOneWhoseEndCameFirst() throws Exception {
+    Device laptop = Device.enrol(olgasBadge, SigningKey.generate(random));
+    elsewhere.add(laptop.enrolment());
+    hear(laptop.enrolment());
+    Event alarm =
+        elsewhere.compose(laptop, news, new Action.Post("Leave", null), System.currentTimeMillis());
+    act(olga, news, pin(alarm.id(), "urgent"));
+    act(olga, news, pin(alarm.id(), ""));
+    hear(alarm);
+
+    assertNothingElseComes();
+  }
+
+  @Test
+  void anAttendeesPinCancelsNoAlarm() throws Exception {
+    service.failures.set(Integer.MAX_VALUE);
+    EventId alarm = raiseAlarm("Leave the building");
+    EventId own = act(eve, EventId.VENUE, new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL));
+    act(eve, own, pin(alarm, ""));
+    Shell.await("an attempt has failed", () -> service.failures.get() < Integer.MAX_VALUE);
+    service.failures.set(0);
+
+    assertThat(service.next().path("urgent").asBoolean()).isTrue();
+  }
+
+  @Test
+  void aCorrectionIsPushedAndSoIsItsDeletion() throws Exception {
+    EventId alarm = raiseAlarm("North door");
+    assertThat(nextBody()).isEqualTo("North door");
+    EventId correction = act(olga, news, new Action.Edit(alarm, "South door"));
+    assertThat(nextBody()).isEqualTo("South door");
+    act(olga, news, new Action.Redact(correction));
+    assertThat(nextBody()).isEqualTo("North door");
+  }
+
+  @Test
+  void aThrottledPushIsTriedAgainInItsLatestWords() throws Exception {
+    service.failureStatus = 406;
+    service.failures.set(Integer.MAX_VALUE);
+    EventId said = act(olga, news, new Action.Post("Lunch at one", null));
+    Shell.await("an attempt has failed", () -> service.failures.get() < Integer.MAX_VALUE);
+    act(olga, news, new Action.Edit(said, "Lunch at two"));
+    int left = service.failures.get();
+    Shell.await("another has", () -> service.failures.get() < left);
+    service.failures.set(0);
+
+    assertThat(nextBody()).isEqualTo("Lunch at two");
+  }
+
+  @Test
+  void anInvitationIsPushed() throws Exception {
+    EventId direct =
+        act(eve, EventId.VENUE, new Action.Create(JoinRule.INVITE, PowerLevels.USUAL, true));
+    act(eve, direct, new Action.Invite(ben.user()));
+
+    assertThat(nextBody()).isEqualTo("An invitation");
+  }
+
+  /** In one queue, each 128 of them would take 15 s, and the mock waits for only a minute. */
+  @Test
+  void aSilentServiceHoldsUpNoOther() throws Exception {
+    for (int user = 100; user < 900; user++) {
+      subscribe(
+          new DeviceId(new UserId(user), 1),
+          service.subscription().replace(service.origin(), silentOrigin() + "/" + user));
+    }
+    raiseAlarm("North door");
+    assertThat(nextBody()).isEqualTo("North door");
+
+    raiseAlarm("Now");
+
+    assertThat(nextBody()).isEqualTo("Now");
+  }
+
+  /** The second of a room's pushes is sent seconds after the first. */
+  private void assertNothingElseComes() throws Exception {
+    for (String text : List.of("@Ben one", "@Ben two")) {
+      act(eve, lobby, new Action.Post(text, null));
+      assertThat(nextBody()).isEqualTo(text);
+    }
+  }
+
+  private String nextBody() throws Exception {
+    return service.next().path("body").asText();
+  }
+
+  private EventId raiseAlarm(String text) throws Refused {
+    Event alarm = sign(olga, news, new Action.Post(text, null), 0);
+    hear(alarm, sign(olga, news, pin(alarm.id(), "urgent"), 0));
+    return alarm.id();
+  }
+
+  private static Action pin(EventId message, String value) {
+    return new Action.Configure("pin." + message, value);
+  }
+
+  private String silentOrigin() {
+    return "http://127.0.0.1:" + silentService.getLocalPort();
+  }
+
+  private void subscribe(DeviceId device, String json) {
+    String settings = json.replaceFirst("\\{", "{\"origin\": \"https://fest.example\", ");
+    Subscription subscription = new Subscription(device, Json.parse(settings.getBytes(UTF_8)));
+    CompletableFuture<@Nullable Refused> stored = new CompletableFuture<>();
+    node.tell(replica -> subscriptions.put(subscription, stored::complete));
+    assertThat(stored.join()).isNull();
+  }
+
+  private Device enrol(PrintedBadge badge) throws Refused {
+    Device device = Device.enrol(badge, SigningKey.generate(random));
+    elsewhere.add(device.enrolment());
+    hear(device.enrolment(), sign(device, lobby, new Action.Join(), A_MINUTE));
+    return device;
+  }
+
+  private EventId act(Device author, EventId room, Action action) throws Refused {
+    Event event = sign(author, room, action, 0);
+    hear(event);
+    return event.id();
+  }
+
+  private Event sign(Device author, EventId room, Action action, long agoMillis) throws Refused {
+    Event event = elsewhere.compose(author, room, action, System.currentTimeMillis() - agoMillis);
+    elsewhere.add(event);
+    return event;
+  }
+
+  /** In one commit. */
+  private void hear(Event... events) {
+    CompletableFuture<@Nullable Refused> stored = new CompletableFuture<>();
+    node.tell(
+        replica -> {
+          for (Event each : events) replica.importEvent(each, stored::complete);
+        });
+    assertThat(stored.join()).isNull();
+  }
+}
