@@ -17,7 +17,6 @@ import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces what was deleted by its stub, a day after the order was placed here. The day lets the
@@ -26,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Eraser implements BackgroundWriter {
   public static final long USUAL_DELAY_MILLIS = 86_400_000;
 
+  private static final String QUEUE_NOTE = "erasures";
   private static final int STEPS_PER_COMMIT = 256;
 
   private final StoredHistory storage;
@@ -33,7 +33,10 @@ public final class Eraser implements BackgroundWriter {
   private final MissingTexts missing;
   private final PurgeSchedule purges;
   private final DeviceId self;
+  private final ErasureClock time;
   private ErasureQueue queue;
+  private StubList stubs;
+  private boolean hasReviewedStubs;
   private long delayMillis = USUAL_DELAY_MILLIS;
 
   /** What is left to erase for the queue's first entry. */
@@ -45,8 +48,10 @@ public final class Eraser implements BackgroundWriter {
     this.missing = missing;
     this.clock = clock;
     purges = new PurgeSchedule(storage, clock);
-    queue = new ErasureQueue(storage.store);
-    queue.forEachStub(missing::suspect);
+    queue = new ErasureQueue(storage.store, QUEUE_NOTE);
+    stubs = new StubList(storage.store);
+    ErasureQueue.Entry first = queue.peek();
+    time = new ErasureClock(storage.store, storage.time, first == null ? 0 : first.since());
   }
 
   public void setDelay(long millis) {
@@ -55,19 +60,25 @@ public final class Eraser implements BackgroundWriter {
 
   @Override
   public void reload() {
-    queue = new ErasureQueue(storage.store);
+    queue = new ErasureQueue(storage.store, QUEUE_NOTE);
+    stubs = new StubList(storage.store);
+    hasReviewedStubs = false;
     underway.clear();
   }
 
   @Override
   public void write(boolean maySign) {
+    if (queue.wasEverUsed()) stubs.complete(true);
     // An order's day begins anew when it is placed, since until then nobody could see it.
     for (Arrival each : storage.group().stored) consider(each.event());
     for (Placed each : storage.group().placed) {
       consider(each.event());
       if (each.event().isStub()) missing.suspect(each.id());
-      if (each.kind().revokes()) queue.forEachStub(missing::suspect);
+      if (mayRejectOrders(each.kind())) hasReviewedStubs = false;
     }
+    if (!hasReviewedStubs || storage.group().overdrawn) stubs.forEach(missing::suspect);
+    hasReviewedStubs = true;
+    if (queue.peek() != null) time.saveIfStale();
     for (int steps = 0; steps < STEPS_PER_COMMIT && waitMillis() <= 0; steps++) step();
     if (purges.dueAt() > clock.steadyMillis()) return;
     erasures().waitingEditsOfStubs().forEach(this::erase);
@@ -76,6 +87,18 @@ public final class Eraser implements BackgroundWriter {
 
   private void consider(Event event) {
     if (event.isStub() || erasures().isOrder(event) || mayBeLate(event)) enqueue(event);
+    if (event.isStub()) stubs.add(event.id());
+    else if (stubs.contains(event.id())) watchOrderOf(event.id());
+  }
+
+  private static boolean mayRejectOrders(Kind kind) {
+    return kind.revokes() || (kind.governs() && kind != Kind.CREATE);
+  }
+
+  /** The text has come back, and must go again if that order counts once more. */
+  private void watchOrderOf(EventId text) {
+    Placed order = erasures().redactionOrdering(text);
+    if (order != null) enqueue(order.event());
   }
 
   /** Whether its order may have been carried out before it came. */
@@ -88,29 +111,38 @@ public final class Eraser implements BackgroundWriter {
   }
 
   private void enqueue(Event event) {
-    queue.add(new ErasureQueue.Entry(event.id(), storage.time.venueMillis(), event.isStub()));
+    stubs.complete(queue.wasEverUsed());
+    queue.add(new ErasureQueue.Entry(event.id(), time.nowMillis(), event.isStub()));
+    time.save();
   }
 
   private long waitMillis() {
     ErasureQueue.Entry first = queue.peek();
     if (first == null) return Long.MAX_VALUE;
-    // One that was noted by a clock far ahead must not hold up the rest.
-    return delayMillis - Math.abs(storage.time.venueMillis() - first.since());
+    return isAhead(first) ? 0 : delayMillis - time.millisSince(first.since());
+  }
+
+  /** One that an earlier release noted by a clock far ahead must not hold up the rest. */
+  private boolean isAhead(ErasureQueue.Entry entry) {
+    return entry.since() > time.nowMillis();
   }
 
   private void step() {
     ErasureQueue.Entry first = requireNonNull(queue.peek());
     if (!underway.isEmpty()) erase(underway.remove());
-    else if (queue.counts(first)) begin(storage.store.events().held(first.id()));
+    else if (queue.counts(first)) begin(first);
     if (underway.isEmpty()) queue.remove();
   }
 
   /**
    * An order that is not in force, and a stub that nothing has deleted, are looked at every day.
    */
-  private void begin(@Nullable Event event) {
+  private void begin(ErasureQueue.Entry entry) {
+    Event event = storage.store.events().held(entry.id());
     if (event == null) return;
-    if (erasures().isOrder(event)) {
+    if (isAhead(entry)) {
+      enqueue(event);
+    } else if (erasures().isOrder(event)) {
       List<EventId> ordered = erasures().orderedBy(event);
       if (ordered == null) enqueue(event);
       else underway.addAll(ordered);
@@ -127,6 +159,7 @@ public final class Eraser implements BackgroundWriter {
       enqueue(event);
     } else if (erasures().erase(id)) {
       storage.group().erased.add(id);
+      stubs.add(id);
       purges.owe();
     }
   }
@@ -143,7 +176,10 @@ public final class Eraser implements BackgroundWriter {
   @Override
   public long dueAt() {
     long erasesAt =
-        queue.peek() == null ? Timers.NEVER : clock.steadyMillis() + Math.max(0, waitMillis());
+        queue.peek() == null
+            ? Timers.NEVER
+            : clock.steadyMillis()
+                + Math.min(ErasureClock.SAVED_EVERY_MILLIS, Math.max(0, waitMillis()));
     return Math.min(erasesAt, purges.dueAt());
   }
 

@@ -14,24 +14,25 @@ import org.jspecify.annotations.Nullable;
  * among the store's notes, so that a change writes one small row however many there are.
  */
 final class ErasureQueue {
-  private static final String NOTE = "erasures";
   private static final int PAGE_ENTRIES = 16;
 
   /**
-   * @param since by the venue time
+   * @param since by the {@link ErasureClock}
    */
   record Entry(EventId id, long since, boolean isStub) {}
 
   private final Store store;
+  private final String name;
   private final Deque<Entry> entries = new ArrayDeque<>(0);
   private final Map<EventId, Entry> latest = new HashMap<>();
 
   /** How many were ever removed. */
   private int first;
 
-  ErasureQueue(Store store) {
+  ErasureQueue(Store store, String name) {
+    this.name = name;
     this.store = store;
-    String note = store.note(NOTE);
+    String note = store.note(name);
     if (note == null) return;
     first = Integer.parseInt(note);
     String page;
@@ -53,7 +54,7 @@ final class ErasureQueue {
   /** If the event is queued already, only this entry counts. */
   void add(Entry entry) {
     if (entry.equals(latest.get(entry.id()))) return;
-    if (entries.isEmpty()) store.putNote(NOTE, Integer.toString(first));
+    if (entries.isEmpty()) store.putNote(name, Integer.toString(first));
     String key = pageOf(first + entries.size());
     String page = store.note(key);
     String text = entry.id() + "," + entry.since() + "," + entry.isStub();
@@ -64,6 +65,10 @@ final class ErasureQueue {
   private void remember(Entry entry) {
     entries.add(entry);
     latest.put(entry.id(), entry);
+  }
+
+  boolean wasEverUsed() {
+    return first > 0 || !entries.isEmpty();
   }
 
   @Nullable Entry peek() {
@@ -78,14 +83,14 @@ final class ErasureQueue {
     Entry entry = entries.remove();
     latest.remove(entry.id(), entry);
     if ((first + 1) % PAGE_ENTRIES == 0) store.putNote(pageOf(first), null);
-    store.putNote(NOTE, Integer.toString(++first));
+    store.putNote(name, Integer.toString(++first));
   }
 
   void forEachStub(Consumer<EventId> action) {
     for (Entry each : entries) if (each.isStub()) action.accept(each.id());
   }
 
-  private static String pageOf(int number) {
-    return NOTE + "." + number / PAGE_ENTRIES;
+  private String pageOf(int number) {
+    return name + "." + number / PAGE_ENTRIES;
   }
 }

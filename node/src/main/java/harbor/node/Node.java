@@ -122,7 +122,8 @@ public final class Node implements AutoCloseable {
 
   private void run() {
     try {
-      long deadline = replica.advance();
+      // What was told before the start, such as the wait before an erasure, comes first.
+      long deadline = turn(Clock.SYSTEM.steadyMillis());
       ScrubSchedule scrubbing = replica.scrubSchedule(Clock.SYSTEM.steadyMillis());
       while (running) {
         deadline = turn(deadline);

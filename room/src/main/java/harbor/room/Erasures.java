@@ -133,7 +133,7 @@ public final class Erasures {
   }
 
   /** A placed redaction of the event that is an order. */
-  @Nullable Placed redactionOrdering(EventId target) {
+  public @Nullable Placed redactionOrdering(EventId target) {
     for (Placed each : store.pageOfRelated(Relation.AMENDMENT, target, null, AMENDMENTS_READ_MAX))
       if (isOrder(each.event())) return each;
     return null;
@@ -148,7 +148,21 @@ public final class Erasures {
     if (isErased(id.author())) return true;
     Placed placed = store.placed(id);
     Room room = placed == null ? null : rooms.get(placed.room());
-    return placed != null && room != null && room.entry(placed).redaction() != null;
+    if (placed == null || room == null) return false;
+    if (room.entry(placed).redaction() != null) return true;
+    if (!rooms.revocations().banned().contains(id.author())) return false;
+    Placed order = redactionOrdering(id);
+    if (order == null && placed.kind() == Kind.EDIT)
+      order = redactionOrdering(requireNonNull(placed.target()));
+    return order != null && outlastsVenueBan(order);
+  }
+
+  /** Such a ban withdraws its subject's own deletions with her talk, but must save no text. */
+  private boolean outlastsVenueBan(Placed order) {
+    return order.kind() == Kind.REDACTION
+        && hasOwnTarget(order.roomEvent())
+        && rooms.revocations().banned().contains(order.roomEvent().sender())
+        && !rooms.revocations().revokesByKey(order);
   }
 
   /** The held events that an order is about, or null if it is not in force. */
@@ -189,7 +203,7 @@ public final class Erasures {
   /** A phone that only carries a message can judge neither it nor its deletion. */
   private boolean isInForce(Event order) {
     Placed placed = store.placed(order.id());
-    if (placed != null) return rooms.verdict(placed).isAccepted();
+    if (placed != null) return rooms.verdict(placed).isAccepted() || outlastsVenueBan(placed);
     if (!(order instanceof RoomEvent redaction) || order.kind() != Kind.REDACTION) return false;
     EventId target = requireNonNull(redaction.target());
     return store.holds(target)

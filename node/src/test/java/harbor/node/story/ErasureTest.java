@@ -19,6 +19,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ErasureTest {
@@ -182,6 +183,88 @@ class ErasureTest {
     venue.within(120_000, () -> has(gateway, "walrus") && has(gateway, "Benedikt"));
     assertThat(gateway.replica().history().displayName(ben.device.user())).isEqualTo("Benedikt");
     assertThat(gateway.shows(message)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-72, false", "72, false", "-72, true", "72, true"})
+  void aCorrectedClockShortensNoDay(long skewHours, boolean isSetRightByAReboot) {
+    Peer hall = new Peer(venue, venue.enrol("hall", Role.GATEWAY), skewHours * HOUR);
+    RoomEvent message = ana.post("walrus");
+    List.of(ana.device.enrolment(), ana.act(new Action.Redact(message.id())))
+        .forEach(hall::publish);
+    ana.timeline().forEach(hall::publish);
+    if (isSetRightByAReboot) {
+      hall.skewMillis = 0;
+      hall.reboot();
+    }
+    Peer home = venue.home();
+    venue.internet.connect(hall);
+    venue.pass(60_000);
+    home.switchOff();
+
+    hall.switchOff();
+    pass(23, hall);
+    assertThat(has(hall, "walrus")).isTrue();
+    hall.switchOff();
+    pass(1, hall);
+    assertThat(has(hall, "walrus")).isFalse();
+  }
+
+  @Test
+  void aDayWithThePowerOffCountsOnceOthersBearTheClockOut() {
+    venue.home();
+    venue.internet.connect(gateway);
+    venue.pass(60_000);
+    ana.act(new Action.Redact(ana.post("walrus").id()));
+    venue.meet(ana, gateway);
+    pass(24);
+
+    gateway.reboot();
+    venue.internet.connect(gateway);
+
+    venue.within(60_000, () -> !has(gateway, "walrus"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTextThatWasErasedHereIsSoughtOnceItsDeletionIsRejected(boolean byAnEarlierRelease) {
+    Event message = ana.post("walrus");
+    olga.act(new Action.Join());
+    venue.meet(ana, gateway, olga);
+    olga.act(new Action.Redact(message.id()));
+    venue.meet(gateway, olga);
+    pass(24, gateway);
+    assertThat(has(gateway, "walrus")).isFalse();
+    if (byAnEarlierRelease) {
+      for (String note : List.of("stubs", "stubs.0", "stubs.whole", "erasures.clock"))
+        gateway.disk.putNote(note, null);
+      gateway.disk.commit();
+    }
+    pass(48, ana, gateway);
+
+    gateway.publish(venue.revoke(olga.device.user(), Reason.STOLEN, Cut.KEEPS_NOTHING));
+    venue.air.hall(ana, gateway);
+
+    venue.within(120_000, () -> has(gateway, "walrus"));
+    pass(48, gateway);
+    assertThat(gateway.shows(message) && has(gateway, "walrus")).isTrue();
+  }
+
+  @Test
+  void aBanFromTheVenueCancelsNoneOfItsSubjectsOwnDeletions() {
+    RoomEvent message = ben.post("walrus");
+    ben.act(new Action.Edit(message.id(), "walrus again"));
+    ben.act(new Action.Redact(message.id()));
+    ben.post("penguin");
+    venue.meet(ana, ben, gateway, olga);
+    olga.actIn(EventId.VENUE, new Action.Ban(ben.device.user()));
+    venue.meet(gateway, olga);
+
+    pass(24, gateway);
+
+    assertThat(has(gateway, "walrus")).isFalse();
+    assertThat(has(gateway, "penguin")).isTrue();
+    assertThat(gateway.replica().history().erasures().isDeleted(message.id())).isTrue();
   }
 
   @Test
