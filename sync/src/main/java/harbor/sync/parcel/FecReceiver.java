@@ -172,7 +172,8 @@ public final class FecReceiver {
     heap.tries++;
     heap.wasAskedFor = true;
     heap.inTurn = false;
-    await(heap, 100 + lane.bulkRoundTripMillis() * 5L / 4);
+    long answerMillis = 100 + lane.bulkRoundTripMillis() * 5L / 4;
+    await(heap, lane.isBroadcast() ? answerMillis : Math.max(answerMillis, PAUSE_MAX_MILLIS));
   }
 
   private void await(Heap heap, long millis) {
