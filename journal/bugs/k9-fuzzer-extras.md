@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** the outside review that made the list of bugs
-- **Test:** `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`, `LosslessConnectionTest`, `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`; expected to fail: `ExtrasTest.aFloorWithWalkersAndPocketsFallsQuiet`, `ExtrasTest.aCrowdOnAThinChannelGetsALargeBacklogWithinTenMinutes`
+- **Test:** `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`, `LosslessConnectionTest`, `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`, `ExtrasTest.aFloorWithWalkersAndPocketsFallsQuiet`; expected to fail: `ExtrasTest.aCrowdOnAThinChannelGetsALargeBacklogWithinTenMinutes`
 - **Cost:** one unsynced write to `keys/order` for each commit that stores an event. An event that a busy peer had no room for is sent to it again after up to a minute, where it was 10 s
 - **Known issue:** On a slow, lossy channel that many pocketed phones share, a very large backlog can take half an hour to reach everyone. Two pocketed phones at the very edge of each other's range can use about a kilobyte of air a second while nobody talks. After a restart, a ban, kick or demotion is refused as "catching up" while older events keep arriving, for 150 s at most: try it again.
 

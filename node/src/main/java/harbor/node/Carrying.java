@@ -62,12 +62,13 @@ final class Carrying implements BackgroundWriter {
 
   /** Returns false if the pledge needs a commit first. */
   private boolean pledgeAtOnce(EventId id) {
+    if (pledges.ids().contains(id)) return true;
     Placed placed = storage.history().placed(id);
     if (placed == null) return false;
-    if (pledges.ids().contains(id) || !needsPledge(placed, ownRooms())) return true;
+    if (!needsPledge(placed, ownRooms())) return true;
     return pledges.areFree()
         && (tail.includes(id) || note.isInherited(id))
-        && pledges.add(placed, Set.of());
+        && pledges.add(id, Set.of());
   }
 
   private static boolean needsPledge(Placed placed, Set<EventId> ownRooms) {
@@ -187,8 +188,7 @@ final class Carrying implements BackgroundWriter {
   }
 
   private void pledge(EventId id, Set<EventId> ownRooms) {
-    Placed placed = storage.history().placed(id);
-    if (placed != null && pledges.add(placed, ownRooms))
+    if (storage.store.events().holds(id) && pledges.add(id, ownRooms))
       storage.group().answers.add(() -> sync.custodian().placed(id));
   }
 

@@ -1,5 +1,7 @@
 package harbor.node;
 
+import harbor.node.store.Delivery;
+import harbor.node.store.OwnEvent;
 import harbor.node.store.Store;
 import harbor.node.time.Clock;
 import harbor.room.History;
@@ -65,6 +67,13 @@ public final class HeldAtHome implements BackgroundWriter {
     long upTo = notedIn(store);
     ReceiptEvents old = new ReceiptEvents(store.events(), () -> history);
     return event -> hasArrivedBy(upTo, event, store) || old.names(event.id());
+  }
+
+  /** Whether the store says that a home server holds the event, be it an own one or another's. */
+  static boolean isRecorded(Event event, StoredHistory storage) {
+    OwnEvent own = storage.own(event.id());
+    return (own != null && own.delivery() == Delivery.REACHED_HOME)
+        || hasArrivedBy(notedIn(storage.store), event, storage.store);
   }
 
   /** For a store that was prepared together with the home server's. */

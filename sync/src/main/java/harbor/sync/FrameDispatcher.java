@@ -227,6 +227,10 @@ final class FrameDispatcher {
     } else if (item instanceof Item.Claim claim) {
       custody.custodian.pressed(claim.hint(), from);
       eventReceiver.heardOf(claim.hint(), from, false, 0);
+    } else if (item instanceof Item.Deposit deposit) {
+      custody.custodian.heard(deposit, from);
+    } else if (item instanceof Item.Depositing answer) {
+      custody.claimant.heard(answer, from);
     } else if (item instanceof Item.Ping ping) {
       from.lane.answerPing(from, ping.serial());
     } else if (item instanceof Item.Pong pong) {

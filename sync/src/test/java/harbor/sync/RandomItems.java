@@ -113,8 +113,18 @@ public final class RandomItems {
           new SignedIds(
               flag() ? Samples.HOME : Samples.BEN,
               some(SignedIds.COUNT_MAX, () -> events.get(random.nextInt(events.size())).id())));
-    if (flag()) return new Item.Awaited(to(), flag(), hints);
+    if (flag()) return flag() ? new Item.Awaited(to(), flag(), hints) : depositing();
     return flag() ? new Item.Offer(to(), flag(), hints) : new Item.Delivered(hints);
+  }
+
+  private Item depositing() {
+    List<Long> prefixes = new ArrayList<>();
+    for (int left = 1 + random.nextInt(Item.Deposit.EVENTS_MAX); left > 0; left--)
+      prefixes.add(events.get(random.nextInt(events.size())).id().high());
+    if (flag()) return new Item.Deposit(to(), prefixes);
+    return flag()
+        ? new Item.DepositRequest(to())
+        : new Item.DepositReceipt(to(), random.nextLong() >>> 16);
   }
 
   private Item query(Question question) {

@@ -3,6 +3,7 @@ package harbor.lab.sim;
 import harbor.lab.scenario.Scenario;
 import harbor.lab.scenario.Step;
 import harbor.lab.time.Agenda;
+import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
 import java.util.ArrayList;
@@ -34,8 +35,8 @@ final class Auditor {
   }
 
   /** A disk that has since been lost counts: the receipt was true when it was given. */
-  boolean wasKeptByAnother(EventId id, NodeAudit sender) {
-    return nodes.values().stream().anyMatch(node -> node != sender && node.hasEverKept(id));
+  boolean wasKeptByAnother(Event event, NodeAudit sender) {
+    return nodes.values().stream().anyMatch(node -> node != sender && node.hasEverKept(event));
   }
 
   void breach(String node, String what) {

@@ -3,6 +3,7 @@ package harbor.lab.sim;
 import harbor.node.Replica;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
+import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,8 +60,8 @@ final class NodeAudit implements Audit {
 
   @Override
   public void showsLeft(EventId id) {
-    if (!auditor.wasKeptByAnother(id, this))
-      breach("shows 'left' for a message that nobody else keeps");
+    if (!everyNeed(durable(), id, each -> auditor.wasKeptByAnother(each.event(), this)))
+      breach("shows 'left' for a message that nobody else keeps, with all it needs");
   }
 
   @Override
@@ -125,8 +127,9 @@ final class NodeAudit implements Audit {
     return destroyed;
   }
 
-  boolean hasEverKept(EventId id) {
-    return keeps(durable(), id) || lostDisks.stream().anyMatch(lost -> keeps(lost, id));
+  boolean hasEverKept(Event event) {
+    return Stream.concat(Stream.of(durable()), lostDisks.stream())
+        .anyMatch(events -> events.holds(event.id()) && isEnrolled(events, event));
   }
 
   Map<EventId, Placed> placed() {
@@ -189,13 +192,18 @@ final class NodeAudit implements Audit {
     return hints.stream().anyMatch(hint -> events.heldWithHint(hint).isEmpty());
   }
 
-  /** Whether the event could be shown from this disk alone. The needs are followed afresh. */
+  /** Whether the event could be shown from this disk alone. */
   private static boolean keeps(EventStore events, EventId id) {
+    return everyNeed(events, id, each -> isEnrolled(events, each.event()));
+  }
+
+  /** Whether the event and all its needs are placed, and pass. They are followed afresh. */
+  private static boolean everyNeed(EventStore events, EventId id, Predicate<Placed> test) {
     Set<EventId> seen = new HashSet<>(Set.of(id, EventId.VENUE));
     Queue<EventId> due = new ArrayDeque<>(List.of(id));
     while (!due.isEmpty()) {
       Placed placed = events.placed(due.remove());
-      if (placed == null || !isEnrolled(events, placed)) return false;
+      if (placed == null || !test.test(placed)) return false;
       Stream.of(
               placed.room(),
               placed.previous(),
@@ -209,8 +217,8 @@ final class NodeAudit implements Audit {
     return true;
   }
 
-  private static boolean isEnrolled(EventStore events, Placed placed) {
-    return !(placed.event() instanceof RoomEvent event)
+  private static boolean isEnrolled(EventStore events, Event held) {
+    return !(held instanceof RoomEvent event)
         || events.about(event.sender()).stream()
             .anyMatch(
                 each ->

@@ -49,7 +49,6 @@ class ExtrasTest {
   }
 
   @Test
-  @ExpectedToFail("When nobody talks, this floor carries more than its limit")
   void aFloorWithWalkersAndPocketsFallsQuiet() {
     assertThat(findingsOnAFloorWithWalkersAndPockets()).isEmpty();
   }

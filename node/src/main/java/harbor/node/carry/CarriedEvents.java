@@ -144,8 +144,9 @@ public final class CarriedEvents {
     for (Node node : all)
       if (node.isNeededByResident || introducesAcquaintance(node)) retain(node, Long.MAX_VALUE);
     long pledged = 0;
-    for (Node node : all)
-      if (pledges.ids().contains(node.id)) pledged += retain(node, Long.MAX_VALUE);
+    for (List<Node> nodes : List.of(all, waiting))
+      for (Node node : nodes)
+        if (pledges.ids().contains(node.id)) pledged += retain(node, Long.MAX_VALUE);
     pledges.surveyed(pledged, idsOf(all, true));
 
     long room = Math.max(space.cacheMin(), space.bytes() - pledged);

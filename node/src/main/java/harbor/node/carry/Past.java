@@ -15,6 +15,15 @@ import org.jspecify.annotations.Nullable;
 public record Past(EventStore events, Supplier<History> history) {
   private static final int AMENDMENTS_READ_MAX = 64;
 
+  /** The nearest of it. None, unless the event is placed. */
+  public List<EventId> of(EventId id) {
+    Placed placed = events.placed(id);
+    if (placed == null) return List.of();
+    List<EventId> past = lateOf(placed);
+    past.addAll(earlyOf(placed));
+    return past;
+  }
+
   /** What was placed before it. */
   static List<EventId> earlyOf(Placed placed) {
     List<EventId> past = new ArrayList<>(placed.event().needs());

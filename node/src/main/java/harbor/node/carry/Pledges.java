@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The events of other people's rooms for which this phone has given receipts. Each stays, with all
- * that it needs, until a server has signed for it.
+ * that is held of its past, until a server has signed for it.
  *
  * <p>Pledges are free while the last {@link Survey} found room. After that, what each adds is
  * charged to its author's quota. Changes are part of the store's transaction, once they are {@link
@@ -78,16 +78,18 @@ public final class Pledges {
    *
    * @param ownRooms those whose events stay anyway
    */
-  public boolean add(Placed placed, Set<EventId> ownRooms) {
-    if (charges.containsKey(placed.id())) return true;
-    int charge = areFree() ? 0 : pin(placed, ownRooms);
+  public boolean add(EventId id, Set<EventId> ownRooms) {
+    if (charges.containsKey(id)) return true;
+    int charge = areFree() ? 0 : pin(id, ownRooms);
     if (charge < 0) return false;
-    put(placed.id(), charge + removeCoveredBy(placed));
+    put(id, charge + removeCoveredBy(id));
     return true;
   }
 
   /** It needs those, so they stay for as long as it does. Returns what they had been charged. */
-  private int removeCoveredBy(Placed placed) {
+  private int removeCoveredBy(EventId id) {
+    Placed placed = store.events().placed(id);
+    if (placed == null) return 0;
     int charge = 0;
     for (EventId covered : ReceiptRouter.coveredBy(placed))
       if (covered.author().equals(placed.id().author())) charge += remove(covered);
@@ -96,8 +98,7 @@ public final class Pledges {
 
   /** For an event that may have had a receipt of which there is no record. It is never refused. */
   public void inherit(EventId id) {
-    Placed placed = store.events().placed(id);
-    if (!charges.containsKey(id)) put(id, placed == null ? 0 : removeCoveredBy(placed));
+    if (!charges.containsKey(id)) put(id, removeCoveredBy(id));
   }
 
   /**
@@ -147,23 +148,24 @@ public final class Pledges {
   }
 
   /** Returns the size that the event's past adds to what is pinned, or -1 if that is too much. */
-  private int pin(Placed tip, Set<EventId> ownRooms) {
+  private int pin(EventId tip, Set<EventId> ownRooms) {
     if (surveyedSize > space.pledgedMax()) return -1;
     long room =
         Math.min(
-            space.quota() - chargesByBadge.getOrDefault(tip.id().author(), 0),
+            space.quota() - chargesByBadge.getOrDefault(tip.author(), 0),
             space.reserve() - charged);
     Set<EventId> added = new HashSet<>();
     Set<UserId> authors = new HashSet<>();
     int size = 0;
-    for (Deque<EventId> open = new ArrayDeque<>(List.of(tip.id())); !open.isEmpty(); ) {
+    for (Deque<EventId> open = new ArrayDeque<>(List.of(tip)); !open.isEmpty(); ) {
       EventId id = open.remove();
-      Placed placed = pinned.contains(id) || !added.add(id) ? null : store.events().placed(id);
-      if (placed == null || ownRooms.contains(placed.room())) continue;
-      size += CarryingSpace.sizeOf(placed.event());
+      if (pinned.contains(id) || !added.add(id)) continue;
+      Placed placed = store.events().placed(id);
+      Event event = placed != null ? placed.event() : store.events().held(id);
+      if (event == null || (placed != null && ownRooms.contains(placed.room()))) continue;
+      size += CarryingSpace.sizeOf(event);
       if (size > room) return -1;
-      open.addAll(Past.earlyOf(placed));
-      open.addAll(past.lateOf(placed));
+      open.addAll(past.of(id));
       if (authors.add(id.author()))
         store.events().enrolmentsOf(id.author()).forEach(each -> open.add(each.id()));
     }

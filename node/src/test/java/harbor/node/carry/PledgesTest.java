@@ -117,6 +117,32 @@ class PledgesTest {
     assertThat(carrier.held()).doesNotContain(first.id(), second.id());
   }
 
+  @ParameterizedTest(name = "after {0} other posts")
+  @ValueSource(ints = {0, 400})
+  void aDepositStaysWithoutItsPastUntilAServerHasSignedForIt(int earlier) {
+    chatter(earlier);
+    crowd.post(ana, room, 80, null);
+    List<Event> posts = new ArrayList<>();
+    for (int i = 0; i < 10; i++) posts.add(crowd.post(ana, room, 1_000, null));
+    List<EventId> ids = posts.stream().map(Event::id).toList();
+    carrier.miss();
+    carrier.hear(List.of(ana.enrolment()));
+    carrier.hear(posts);
+
+    carrier.hear(
+        ana, new Item.Deposit(carrier.device.id(), ids.stream().map(EventId::high).toList()));
+    carrier.hear(posts);
+    carrier.pass(2_000);
+    assertThat(carrier.said).hasAtLeastOneElementOfType(Item.DepositReceipt.class);
+    carrier.restart();
+    chatter(400);
+    assertThat(carrier.held()).containsAll(ids).contains(ana.enrolment().id());
+
+    carrier.hearReceipts(crowd.gateway, ids);
+    chatter(400);
+    assertThat(carrier.storedPledges()).doesNotContainAnyElementsOf(ids);
+  }
+
   private void receiptFor(Event event) {
     carrier.claim(ana, event);
     carrier.pass(2_000);

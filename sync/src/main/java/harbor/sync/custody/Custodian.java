@@ -1,9 +1,10 @@
 package harbor.sync.custody;
 
+import static java.util.stream.Collectors.toList;
+
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
-import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.sync.fetch.Fetcher;
 import harbor.sync.frame.Item;
@@ -14,38 +15,32 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.reconcile.ReconciliationPolicy;
 import harbor.sync.time.BoundedMap;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
- * Gives receipts: only for an event that is durable here with all that it needs, and that will stay
- * until a server has it.
+ * Gives receipts: only for events that are durable here, and that will stay until a server has
+ * them. A claim gets one if all of the event's past is here too. If not, the claimant is asked to
+ * deposit the part that no server has: see {@link Depositor}.
  */
 public final class Custodian {
   private static final int PENDING_MAX = 1_024;
   private static final int AWAITED_MAX = 1_024;
   private static final int STEPS_MAX = 64;
-  private static final int CROWD_FROM = 16;
 
-  /** In a crowd, the claimant has by then tried others who may have the past already. */
-  private static final long CROWD_PATIENCE_MILLIS = 20_000;
+  /** A node that mends whole stores has as a rule been given an event's past by then. */
+  private static final long PATIENCE_MILLIS = 20_000;
 
   private final SyncContext context;
   private final PairwiseMac pairwiseMac;
   private final Map<Integer, Integer> answers = new BoundedMap<>(64);
   private final Map<Integer, Neighbour> pending = new BoundedMap<>(PENDING_MAX);
-
-  /** What is being fetched so that a claim can be answered, and from whom. */
-  private final Map<Integer, Neighbour> sought = new BoundedMap<>(PENDING_MAX);
-
   private final AwaitedReceipts awaited;
-  private final Fetcher fetcher;
+  private final OpenDeposits deposits;
   private final ReconciliationPolicy reconciliationPolicy;
   private final ReconciliationPolicy.Air air;
   private final Map<Integer, Long> pressedAt = new BoundedMap<>(64);
@@ -60,7 +55,7 @@ public final class Custodian {
       ReconciliationPolicy.Air air,
       AwaitedReceipts awaited) {
     this.awaited = awaited;
-    this.fetcher = fetcher;
+    this.deposits = new OpenDeposits(context, fetcher, this::accept);
     this.reconciliationPolicy = reconciliationPolicy;
     this.air = air;
     this.context = context;
@@ -94,54 +89,36 @@ public final class Custodian {
     }
   }
 
-  /**
-   * The claimant has had to ask, so nobody who had the event's past has answered. A node that is
-   * not in its room fetches that past for no other reason.
-   */
+  /** The claimant has had to ask, so nobody who had the event's past has answered. */
   public void pressed(int hint, Neighbour claimant) {
     for (Event event : context.withHint(hint)) context.held.raise(event, HeldSet.Stage.CARGO);
     claimed(hint, claimant);
-    if (!pending.containsKey(hint) || !reconciliationPolicy.isPartial()) return;
+    if (!pending.containsKey(hint) || !context.canStore()) return;
     Lane lane = claimant.lane;
     if (lane.isBroadcast() && !air.servesAllAtOnce(lane)) return;
     long pressedMillis =
         context.timers.since(pressedAt.computeIfAbsent(hint, each -> context.timers.now()));
-    if (air.copies(lane) < CROWD_FROM || pressedMillis >= CROWD_PATIENCE_MILLIS)
-      seekPast(hint, claimant);
+    if (reconciliationPolicy.isPartial() || pressedMillis >= PATIENCE_MILLIS)
+      deposits.requestFrom(claimant);
+  }
+
+  public void heard(Item.Deposit deposit, Neighbour claimant) {
+    if (context.canStore()) deposits.heard(deposit, claimant);
   }
 
   public void stored(Event event) {
-    Neighbour claimant = sought.remove(event.id().hint());
-    if (claimant != null) seekPast(event.id().hint(), claimant);
-  }
-
-  private void seekPast(int first, Neighbour claimant) {
-    Set<Integer> seen = new HashSet<>();
-    for (Deque<Integer> open = new ArrayDeque<>(List.of(first));
-        !open.isEmpty() && seen.size() < STEPS_MAX; ) {
-      int hint = open.remove();
-      if (!seen.add(hint)) continue;
-      if (!context.held.hasHint(hint)) {
-        sought.put(hint, claimant);
-        if (hint != first) fetcher.wantIfReal(hint, claimant, true, 0);
-      }
-      for (Event event : context.withHint(hint)) {
-        if (context.holdings.holdsWithItsPast(event.id())) continue;
-        open.addAll(context.holdings.missingNeeds(event));
-        for (EventId need : event.needs()) open.add(need.hint());
-        if (event instanceof RoomEvent linked) linked.previousHint().ifPresent(open::add);
-      }
-    }
+    deposits.review(event.id());
   }
 
   public void placed(EventId id) {
+    deposits.review(id);
     Neighbour claimant = pending.get(id.hint());
     if (claimant != null && context.holdings.holdsWithItsPast(id)) answer(claimant, id);
   }
 
   /** However it came. Near a server, the earlier events of its chain are left to be asked for. */
   private void carry(EventId id) {
-    if (awaited.size() < AWAITED_MAX) awaited.add(id, false, false);
+    awaitServer(id);
     Placed placed = context.holdings.placed(id);
     for (int left = air.reachesNetwork() ? 1 : STEPS_MAX; placed != null && left > 0; left--) {
       if (!context.held.takeAsCargo(placed.event()) && !placed.id().equals(id)) return;
@@ -149,20 +126,47 @@ public final class Custodian {
     }
   }
 
+  private void awaitServer(EventId id) {
+    if (awaited.size() < AWAITED_MAX) awaited.add(id, false, false);
+  }
+
   private void answer(Neighbour claimant, EventId id) {
-    if (context.canStore() && !isPledged.test(id)) {
-      unpledged.add(id);
-      return;
-    }
+    if (context.canStore() && !pledge(List.of(id))) return;
     pending.remove(id.hint());
     if (!context.canStore()) return;
     if (!context.isServer) carry(id);
+    give(claimant, id, enrolment -> new Item.Receipt(id.hint(), pairwiseMac.issue(enrolment, id)));
+  }
+
+  private boolean accept(Neighbour claimant, List<Event> deposit) {
+    List<EventId> ids = deposit.stream().map(Event::id).collect(toList());
+    if (!context.canStore() || !pledge(ids)) return false;
+    if (!context.isServer) {
+      deposit.forEach(context.held::takeAsCargo);
+      ids.forEach(this::awaitServer);
+    }
+    give(
+        claimant,
+        ids.get(0),
+        enrolment ->
+            new Item.DepositReceipt(claimant.address(), pairwiseMac.issue(enrolment, ids)));
+    return true;
+  }
+
+  /** Returns false if some must wait for a commit. */
+  private boolean pledge(List<EventId> ids) {
+    List<EventId> lacking = ids.stream().filter(isPledged.negate()).collect(toList());
+    unpledged.addAll(lacking);
+    return lacking.isEmpty();
+  }
+
+  private void give(Neighbour claimant, EventId first, Function<Enrolment, Item> sealedFor) {
     if (context.holdings.enrolments(claimant.device).isEmpty()) claimant.askWhoItIs();
     for (Enrolment enrolment : context.trustedEnrolments(claimant.device)) {
-      Item receipt = new Item.Receipt(id.hint(), pairwiseMac.issue(enrolment, id));
+      Item receipt = sealedFor.apply(enrolment);
       // A claim that is repeated has lost a receipt already, and two in one frame are lost
       // together.
-      boolean repeated = answers.merge(id.hint(), 1, Integer::sum) > 2;
+      boolean repeated = answers.merge(first.hint(), 1, Integer::sum) > 2;
       Lane lane = claimant.lane;
       if (claimant.isAsleep()) lane.repeatForSleepers(() -> lane.send(Priority.CONTROL, receipt));
       else lane.sendWithin(repeated ? 0 : lane.lingerMillis(), receipt);

@@ -12,6 +12,7 @@ import harbor.room.wire.WireWriter;
 import harbor.sync.frame.Item;
 import harbor.sync.time.BoundedMap;
 import java.math.BigInteger;
+import java.util.List;
 import java.util.Map;
 import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.bouncycastle.crypto.digests.SHA512Digest;
@@ -26,6 +27,7 @@ import org.bouncycastle.util.BigIntegers;
  */
 public final class PairwiseMac {
   private static final String RECEIPT = "receipt";
+  private static final String DEPOSIT = "deposit";
   private static final BigInteger PRIME =
       BigInteger.ONE.shiftLeft(255).subtract(BigInteger.valueOf(19));
 
@@ -43,6 +45,21 @@ public final class PairwiseMac {
 
   boolean isFrom(Enrolment holder, EventId id, long seal) {
     return isFrom(RECEIPT, holder, id.toBytes(), seal);
+  }
+
+  /** This device's word to the claimant that it holds these events, if not their past. */
+  long issue(Enrolment claimant, List<EventId> deposit) {
+    return issue(DEPOSIT, claimant, bytesOf(deposit));
+  }
+
+  boolean isFrom(Enrolment holder, List<EventId> deposit, long seal) {
+    return isFrom(DEPOSIT, holder, bytesOf(deposit), seal);
+  }
+
+  private static byte[] bytesOf(List<EventId> ids) {
+    WireWriter out = new WireWriter();
+    for (EventId id : ids) out.bytes(id.toBytes());
+    return out.toBytes();
   }
 
   public long issue(String purpose, Enrolment to, byte[] message) {

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;
+import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.sync.frame.Item;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,6 +33,7 @@ public final class ReceiptRequester {
   private static final int TRIES_BEFORE_DOUBT = 5;
 
   private static final int CLAIMS_PER_TRY = 16;
+  private static final int CUSTODIANS_MAX = 16;
 
   /** Whom to ask, given how often asking has failed. */
   public interface Choice {
@@ -42,6 +45,11 @@ public final class ReceiptRequester {
   private final Choice choice;
   private final Map<Integer, EventId> unconfirmed = new LinkedHashMap<>();
   private final List<Receipted> receipts = new ArrayList<>();
+  private final Depositor depositor;
+
+  /** Each claim earns one deposit, so that a few false bytes cannot have a long past read. */
+  private final Map<DeviceId, Boolean> mayRequest = new BoundedMap<>(CUSTODIANS_MAX);
+
   private final Timers.Alarm retry;
   private int tries;
   private long waitingSince;
@@ -50,6 +58,7 @@ public final class ReceiptRequester {
     this.context = context;
     this.pairwiseMac = new PairwiseMac(context.device);
     this.choice = choice;
+    this.depositor = new Depositor(context, pairwiseMac, unconfirmed);
     this.retry = context.timers.alarm(this::claim);
   }
 
@@ -61,8 +70,11 @@ public final class ReceiptRequester {
 
   public void remove(EventId id) {
     unconfirmed.remove(id.hint(), id);
-    if (unconfirmed.isEmpty()) retry.cancel();
     tries = 0;
+    if (!unconfirmed.isEmpty()) return;
+    retry.cancel();
+    mayRequest.clear();
+    depositor.closeAccounts();
   }
 
   /** For how long there has always been an event without a receipt. */
@@ -87,6 +99,15 @@ public final class ReceiptRequester {
     }
   }
 
+  public void heard(Item.Depositing answer, Neighbour from) {
+    if (answer instanceof Item.DepositReceipt receipt) {
+      for (EventId id : depositor.heard(receipt, from))
+        if (id.equals(unconfirmed.get(id.hint()))) receipts.add(new Receipted(id, false));
+    } else if (mayRequest.remove(from.device) != null) {
+      depositor.requestedBy(from);
+    }
+  }
+
   public List<Receipted> takeReceipts() {
     List<Receipted> taken = List.copyOf(receipts);
     receipts.clear();
@@ -104,6 +125,7 @@ public final class ReceiptRequester {
       if (early > 0 || each.lane.holdsBack(retry)) return;
     }
     tries++;
+    for (Neighbour each : custodians) mayRequest.put(each.device, true);
     if (tries > TRIES_BEFORE_DOUBT)
       for (Neighbour each : custodians) each.lane.link.receiptIsOverdue();
     for (int hint : hintsToClaim()) {

@@ -270,6 +270,28 @@ public sealed interface Item {
     }
   }
 
+  /** How a claimant gets a receipt from a neighbour that lacks its events' past. */
+  sealed interface Depositing extends Cargo, Addressed {}
+
+  /** I lack the past of what you claim. Name what I must keep. */
+  record DepositRequest(@Nullable DeviceId to) implements Depositing {}
+
+  /**
+   * Keep these, whether or not you can place them.
+   *
+   * @param prefixes the first eight bytes of their ids
+   */
+  record Deposit(@Nullable DeviceId to, List<Long> prefixes) implements Depositing {
+    public static final int EVENTS_MAX = 22;
+
+    public Deposit {
+      Malformed.unless(!prefixes.isEmpty() && prefixes.size() <= EVENTS_MAX, Flaw.OUT_OF_RANGE);
+    }
+  }
+
+  /** I have a deposit's events on disk, and keep them until a server has signed for them. */
+  record DepositReceipt(@Nullable DeviceId to, long seal) implements Depositing {}
+
   /** A server has these, as far as I know. Unlike a receipt, this relieves nobody of custody. */
   record Delivered(List<Integer> hints) implements Cargo {
     public Delivered {

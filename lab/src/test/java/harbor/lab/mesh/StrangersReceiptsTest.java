@@ -1,0 +1,67 @@
+package harbor.lab.mesh;
+
+import static harbor.lab.mesh.Plan.all;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.lab.record.Line;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An author with a long past, which the home server has, talks among empty strangers. */
+class StrangersReceiptsTest {
+  private final Plan plan = new Plan(900);
+  private final List<String> home = plan.nodes("home", "home", 1);
+  private final List<String> author = plan.nodes("author", "phone", 1);
+
+  StrangersReceiptsTest() {
+    plan.otherRooms(home, -90_000, -45_000, 0.1);
+    plan.room("chat", all(author, home));
+    plan.talk("chat", author, -60_000, -10_000, 0.1);
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @ValueSource(strings = {Plan.CONNECTIONS, Plan.BROADCASTS})
+  void aReceiptCostsNoCopyOfWhatTheHomeServerHas(String radio) {
+    List<String> strangers = plan.freshPhones("stranger", 3);
+    plan.cell("hall", radio, all(author, strangers));
+    plan.cell("net", Plan.INTERNET, List.of());
+    plan.befall(1, "start", strangers);
+    plan.talk("chat", author, 60, 61, 1);
+    move(420, "enter", "net", author);
+    plan.assertHolds();
+
+    assertThat(plan.lines(Line.Left.class)).singleElement().matches(left -> left.t() < 90);
+    assertThat(plan.airBytes("hall", 60, 420)).isLessThan(40_000);
+  }
+
+  /** That the first messages have left once says nothing, since their holder may be gone. */
+  @ParameterizedTest(name = "{index}")
+  @ValueSource(strings = {Plan.CONNECTIONS, Plan.BROADCASTS})
+  void theLastCustodianAloneBringsAllThatNoServerHad(String radio) {
+    List<String> first = plan.freshPhones("first", 1);
+    List<String> last = plan.freshPhones("last", 1);
+    plan.cell("hall", radio, all(author, first, last));
+    plan.cell("net", Plan.INTERNET, List.of());
+    plan.befall(1, "start", first);
+    plan.talk("chat", author, 30, 60, 2);
+    plan.befall(200, "destroy", first);
+    plan.befall(201, "start", last);
+    plan.step(
+        201,
+        "'do': 'send', 'node': %s, 'room': 'chat', 'id': 'last', 'text': 'goodbye', 'destroy_on_left': true"
+            .formatted(author.get(0)));
+    plan.befall(400, "kill", last);
+    plan.befall(410, "start", last);
+    move(420, "enter", "net", last);
+    plan.assertHolds();
+
+    assertThat(plan.lines(Line.Left.class)).hasSize(61).allMatch(left -> left.t() < 400);
+    assertThat(plan.lines(Line.Shown.class).filter(shown -> shown.node().equals("home0")))
+        .hasSize(61);
+  }
+
+  private void move(int at, String way, String cell, List<String> whom) {
+    plan.step(at, "'do': '%s', 'cell': '%s', 'nodes': %s".formatted(way, cell, whom));
+  }
+}
