@@ -123,7 +123,7 @@ public final class Node implements AutoCloseable {
   private void run() {
     try {
       // What was told before the start, such as the wait before an erasure, comes first.
-      long deadline = turn(Clock.SYSTEM.steadyMillis());
+      long deadline = Clock.SYSTEM.steadyMillis();
       ScrubSchedule scrubbing = replica.scrubSchedule(Clock.SYSTEM.steadyMillis());
       while (running) {
         deadline = turn(deadline);
