@@ -2,6 +2,7 @@ package harbor.room.event;
 
 import com.sun.management.ThreadMXBean;
 import harbor.room.wire.Malformed;
+import java.lang.management.ClassLoadingMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -11,16 +12,23 @@ final class Hostile {
   private static final int ALLOCATED_BYTES_BASE = 16_384;
   private static final int ALLOCATED_BYTES_PER_BYTE = 100;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+  private static final ClassLoadingMXBean CLASSES = ManagementFactory.getClassLoadingMXBean();
 
   private Hostile() {}
 
   /** Empty if the input is malformed. Any other exception escapes, and is a finding. */
   static <T> Optional<T> parse(int inputBytes, Supplier<T> parser) {
-    // The first attempt may load classes, so the second is the one measured.
     Optional<T> parsed = attempt(parser);
-    long before = THREADS.getCurrentThreadAllocatedBytes();
-    Optional<T> again = attempt(parser);
-    long allocated = THREADS.getCurrentThreadAllocatedBytes() - before;
+    Optional<T> again;
+    long allocated;
+    long classes;
+    // The JVM loads classes on this thread when code gets hot too, and those are not the parser's.
+    do {
+      classes = CLASSES.getTotalLoadedClassCount();
+      long before = THREADS.getCurrentThreadAllocatedBytes();
+      again = attempt(parser);
+      allocated = THREADS.getCurrentThreadAllocatedBytes() - before;
+    } while (CLASSES.getTotalLoadedClassCount() != classes);
     require(
         allocated <= ALLOCATED_BYTES_BASE + (long) ALLOCATED_BYTES_PER_BYTE * inputBytes,
         "allocated " + allocated + " bytes");
