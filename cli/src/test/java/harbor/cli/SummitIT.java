@@ -26,7 +26,15 @@ class SummitIT {
     assertThat(start("python3", "../scripts/make-scenarios", OUT.toString()).waitFor()).isZero();
     String scenario = OUT.resolve("summit.json").toString();
 
-    Process run = start("../harbor", "lab", "run", scenario, "--mode=simulated", "--out=" + OUT);
+    Process run =
+        start(
+            "../harbor",
+            "lab",
+            "run",
+            scenario,
+            "--mode=simulated",
+            "--whole-set-up",
+            "--out=" + OUT);
     FairStopwatch watch = new FairStopwatch(run.toHandle(), CORES);
     long peakKib = 0;
     try {

@@ -36,7 +36,8 @@ class SummitRadiosIT {
       String scenario = OUT.resolve(name + ".json").toString();
       String out = "--out=" + OUT.resolve(name);
       ProcessBuilder run =
-          command(name, "../harbor", "lab", "run", scenario, "--mode=simulated", out);
+          command(
+              name, "../harbor", "lab", "run", scenario, "--mode=simulated", "--whole-set-up", out);
       run.environment().put("HARBOR_JAVA_OPTS", "-Xmx12g -XX:ActiveProcessorCount=" + CORES);
       RUNS.put(name, run.start());
     }

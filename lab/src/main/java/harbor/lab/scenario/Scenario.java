@@ -1,6 +1,7 @@
 package harbor.lab.scenario;
 
 import harbor.lab.json.BadFile;
+import harbor.node.carry.CarryingSpace;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -8,6 +9,9 @@ import java.util.List;
 /**
  * Who is where, and who does what when: see docs/scenarios.md. Times are seconds on the scenario's
  * clock. In a scenario that was read from a file, every name refers to something.
+ *
+ * @param wholeSetUp phones start with all of the set-up, and not only with their own rooms
+ * @param carryingBytes how much a simulated phone holds for others after an eviction
  */
 public record Scenario(
     String name,
@@ -18,7 +22,9 @@ public record Scenario(
     List<CellSpec> cells,
     List<RoomSpec> rooms,
     List<Step> steps,
-    List<Expectation> expectations) {
+    List<Expectation> expectations,
+    boolean wholeSetUp,
+    long carryingBytes) {
 
   public Scenario {
     nodes = List.copyOf(nodes);
@@ -26,6 +32,31 @@ public record Scenario(
     rooms = List.copyOf(rooms);
     steps = List.copyOf(steps);
     expectations = List.copyOf(expectations);
+  }
+
+  /** One with phones as they usually are. */
+  public Scenario(
+      String name,
+      String about,
+      long seed,
+      double durationSeconds,
+      List<NodeSpec> nodes,
+      List<CellSpec> cells,
+      List<RoomSpec> rooms,
+      List<Step> steps,
+      List<Expectation> expectations) {
+    this(
+        name,
+        about,
+        seed,
+        durationSeconds,
+        nodes,
+        cells,
+        rooms,
+        steps,
+        expectations,
+        false,
+        CarryingSpace.USUAL.bytes());
   }
 
   /**
@@ -44,7 +75,32 @@ public record Scenario(
 
   public Scenario withSeed(long other) {
     return new Scenario(
-        name, about, other, durationSeconds, nodes, cells, rooms, steps, expectations);
+        name,
+        about,
+        other,
+        durationSeconds,
+        nodes,
+        cells,
+        rooms,
+        steps,
+        expectations,
+        wholeSetUp,
+        carryingBytes);
+  }
+
+  public Scenario withWholeSetUp() {
+    return new Scenario(
+        name,
+        about,
+        seed,
+        durationSeconds,
+        nodes,
+        cells,
+        rooms,
+        steps,
+        expectations,
+        true,
+        carryingBytes);
   }
 
   /** The times since which nodes have been off with a part of the set-up, each once, in order. */

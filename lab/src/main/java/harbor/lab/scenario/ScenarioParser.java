@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import harbor.lab.json.BadFile;
 import harbor.lab.json.Fields;
 import harbor.lab.json.JsonFiles;
+import harbor.node.carry.CarryingSpace;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +20,7 @@ import java.util.Map;
 final class ScenarioParser {
   private static final double SHARE_DEFAULT = 0.9;
   private static final int RECENT_DEFAULT = 50;
+  private static final int CARRYING_BYTES_MIN = 10_000;
   private static final ObjectMapper JSON =
       new ObjectMapper()
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
@@ -63,7 +65,11 @@ final class ScenarioParser {
         root.objects("cells", cells::cell),
         root.objects("rooms", this::room),
         steps(),
-        root.has("expect") ? root.objects("expect", this::expectation) : List.of());
+        root.has("expect") ? root.objects("expect", this::expectation) : List.of(),
+        root.flag("whole_set_up"),
+        root.has("carrying_bytes")
+            ? root.whole("carrying_bytes", CARRYING_BYTES_MIN, Integer.MAX_VALUE)
+            : CarryingSpace.USUAL.bytes());
   }
 
   private List<NodeSpec> nodes() {

@@ -5,6 +5,7 @@ import harbor.lab.scenario.Step;
 import harbor.lab.time.Agenda;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,10 +22,12 @@ final class Auditor {
   private static final int BREACHES_MAX = 5;
 
   private final Agenda agenda;
+  private final EventStore setUp;
   private final Map<String, NodeAudit> nodes = new LinkedHashMap<>();
   private final List<String> breaches = new ArrayList<>();
 
-  Auditor(Agenda agenda) {
+  Auditor(Agenda agenda, EventStore setUp) {
+    this.setUp = setUp;
     this.agenda = agenda;
   }
 
@@ -34,9 +37,13 @@ final class Auditor {
     return audit;
   }
 
-  /** A disk that has since been lost counts: the receipt was true when it was given. */
+  /**
+   * A disk that has since been lost counts: the receipt was true when it was given. So does the
+   * set-up, which the servers have even where a scenario leaves them out.
+   */
   boolean wasKeptByAnother(Event event, NodeAudit sender) {
-    return nodes.values().stream().anyMatch(node -> node != sender && node.hasEverKept(event));
+    return setUp.holds(event.id())
+        || nodes.values().stream().anyMatch(node -> node != sender && node.hasEverKept(event));
   }
 
   void breach(String node, String what) {

@@ -12,6 +12,7 @@ import harbor.lab.time.Micros;
 import harbor.node.Answer;
 import harbor.node.Replica;
 import harbor.node.Request;
+import harbor.node.carry.CarryingSpace;
 import harbor.node.link.radio.EmulatedLinks;
 import harbor.node.store.MemoryStore;
 import harbor.node.store.StorageException;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** A device that runs the shipping replica on a virtual clock and a disk in memory. */
 final class SimulatedMachine implements Machine {
   /** What all the machines of a simulation share. */
-  record World(Setup setup, Engine engine, Notary notary) {}
+  record World(Setup setup, Engine engine, Notary notary, CarryingSpace carrying) {}
 
   /** All that a power cut takes. */
   private record Running(Replica replica, Client client, Outbox outbox, Uptime uptime) {}
@@ -93,6 +94,7 @@ final class SimulatedMachine implements Machine {
     Replica replica =
         new Replica(world.setup.cast().device(node), disk, marks, world.notary, clock, random);
     replica.setPower(EmulatedLinks.powerOf(replica.device(), screenOn));
+    replica.limitCarryingTo(world.carrying);
     if (hasRun) replica.hasRunBefore();
     hasRun = true;
     // Starting takes no time, even if it writes.

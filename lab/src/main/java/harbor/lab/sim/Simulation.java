@@ -9,6 +9,7 @@ import harbor.lab.scenario.Scenario;
 import harbor.lab.setup.Setup;
 import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
+import harbor.node.carry.CarryingSpace;
 import harbor.node.store.MemoryStore;
 import harbor.room.event.Notary;
 import java.lang.management.ManagementFactory;
@@ -49,13 +50,15 @@ public final class Simulation {
 
   private Simulation(Scenario scenario, boolean audited, Function<Agenda, Engine> engines) {
     engine = engines.apply(agenda);
-    auditor = audited ? new Auditor(agenda) : null;
     Notary notary = new CachingNotary();
     MemoryStore whole = new MemoryStore();
     Setup setup = new Setup(scenario, ZERO_MILLIS, whole, notary);
+    auditor = audited ? new Auditor(agenda, whole.events()) : null;
     startingDisks = new StartingDisks(scenario, setup, whole);
     random = new SplittableRandom(scenario.seed());
-    world = new SimulatedMachine.World(setup, engine, notary);
+    world =
+        new SimulatedMachine.World(
+            setup, engine, notary, new CarryingSpace(scenario.carryingBytes()));
     air = new Air(scenario, engine, random.split());
     air.shortenFlights(engine.lagMicros());
   }

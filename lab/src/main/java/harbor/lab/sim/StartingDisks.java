@@ -19,21 +19,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** What each simulated node holds of the set-up when it first starts (journal/congress.md). */
+/**
+ * What each simulated node holds of the set-up when it first starts: a server all of it, and a
+ * phone its own rooms.
+ */
 final class StartingDisks {
-  /**
-   * Up to this size every phone holds the whole set-up. Of a larger one it holds only its own
-   * rooms: each node indexes what it holds, and 12,000 whole indexes do not fit in 64 GiB.
-   */
-  private static final int WHOLE_EVENTS_MAX = 50_000;
-
-  /**
-   * Gives phones only their own rooms of a smaller set-up too. That is harder for a latecomer,
-   * whose neighbours then lack its rooms. It is off since the seeded tests were drawn without it.
-   * Turn it on to compare venues of different sizes. See journal/congress.md.
-   */
-  private static final boolean OWN_ROOMS_ONLY = Boolean.getBoolean("harbor.ownRoomsOnly");
-
+  private final boolean wholeSetUp;
   private final Setup setup;
 
   /** By {@link NodeSpec#holdsUntil}. */
@@ -49,6 +40,7 @@ final class StartingDisks {
    */
   StartingDisks(Scenario scenario, Setup setup, MemoryStore whole) {
     this.setup = setup;
+    wholeSetUp = scenario.wholeSetUp();
     wholeUntil.put(0.0, whole);
     MemoryStore part = new MemoryStore();
     double from = Double.NEGATIVE_INFINITY;
@@ -69,9 +61,7 @@ final class StartingDisks {
     MemoryStore whole = wholeUntil.get(node.holdsUntil());
     if (whole == null) return new MemoryStore();
     boolean isAttendee = NameTopics.isPersonal(setup.cast().device(node.id()).enrolment());
-    return isAttendee && (OWN_ROOMS_ONLY || setup.eventCount() > WHOLE_EVENTS_MAX)
-        ? ownRoomsOf(node, whole.events())
-        : whole.copy();
+    return isAttendee && !wholeSetUp ? ownRoomsOf(node, whole.events()) : whole.copy();
   }
 
   private MemoryStore ownRoomsOf(NodeSpec node, EventStore whole) {
@@ -87,7 +77,7 @@ final class StartingDisks {
         disk.events().putPlaced(Objects.requireNonNull(whole.placed(enrolment.id())));
     }
     talk.forEach(disk.events()::putPlaced);
-    if (node.holdsUntil() == 0) HeldAtHome.noteAllOf(disk);
+    HeldAtHome.noteAllOf(disk);
     disk.commit();
     return disk;
   }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Two halls with a Wi-Fi each, and a foyer between them. In each, 18 of 24 phones have only
@@ -49,6 +50,7 @@ class BasinTest {
   private final List<Timed> steps = new ArrayList<>();
 
   private int seed = 1;
+  private boolean wholeSetUp = true;
 
   private final Map<String, Double> talkedAt = new HashMap<>();
   private final List<Double> waits = new ArrayList<>();
@@ -96,7 +98,24 @@ class BasinTest {
   }
 
   @Test
+  @ExpectedToFail(value = "Some rooms' talk is late", withExceptions = AssertionError.class)
+  void allThatHoldsForPhonesThatStartWithOnlyTheirOwnRooms() {
+    for (int each = 1; each <= 10; each++) withOwnRooms(each).expectInTime(0.9);
+    IntStream.concat(IntStream.of(1, 6), IntStream.rangeClosed(9, 40))
+        .forEach(
+            each -> withOwnRooms(each).aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass(each));
+  }
+
+  private static BasinTest withOwnRooms(int seed) {
+    BasinTest halls = new BasinTest();
+    halls.seed = seed;
+    halls.wholeSetUp = false;
+    return halls;
+  }
+
+  @Test
   void phonesFindOtherFeedersWhenTheirsLoseTheWifi() {
+    wholeSetUp = false;
     step(25, "'do': 'exit', 'cell': 'east-wifi', 'nodes': %s".formatted(east.subList(2, 4)));
     step(25, "'do': 'exit', 'cell': 'east', 'nodes': %s".formatted(east.subList(4, 5)));
     expect("{'check': 'caught_up', 'since': 70, 'within_s': 90}");
@@ -108,6 +127,7 @@ class BasinTest {
       say(TALK_FROM + (double) i / PER_SECOND, phones.get(talker), "r" + talker % ROOMS);
     }
     Scenario scenario = scenario(List.of(figures));
+    if (wholeSetUp) scenario = scenario.withWholeSetUp();
     List<Line> lines = new ArrayList<>();
     Simulation.run(scenario, lines::add, seconds -> {});
     Verdict verdict = Checker.judge(Evidence.of(scenario, lines));

@@ -43,6 +43,7 @@ public final class Plan {
   private final List<Timed> steps = new ArrayList<>();
   private final List<String> figures = new ArrayList<>();
   private final List<Line> lines = new ArrayList<>();
+  private boolean wholeSetUp;
 
   public Plan(int seconds) {
     this(seconds, 1);
@@ -132,6 +133,11 @@ public final class Plan {
     }
   }
 
+  /** Phones then start with all rooms, and not only with their own. */
+  public void startWithTheWholeSetUp() {
+    wholeSetUp = true;
+  }
+
   public void expect(String keys) {
     figures.add("{" + keys + "}");
   }
@@ -157,6 +163,7 @@ public final class Plan {
                     .toList(),
                 figures);
     Scenario scenario = Scenario.parse(json.replace('\'', '"'));
+    if (wholeSetUp) scenario = scenario.withWholeSetUp();
     Simulation.run(scenario, lines::add, time -> {});
     Verdict verdict = Checker.judge(Evidence.of(scenario, lines));
     assertThat(verdict.held()).withFailMessage("%s", String.join("\n", verdict.lines())).isTrue();

@@ -1,0 +1,24 @@
+# KB40. The lab started phones with the whole set-up, so its gates passed where real phones fail
+
+- **Status:** partly fixed
+- **Found by:** a developer, while simulating the largest venue
+- **Test:** `StartingDisksTest`, and every simulated test that does not ask for the whole set-up
+- **Cost:** a scenario that misses a limit is run twice in each build, once with each start
+- **Known issue:** In the lab's processes mode, phones still start with the whole set-up.
+
+**Cause.** Only above 50,000 events did a phone start with its own rooms alone. A switch did that for smaller set-ups, and no test used it.
+
+**Fix.** That start is the default in the simulator and the fuzzer, and the switch is gone. A phone that was off holds the same word as the others that the home server has its part of the set-up.
+No limit, workload or seed changed. Where a test failed with the new start, it now asks for the whole set-up, and has a twin that is expected to fail. [The table of scenarios](../../docs/scenarios.md) has the present state.
+
+| Failed at first | How |
+| --- | --- |
+| The three keynotes | Too much air, and `keynote-narrow` collapsed |
+| `late-arrival`, `overnight`, `small-rooms` | Late |
+| Four tests of `BasinTest` | A room's talk or the catch-up was a little late |
+| `BusyVenueTest`, on 3 seeds of 300, and with 26 phones | A join waited over 30 s for its room |
+| The fuzzer's seed 90 | A phone joins a room whose creation nobody in its reach holds, and is refused after two minutes |
+| One kept scenario of the fuzzer | A ban was answered late |
+| One floor of `ExtrasTest` | 1,131 bytes a second when idle, for a limit of 840 |
+
+The audit of "left" takes the set-up for kept elsewhere, also in a scenario that has no server.
