@@ -8,6 +8,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +22,7 @@ public final class Readers {
   private static final int FAULTS_ALL_LOGGED = 16;
 
   private final List<Listener> listeners = new ArrayList<>();
+  private UnaryOperator<OwnEvent> markLimit = own -> own;
   private long faultCount;
 
   Readers() {}
@@ -43,6 +45,29 @@ public final class Readers {
   /** Since the start. Each is a bug. */
   public long faultCount() {
     return faultCount;
+  }
+
+  /** Lets a message's mark be held back, for as long as its file has not come as far. */
+  public void limitMarksBy(UnaryOperator<OwnEvent> limit) {
+    markLimit = limit;
+  }
+
+  /** With the mark that readers are to see. */
+  OwnEvent shown(OwnEvent own) {
+    return markLimit.apply(own);
+  }
+
+  /** Tells the listeners of a mark whose limit has moved. */
+  public void announceMark(OwnEvent own) {
+    for (Listener listener : listeners) {
+      tellMark(listener, own);
+      run(listener::settled);
+    }
+  }
+
+  private void tellMark(Listener listener, OwnEvent own) {
+    Delivery delivery = shown(own).delivery();
+    if (delivery != Delivery.ONLY_ON_THIS_DEVICE) run(() -> listener.delivered(own.id(), delivery));
   }
 
   void add(Listener listener) {
@@ -72,10 +97,7 @@ public final class Readers {
     group.resets.forEach(room -> run(() -> listener.reset(room)));
     group.gaps.forEach(room -> run(() -> listener.gapChanged(room)));
     group.followers.forEach(user -> run(() -> listener.followed(user)));
-    for (OwnEvent own : group.deliveries) {
-      if (own.delivery() != Delivery.ONLY_ON_THIS_DEVICE)
-        run(() -> listener.delivered(own.id(), own.delivery()));
-    }
+    group.deliveries.forEach(own -> tellMark(listener, own));
     run(listener::settled);
   }
 

@@ -5,15 +5,23 @@ import harbor.node.folder.PrivateFiles;
 import harbor.node.folder.Scratch;
 import harbor.node.folder.Snapshot;
 import harbor.node.media.BlobStore;
+import harbor.node.media.BlobStore.Pin;
+import harbor.node.store.Delivery;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
+import harbor.room.event.BlobId;
+import harbor.room.event.EventId;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
@@ -49,11 +57,29 @@ final class Backup {
               if (Files.exists(data.resolve(key))) add(zip, data, key);
             }
             add(zip, copy, DataFolder.DATABASE);
-            for (String name : BlobStore.pinnedFilesIn(data.resolve(DataFolder.FILES)))
-              add(zip, data, DataFolder.FILES + "/" + name);
+            addFiles(zip, data.resolve(DataFolder.FILES));
             zip.finish();
           });
       return events;
+    }
+  }
+
+  /** A running node renames pins and deletes blobs meanwhile. A pin is empty: its name is all. */
+  private static void addFiles(ZipOutputStream zip, Path folder) throws IOException {
+    Map<EventId, Pin> pins = new LinkedHashMap<>();
+    // A listing may miss a file that is being renamed, which happens twice at most to any pin.
+    for (int listing = 0; listing < Delivery.values().length; listing++)
+      for (Pin pin : BlobStore.pinsIn(folder)) pins.put(pin.message(), pin);
+    Set<BlobId> saved = new HashSet<>();
+    for (Pin pin : pins.values()) {
+      if (!saved.contains(pin.blob())) {
+        byte[] blob = BlobStore.intactBlobIn(folder, pin.blob());
+        if (blob == null) continue;
+        zip.putNextEntry(new ZipEntry(DataFolder.FILES + "/" + pin.blob()));
+        zip.write(blob);
+        saved.add(pin.blob());
+      }
+      zip.putNextEntry(new ZipEntry(DataFolder.FILES + "/" + pin.fileName()));
     }
   }
 

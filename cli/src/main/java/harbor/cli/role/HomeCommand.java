@@ -116,11 +116,18 @@ public final class HomeCommand extends ServerCommand {
       Standby standby =
           new Standby(postgres, new InetSocketAddress(apiHost(), apiPort), launch.https());
       while (true) {
-        try (StoreLease storeLease = standby.awaitTurn(launch.stop())) {
+        try (StoreLease storeLease = awaitTurn(standby, launch, url)) {
           if (storeLease == null) return;
           takeTurn(launch, storeLease);
         }
       }
+    }
+  }
+
+  private @Nullable StoreLease awaitTurn(Standby standby, Launch launch, DatabaseUrl url)
+      throws Exception {
+    try (StandbyFiles unused = new StandbyFiles(data.resolve(DataFolder.FILES), url)) {
+      return standby.awaitTurn(launch.stop());
     }
   }
 

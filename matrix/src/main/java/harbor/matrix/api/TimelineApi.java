@@ -30,6 +30,7 @@ import harbor.room.event.Attachment;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.event.RoomEvent;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.seal.KeyShare;
@@ -37,6 +38,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writing to a room's history, and reading it. */
@@ -64,13 +66,26 @@ final class TimelineApi {
     String type = exchange.call().path("type");
     Action action = Actions.ofTalk(type, exchange.call().body());
     Attachment file = action instanceof Action.Post post ? post.options().attachment() : null;
-    if (file != null) MediaApi.requireRoomFor(file, media, exchange);
+    Supplier<CompletableFuture<JsonNode>> submit =
+        () ->
+            file == null
+                ? submitOnce(exchange, type, action)
+                : sendFile(exchange, media, action, file);
     EventId root = action instanceof Action.Post post ? post.options().thread() : null;
-    if (root == null) return submitOnce(exchange, type, action);
+    if (root == null) return submit.get();
     return exchange
         .node()
         .ask(replica -> requireRoot(root, exchange, replica))
-        .thenCompose(found -> submitOnce(exchange, type, action));
+        .thenCompose(found -> submit.get());
+  }
+
+  private static CompletableFuture<JsonNode> sendFile(
+      Exchange exchange, @Nullable Media media, Action action, Attachment file) {
+    String transaction = transactionOf(exchange, exchange.call().path("type"));
+    Supplier<CompletableFuture<RoomEvent>> submit =
+        () -> exchange.submit(exchange.roomId(), action, transaction);
+    return MediaApi.sendWith(file.blob(), media, exchange, transaction, submit)
+        .thenApply(Exchange::receipt);
   }
 
   private static Placed requireRoot(EventId id, Exchange exchange, Replica replica) {
@@ -116,16 +131,19 @@ final class TimelineApi {
     }
   }
 
-  /** As in Matrix, a request is a repeat if the same client sends it to the same path. */
   private static CompletableFuture<JsonNode> submitOnce(
       Exchange exchange, String purpose, Action action) {
+    String transaction = transactionOf(exchange, purpose);
+    return exchange.submit(exchange.roomId(), action, transaction).thenApply(Exchange::receipt);
+  }
+
+  /** As in Matrix, a request is a repeat if the same client sends it to the same path. */
+  private static String transactionOf(Exchange exchange, String purpose) {
     String id = exchange.call().path("transaction");
     if (id.length() > Session.TRANSACTION_LENGTH_MAX) {
       throw MatrixError.invalid("The transaction id is too long.");
     }
-    EventId room = exchange.roomId();
-    String transaction = exchange.session().transaction(room + "/" + purpose, id);
-    return exchange.submit(room, action, transaction).thenApply(Exchange::receipt);
+    return exchange.session().transaction(exchange.roomId() + "/" + purpose, id);
   }
 
   private static CompletableFuture<JsonNode> messages(Exchange exchange, Syncs syncs, GapApi gaps) {

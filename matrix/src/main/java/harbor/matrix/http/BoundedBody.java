@@ -29,6 +29,11 @@ import org.jspecify.annotations.Nullable;
  * was read into, so that a body of a few bytes can hold on to megabytes.
  */
 final class BoundedBody extends SimpleChannelInboundHandler<HttpObject> {
+  enum Event {
+    /** A file has begun to come, or a good part more of it has. It may take as long as it needs. */
+    UPLOAD_PROGRESSED
+  }
+
   private record Partial(HttpRequest head, ByteArrayOutputStream body) {}
 
   /** Null between requests, and while the rest of one that has failed is dropped. */
@@ -52,6 +57,7 @@ final class BoundedBody extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     partial = new Partial(head, new ByteArrayOutputStream());
+    noteProgress(context, head);
     if (HttpUtil.is100ContinueExpected(head)) {
       var unused =
           context
@@ -69,6 +75,8 @@ final class BoundedBody extends SimpleChannelInboundHandler<HttpObject> {
     }
     byte[] bytes = ByteBufUtil.getBytes(content.content());
     request.body().write(bytes, 0, bytes.length);
+    if (request.body().size() % HttpLimits.PROGRESS_BYTES_MIN < bytes.length)
+      noteProgress(context, head);
     if (!(content instanceof LastHttpContent)) return;
     partial = null;
     ByteBuf body = Unpooled.wrappedBuffer(request.body().toByteArray());
@@ -80,6 +88,11 @@ final class BoundedBody extends SimpleChannelInboundHandler<HttpObject> {
             body,
             head.headers(),
             EmptyHttpHeaders.INSTANCE));
+  }
+
+  private static void noteProgress(ChannelHandlerContext context, HttpRequest head) {
+    if (HttpLimits.bodyBytesMax(head) > HttpLimits.BODY_BYTES_MAX)
+      context.fireUserEventTriggered(Event.UPLOAD_PROGRESSED);
   }
 
   private void refuse(ChannelHandlerContext context, boolean keepAlive) {

@@ -18,10 +18,10 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -171,18 +171,29 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest>
       return;
     }
     if (!keepAlive) response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-    List<HttpObject> parts = response instanceof Download file ? file.parts() : List.of(response);
-    write(parts.iterator(), keepAlive);
+    if (response instanceof Download file && HttpUtil.getContentLength(file) > 0)
+      write(file.head(), file, keepAlive);
+    else write(response, null, keepAlive);
   }
 
-  private void write(Iterator<HttpObject> parts, boolean keepAlive) {
-    ChannelFuture writing = channel.writeAndFlush(parts.next());
+  private void writeNextPart(Download file, boolean keepAlive) {
+    // Never at once, so that other connections get their turn.
+    file.nextPart()
+        .whenCompleteAsync(
+            (part, failure) -> {
+              if (failure == null) write(part, file, keepAlive);
+              else CloseReason.BROKEN.close(channel);
+            },
+            channel.eventLoop());
+  }
+
+  private void write(HttpObject part, @Nullable Download file, boolean keepAlive) {
+    ChannelFuture writing = channel.writeAndFlush(part);
     awaitClient();
     writing.addListener(
         written -> {
-          if (written.isSuccess() && parts.hasNext()) {
-            // Not at once, so that other connections get their turn.
-            channel.eventLoop().execute(() -> write(parts, keepAlive));
+          if (written.isSuccess() && file != null && !(part instanceof LastHttpContent)) {
+            writeNextPart(file, keepAlive);
             return;
           }
           if (!keepAlive || !written.isSuccess()) {
@@ -192,6 +203,12 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest>
           hungUp = null;
           awaitClient();
         });
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event != BoundedBody.Event.UPLOAD_PROGRESSED) context.fireUserEventTriggered(event);
+    else if (hungUp == null) awaitClient();
   }
 
   @Override

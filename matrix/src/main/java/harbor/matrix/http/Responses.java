@@ -70,6 +70,8 @@ final class Responses {
 
   /** A browser asks each time whether its copy is still good, which costs one small response. */
   static FullHttpResponse of(Document document, HttpHeaders asked) {
+    if (document.slices() != null)
+      return new Download(document.contentType(), document.slices(), document.headers());
     boolean gzip = document.gzipped() && takesGzip(asked);
     CRC32 checksum = new CRC32();
     checksum.update(document.body(), 0, document.body().length);

@@ -5,6 +5,7 @@ import harbor.matrix.http.Fields;
 import harbor.room.event.Attachment;
 import harbor.room.event.BlobId;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Between an {@link Attachment} and the content of Matrix's messages that have a file. */
@@ -12,16 +13,23 @@ final class AttachmentJson {
   private static final String BLURHASH = "xyz.amorgan.blurhash";
   private static final Set<String> TYPES = Set.of("m.image", "m.video", "m.audio", "m.file");
 
+  /** Stands for a subtype that the sender did not name. */
+  private static final String ANY = "/*";
+
+  /** Drawings, layered images and scanned books are under image/ too, but no client shows them. */
+  private static final Pattern NO_PICTURE = Pattern.compile("image/(vnd\\.|x-).*");
+
   private AttachmentJson() {}
 
   static @Nullable Attachment read(Fields content) {
-    if (!TYPES.contains(content.text("msgtype"))) return null;
+    String type = content.text("msgtype");
+    if (!TYPES.contains(type)) return null;
     MediaId id = MediaId.parseUri(content.text("url"));
     Fields info = content.object("info");
     String name = content.text("filename", "");
     return new Attachment(
         id.blob(),
-        info.text("mimetype", ""),
+        info.text("mimetype", type.equals("m.file") ? "" : type.substring("m.".length()) + ANY),
         id.key(),
         info.number("w", 0),
         info.number("h", 0),
@@ -31,11 +39,13 @@ final class AttachmentJson {
 
   static void write(Attachment file, ObjectNode content) {
     String type = "m." + file.mediaType().split("/", -1)[0];
-    content.put("msgtype", TYPES.contains(type) ? type : "m.file");
+    boolean isShown = TYPES.contains(type) && !NO_PICTURE.matcher(file.mediaType()).matches();
+    content.put("msgtype", isShown ? type : "m.file");
     content.put("url", new MediaId(file.blob(), file.key()).uri());
     if (!file.name().isEmpty()) content.put("filename", file.name());
     ObjectNode info = content.putObject("info").put("size", file.blob().size() - BlobId.TAG_BYTES);
-    if (!file.mediaType().isEmpty()) info.put("mimetype", file.mediaType());
+    if (!file.mediaType().isEmpty() && !file.mediaType().endsWith(ANY))
+      info.put("mimetype", file.mediaType());
     if (file.width() > 0) info.put("w", file.width());
     if (file.height() > 0) info.put("h", file.height());
     if (!file.preview().isEmpty()) info.put(BLURHASH, file.preview());

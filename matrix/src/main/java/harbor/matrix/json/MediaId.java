@@ -6,8 +6,10 @@ import harbor.room.event.BlobId;
 import harbor.room.wire.Malformed;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.util.function.UnaryOperator;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.bouncycastle.util.encoders.Hex;
 
@@ -57,6 +59,25 @@ public record MediaId(BlobId blob, String key) {
 
   public byte[] decrypt(byte[] bytes) {
     return crypt(Cipher.DECRYPT_MODE, key, bytes);
+  }
+
+  /**
+   * Decrypts a blob slice by slice, in order and without its tag, so it checks nothing. GCM is
+   * counter mode from the count of 2 (NIST SP 800-38D, section 7.1).
+   */
+  public UnaryOperator<byte[]> decrypter() {
+    byte[] counter = new byte[16];
+    counter[15] = 2;
+    try {
+      Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
+      cipher.init(
+          Cipher.DECRYPT_MODE,
+          new SecretKeySpec(Hex.decode(key), "AES"),
+          new IvParameterSpec(counter));
+      return cipher::update;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** A key encrypts one file, so the nonce can be zero. */

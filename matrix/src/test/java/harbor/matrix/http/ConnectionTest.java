@@ -5,9 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.time.Clock;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
@@ -17,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +93,30 @@ class ConnectionTest {
 
     connect().pipeline().fireExceptionCaught(new IllegalStateException(SECRET));
     assertThat(logged).singleElement().asString().doesNotContain(SECRET);
+  }
+
+  @Test
+  void anUploadHasAsLongAsItKeepsComingButNotIfItTrickles() {
+    EmbeddedChannel channel = connect();
+    channel.freezeTime();
+    channel.pipeline().addFirst(new BoundedBody()).fireChannelActive();
+    passMinutes(channel, 9);
+    channel.writeInbound(
+        new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/_matrix/media/v3/upload"));
+
+    for (int bytes : new int[] {40_000, 40_000, 40_000, 100}) {
+      passMinutes(channel, 9);
+      assertThat(channel.isOpen()).isTrue();
+      channel.writeInbound(new DefaultHttpContent(Unpooled.wrappedBuffer(new byte[bytes])));
+    }
+
+    passMinutes(channel, 2);
+    assertThat(CloseReason.of(channel)).isEqualTo(CloseReason.IDLE);
+  }
+
+  private static void passMinutes(EmbeddedChannel channel, int minutes) {
+    channel.advanceTimeBy(minutes, TimeUnit.MINUTES);
+    channel.runPendingTasks();
   }
 
   private EmbeddedChannel connect() {

@@ -1,223 +1,220 @@
 package harbor.node.media;
 
+import harbor.node.Replica;
+import harbor.node.media.BlobMessage.Have;
 import harbor.node.media.BlobMessage.Kept;
 import harbor.node.media.BlobMessage.Offer;
+import harbor.node.media.BlobMessage.Seek;
 import harbor.node.media.BlobStore.Pin;
+import harbor.node.media.RouteDiscovery.Route;
 import harbor.node.store.Delivery;
-import harbor.room.History;
 import harbor.room.event.BlobId;
 import harbor.room.event.Device;
-import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
-import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
-import harbor.sync.SideChannel;
-import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Sees each blob to a home server, over anything but Bluetooth. Its holder offers it to a server,
- * which fetches it, pins it and signs for it. Every node on the way keeps its pin until the message
- * is erased.
+ * Pins the blobs that this node must keep, and fetches those of them that it lacks. A home server
+ * must keep every accepted message's blob, and any node those of the messages that were sent there.
+ * A server also keeps what it is offered, and signs for it. A pin lasts until its message is
+ * erased.
  */
 final class BlobCustody {
-  private static final long RETRY_MIN_MILLIS = 500;
-  private static final long RETRY_MAX_MILLIS = 16_000;
-  private static final long SWEEP_MILLIS = 60_000;
-  private static final int SWEEP_PINS = 1_024;
-  private static final int OFFERS_AT_ONCE = 8;
+  private static final long SEEK_GAP_MAX_MILLIS = 50_000;
 
-  private record Pending(BlobId blob, Neighbour from) {}
+  /** Every so many searches, a gateway is to ask the phones of its hall too. */
+  private static final int WIDE_SEARCH_EVERY = 4;
 
+  private static final long OFFER_LASTS_MILLIS = 4 * Handover.OFFER_GAP_MAX_MILLIS;
+
+  final FileMessages messages;
+  final BlobChecker checker;
+  final Handover handover;
+  final CopyAudit audit;
+
+  private final Replica replica;
   private final Device device;
-  private final SideChannel channel;
-  private final Supplier<History> history;
+  private final Role role;
+  private final Timers timers;
   private final BlobStore store;
   private final Disk disk;
-  private final Random random;
-  private final BiConsumer<BlobId, Neighbour> fetch;
-  private final Map<EventId, Pending> pending = new BoundedMap<>(1_024);
-  private final Timers.Alarm retry;
-  private final Timers.Alarm sweep;
-  private long retryMillis = RETRY_MIN_MILLIS;
-  private int swept;
+  private final FileMarks marks;
+  private final Keepers keepers;
+  private final FetchQueue queue;
+  private final Retries missing;
+  private final Map<EventId, Long> offeredAt = new BoundedMap<>(16_384);
 
   BlobCustody(
-      Device device,
-      SideChannel channel,
-      Supplier<History> history,
+      Replica replica,
       BlobStore store,
       Disk disk,
-      Random random,
-      BiConsumer<BlobId, Neighbour> fetch) {
-    this.device = device;
-    this.channel = channel;
-    this.history = history;
+      FileMarks marks,
+      BiConsumer<BlobId, Route> fetch) {
+    this.replica = replica;
+    this.device = replica.device();
+    this.role = device.enrolment().badge().role();
+    this.timers = replica.sideChannel().timers;
     this.store = store;
     this.disk = disk;
-    this.random = random;
-    this.fetch = fetch;
-    this.retry = channel.timers.alarm(this::offer);
-    this.sweep = channel.timers.alarm(this::sweep);
-    if (!store.isEmpty()) changed();
+    this.keepers = new Keepers(replica.sideChannel(), replica::history);
+    this.checker = new BlobChecker(timers, store, disk, this::discarded);
+    this.handover = new Handover(device, timers, keepers, store, disk, marks);
+    this.marks = marks;
+    this.audit = new CopyAudit(role, timers, keepers, store, handover);
+    this.queue = new FetchQueue(timers, this::isWorthFetching, fetch);
+    this.missing = new Retries(timers, keepers, SEEK_GAP_MAX_MILLIS, this::seek);
+    this.messages = new FileMessages(missing::stop);
+    for (Pin pin : store.pins()) messages.add(pin.message(), pin.blob());
   }
 
-  /** The store has a new blob or a new pin. */
-  void changed() {
-    retryMillis = RETRY_MIN_MILLIS;
-    retry.within(0);
-    sweep.within(SWEEP_MILLIS);
+  /** A new event. Its blob may have been uploaded here, though it was sent elsewhere. */
+  void placed(Placed placed) {
+    BlobId blob = BlobId.in(placed.event());
+    if (blob == null) return;
+    review(placed);
+    EventId message = placed.id();
+    boolean isHost = Keepers.isServer(role) || message.author().equals(device.user());
+    if (isHost && !mustKeep(message) && store.has(blob) && mayKeep(message, blob))
+      pin(message, blob, List.of());
   }
 
-  /** Answers the offers that were waiting for this blob. */
+  /** Any event of the history, as often as one likes. */
+  void review(Placed placed) {
+    BlobId blob = BlobId.in(placed.event());
+    if (blob == null) return;
+    EventId message = placed.id();
+    messages.add(message, blob);
+    if (store.pinOf(message) != null || !mustKeep(message)) return;
+    if (store.has(blob) && (wasSentHere(message) || mayKeep(message, blob)))
+      pin(message, blob, List.of());
+    if (!missing.includes(message)) missing.start(message);
+  }
+
   void stored(BlobId blob) {
-    for (Map.Entry<EventId, Pending> each : new ArrayList<>(pending.entrySet())) {
-      if (!each.getValue().blob().equals(blob)) continue;
-      keep(each.getKey(), blob, each.getValue().from().lane);
-      pending.remove(each.getKey());
-    }
-    sweep.within(SWEEP_MILLIS);
+    List<Neighbour> holders = queue.finish(blob);
+    for (EventId message : messages.naming(blob))
+      if (isWanted(message) && mayKeep(message, blob)) pin(message, blob, holders);
+  }
+
+  void failedToFetch(BlobId blob) {
+    queue.failed(blob);
+  }
+
+  private void discarded(Pin pin) {
+    missing.start(pin.message());
   }
 
   void heard(Offer offer, Neighbour from) {
-    if (!isServer()) return;
-    Placed message = history.get().placed(offer.message());
-    BlobId blob = message == null ? null : BlobId.in(message.event());
-    if (blob == null || RouteDiscovery.isBluetooth(from.lane)) return;
-    if (store.pinOf(offer.message()) == null && !store.hasRoomFor(offer.message().author(), blob))
-      return;
+    EventId message = offer.message();
+    if (!Keepers.isServer(role) || !mayHold(from, message)) return;
+    Placed placed = replica.history().placed(message);
+    BlobId blob = placed == null ? null : BlobId.in(placed.event());
+    if (blob == null || (store.pinOf(message) == null && !mayKeep(message, blob))) return;
+    messages.add(message, blob);
+    offeredAt.put(message, timers.now());
+    if (store.has(blob)) checker.ifIntact(blob, () -> pin(message, blob, List.of(from)));
+    else queue.add(blob, new Route(from, 0));
+  }
+
+  void heard(Have have, Neighbour from) {
+    if (have.distance() == 0 && keepers.serves(from))
+      messages.naming(have.blob()).forEach(audit::confirm);
+    if (messages.naming(have.blob()).stream().anyMatch(id -> isWanted(id) && mayHold(from, id)))
+      queue.add(have.blob(), new Route(from, have.distance()));
+  }
+
+  /** Nobody else pins it, so nobody else's word may hold up its fetching. */
+  private boolean mayHold(Neighbour neighbour, EventId message) {
+    return !RouteDiscovery.isBluetooth(neighbour.lane)
+        && (neighbour.device.user().equals(message.author()) || keepers.serves(neighbour));
+  }
+
+  private boolean mustKeep(EventId message) {
+    return role == Role.HOME || wasSentHere(message);
+  }
+
+  private boolean wasSentHere(EventId message) {
+    return replica.own(message) != null;
+  }
+
+  private boolean mayKeep(EventId message, BlobId blob) {
+    if (!store.hasRoomFor(message.author(), blob)) return false;
+    Placed placed = replica.history().placed(message);
+    return placed != null && replica.history().verdict(placed).isAccepted();
+  }
+
+  private boolean isWanted(EventId message) {
+    return store.pinOf(message) == null
+        && (missing.includes(message) || offeredAt.containsKey(message));
+  }
+
+  /** Whoever has stopped offering it has found another keeper. */
+  private boolean isWorthFetching(BlobId blob) {
+    if (store.has(blob)) return false;
+    for (EventId message : messages.naming(blob)) {
+      long offered = offeredAt.getOrDefault(message, Timers.LONG_AGO);
+      if ((missing.includes(message) || timers.since(offered) < OFFER_LASTS_MILLIS)
+          && mayKeep(message, blob)) return true;
+    }
+    return false;
+  }
+
+  /** Returns whether the message still lacks its pin. */
+  private boolean seek(EventId message, int triesBefore) {
+    BlobId blob = messages.blobOf(message);
+    if (blob == null || store.pinOf(message) != null) return false;
+    if (queue.includes(blob) || !mayKeep(message, blob)) return true;
     if (store.has(blob)) {
-      keep(offer.message(), blob, from.lane);
-    } else {
-      pending.put(offer.message(), new Pending(blob, from));
-      fetch.accept(blob, from);
+      pin(message, blob, List.of());
+      return true;
     }
-  }
-
-  void heard(Kept kept, Neighbour from) {
-    Pin pin = store.pinOf(kept.message());
-    if (pin == null) return;
-    for (Enrolment keeper : trustedEnrolments(from.device)) {
-      Pin further =
-          new Pin(pin.blob(), pin.message(), isHome() ? atHome(keeper) : deliveryAt(keeper));
-      if (further.delivery().compareTo(pin.delivery()) > 0
-          && keeper.deviceKey().verifies(statement(pin.message()), kept.signature()))
-        disk.write(() -> store.pin(further), this::changed);
+    boolean isWide = (triesBefore + 1) % WIDE_SEARCH_EVERY == 0 && triesBefore > WIDE_SEARCH_EVERY;
+    List<Neighbour> asked = keepers.servers();
+    asked.addAll(keepers.devicesOf(message.author()));
+    for (Neighbour each : asked) {
+      int hops = isWide && keepers.hasRole(each, Role.GATEWAY) ? 1 : 0;
+      new Seek(blob, hops, false).sendOn(each.lane);
     }
+    return true;
   }
 
-  /** What was uploaded to a home server is safe once any other server has it too. */
-  private static Delivery atHome(Enrolment keeper) {
-    Delivery there = deliveryAt(keeper);
-    return there == Delivery.ONLY_ON_THIS_DEVICE ? there : Delivery.REACHED_HOME;
-  }
-
-  private void keep(EventId message, BlobId blob, Lane offerer) {
-    Runnable sign =
-        () -> {
-          if (store.pinOf(message) != null)
-            new Kept(message, device.key().sign(statement(message))).sendOn(offerer);
-        };
+  /**
+   * @param holders the neighbours that have it too. A server tells them that it keeps it
+   */
+  private void pin(EventId message, BlobId blob, List<Neighbour> holders) {
+    Delivery delivery =
+        holders.isEmpty() ? Delivery.ONLY_ON_THIS_DEVICE : Delivery.LEFT_THIS_DEVICE;
     if (store.pinOf(message) != null) {
-      sign.run();
+      signFor(message, holders);
       return;
     }
     disk.write(
-        () -> store.pin(new Pin(blob, message, deliveryAt(device.enrolment()))),
+        () -> store.pin(new Pin(blob, message, delivery)),
         () -> {
-          sign.run();
-          changed();
+          if (store.pinOf(message) == null) return;
+          missing.stop(message);
+          if (!holders.isEmpty()) marks.advanced(message);
+          handover.pinned(
+              message, holders.stream().filter(keepers::serves).findFirst().orElse(null));
+          signFor(message, holders);
         });
   }
 
-  private void offer() {
-    List<Pin> owed = store.pins();
-    owed.removeIf(pin -> pin.delivery() == Delivery.REACHED_HOME);
-    if (owed.isEmpty()) return;
-    retry.after(retryMillis);
-    retryMillis = Math.min(RETRY_MAX_MILLIS, 2 * retryMillis);
-    Neighbour server = anyNeighbour(Role.HOME);
-    if (server == null) {
-      owed.removeIf(pin -> pin.delivery() != Delivery.ONLY_ON_THIS_DEVICE);
-      server = anyNeighbour(Role.GATEWAY);
-    }
-    if (server == null) return;
-    // Drawn, so that those which are refused hold up no others.
-    Collections.shuffle(owed, random);
-    for (Pin pin : owed.subList(0, Math.min(owed.size(), OFFERS_AT_ONCE)))
-      new Offer(server.device, pin.message()).sendOn(server.lane);
-  }
-
-  /** One on a connection, if there is any. */
-  private @Nullable Neighbour anyNeighbour(Role role) {
-    List<Lane> lanes = channel.lanes();
-    lanes.removeIf(RouteDiscovery::isBluetooth);
-    Collections.shuffle(lanes, random);
-    lanes.sort((one, other) -> Boolean.compare(one.isBroadcast(), other.isBroadcast()));
-    for (Lane lane : lanes) {
-      List<Neighbour> found = lane.neighbourTable.latest(1, each -> hasRole(each, role));
-      if (!found.isEmpty()) return found.get(0);
-    }
-    return null;
-  }
-
-  private boolean hasRole(Neighbour neighbour, Role role) {
-    return trustedEnrolments(neighbour.device).stream()
-        .anyMatch(enrolment -> enrolment.badge().role() == role);
-  }
-
-  /** Deletes the blobs of erased messages, and what has been in the cache for too long. */
-  private void sweep() {
-    List<Pin> pins = store.pins();
-    List<Pin> erased = new ArrayList<>();
-    for (int i = 0; i < Math.min(pins.size(), SWEEP_PINS); i++) {
-      swept = (swept + 1) % pins.size();
-      Placed message = history.get().placed(pins.get(swept).message());
-      if (message != null && BlobId.in(message.event()) == null) erased.add(pins.get(swept));
-    }
-    disk.write(
-        () -> {
-          for (Pin pin : erased) store.unpin(pin.message());
-          store.trimCache();
-        },
-        () -> {
-          if (!store.isEmpty()) sweep.within(SWEEP_MILLIS);
+  private void signFor(EventId message, List<Neighbour> holders) {
+    offeredAt.remove(message);
+    if (!Keepers.isServer(role) || holders.isEmpty()) return;
+    Kept kept = new Kept(message, device.key().sign(Handover.statement(device, message)));
+    disk.test(
+        () -> store.persistPin(message),
+        isDurable -> {
+          if (isDurable) for (Neighbour each : holders) kept.sendOn(each.lane);
         });
-  }
-
-  private List<Enrolment> trustedEnrolments(DeviceId id) {
-    return history.get().isRevoked(id) ? List.of() : history.get().keysOf(id);
-  }
-
-  boolean isServer() {
-    return deliveryAt(device.enrolment()) != Delivery.ONLY_ON_THIS_DEVICE;
-  }
-
-  private boolean isHome() {
-    return device.enrolment().badge().role() == Role.HOME;
-  }
-
-  /** How far a blob has come once this device keeps it for another. */
-  private static Delivery deliveryAt(Enrolment keeper) {
-    return switch (keeper.badge().role()) {
-      case HOME -> Delivery.REACHED_HOME;
-      case GATEWAY -> Delivery.LEFT_THIS_DEVICE;
-      default -> Delivery.ONLY_ON_THIS_DEVICE;
-    };
-  }
-
-  private byte[] statement(EventId message) {
-    return device.venue().statement("file", message.toBytes());
   }
 }

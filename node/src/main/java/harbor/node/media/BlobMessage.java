@@ -38,6 +38,9 @@ sealed interface BlobMessage {
   /** A server has this message's blob on its disk. */
   record Kept(EventId message, byte[] signature) implements BlobMessage {}
 
+  /** A gateway has started, perhaps with an old or empty disk. */
+  record Started() implements BlobMessage {}
+
   static int blockCount(int bytes) {
     return (bytes + BLOCK_BYTES - 1) / BLOCK_BYTES;
   }
@@ -56,6 +59,7 @@ sealed interface BlobMessage {
           case 3 -> new Data((int) in.fixed(4), in.varint(), in.bytes(in.remaining()));
           case 4 -> new Offer(DeviceId.read(in), EventId.read(in));
           case 5 -> new Kept(EventId.read(in), in.bytes(VerifyingKey.SIGNATURE_BYTES));
+          case 6 -> new Started();
           default -> throw new Malformed(Flaw.BAD_SHAPE);
         };
     in.expectEnd();
@@ -81,6 +85,8 @@ sealed interface BlobMessage {
     } else if (this instanceof Kept kept) {
       kept.message().write(out.u8(5));
       out.bytes(kept.signature());
+    } else if (this instanceof Started) {
+      out.u8(6);
     }
     return out.toBytes();
   }

@@ -3,6 +3,7 @@ package harbor.node.media;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,14 +34,29 @@ record Disk(Executor writer, Executor node) {
 
   /** Goes on with {@code then} on the node's thread, whether or not the write succeeded. */
   void write(Write write, Runnable then) {
+    test(
+        () -> {
+          write.run();
+          return true;
+        },
+        succeeded -> then.run());
+  }
+
+  /** Goes on with the task's answer on the node's thread. A failure counts as false. */
+  void test(Task<Boolean> task, Consumer<Boolean> then) {
     writer.execute(
         () -> {
-          try {
-            write.run();
-          } catch (IOException failure) {
-            LOG.warn("Could not store or delete a file: {}", failure.getMessage());
-          }
-          node.execute(then);
+          boolean answer = answerOf(task);
+          node.execute(() -> then.accept(answer));
         });
+  }
+
+  private static boolean answerOf(Task<Boolean> task) {
+    try {
+      return task.run();
+    } catch (IOException failure) {
+      LOG.warn("Could not read, store or delete a file: {}", failure.getMessage());
+      return false;
+    }
   }
 }

@@ -9,15 +9,17 @@ import harbor.node.media.BlobMessage.Seek;
 import harbor.node.media.RouteDiscovery.Route;
 import harbor.room.event.BlobId;
 import harbor.room.identity.DeviceId;
+import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One blob on its way here, from one neighbour at a time, at the pace of this node's requests. */
@@ -27,6 +29,14 @@ final class Download {
 
   private static final long SHUN_MILLIS = 20_000;
   private static final long WAIT_MIN_MILLIS = 150;
+
+  /** A connection loses nothing, so there a repeat mostly doubles what is still in a queue. */
+  private static final long CONNECTION_WAIT_MILLIS = 4_000;
+
+  /** A request that waits its turn at the source is renewed before {@link Uploads} forgets it. */
+  private static final long RENEWAL_MILLIS = 20_000;
+
+  private static final long STALL_MAX_MILLIS = 120_000;
   private static final long SEEK_GAP_MAX_MILLIS = 10_000;
   private static final int TRIES_MAX = 4;
 
@@ -41,9 +51,12 @@ final class Download {
   /** It grows with what has come, so that a made-up size costs no memory. */
   byte[] bytes = new byte[0];
 
+  /** The clients for whom it is fetched. */
+  final Set<String> readers = new HashSet<>();
+
   private final Timers timers;
   private final RouteDiscovery discovery;
-  private final Consumer<Download> onEnd;
+  private final Downloads all;
   private final Timers.Alarm overdue;
   private final Map<DeviceId, Long> failedAt = new BoundedMap<>(16);
   private @Nullable Route source;
@@ -51,17 +64,20 @@ final class Download {
   private long soughtAt = Timers.LONG_AGO;
   private long tappedAt = Timers.LONG_AGO;
   private long askedAt;
+  private long gainedAt;
+  private long waitingSince;
   private int windowBytes = BLUETOOTH_WINDOW_BYTES;
   private int lastAsked;
   private int tries;
   private int searches;
-  private boolean ended;
+  private boolean isToBeKept;
+  private boolean waitsForMemory;
 
-  Download(BlobId blob, Timers timers, RouteDiscovery discovery, Consumer<Download> onEnd) {
+  Download(BlobId blob, Timers timers, RouteDiscovery discovery, Downloads all) {
     this.blob = blob;
     this.timers = timers;
     this.discovery = discovery;
-    this.onEnd = onEnd;
+    this.all = all;
     this.overdue = timers.alarm(this::timeOut);
   }
 
@@ -69,20 +85,43 @@ final class Download {
     return blocks.nextClearBit(0) * BLOCK_BYTES >= blob.size();
   }
 
+  int receivedBytes() {
+    return Math.min(blob.size(), blocks.cardinality() * BLOCK_BYTES);
+  }
+
+  boolean hasSource() {
+    return source != null;
+  }
+
+  boolean isToBeKept() {
+    return isToBeKept;
+  }
+
   /** For a client of this node, which is worth a search. */
   void seek(boolean overBluetooth) {
     boolean isNew = !isRecent(overBluetooth ? tappedAt : soughtAt);
     wantedAt = soughtAt = timers.now();
     if (overBluetooth) tappedAt = timers.now();
-    if (!isNew || source != null || ended) return;
+    if (!isNew || source != null || isWhole()) return;
     searches = 0;
     search();
   }
 
   /** For another node, which is not. */
   void fetchAlong(Route route) {
-    wantedAt = timers.now();
+    renew();
     use(route);
+    if (!overdue.isSet() && !isWhole()) overdue.after(0);
+  }
+
+  /** For this node's custody, which wants it for as long as it keeps coming. */
+  void keepFrom(Route route) {
+    isToBeKept = true;
+    fetchAlong(route);
+  }
+
+  void renew() {
+    wantedAt = timers.now();
   }
 
   void found(Route route) {
@@ -91,17 +130,24 @@ final class Download {
 
   private void use(Route route) {
     long failed = failedAt.getOrDefault(route.next().device, Timers.LONG_AGO);
-    if (source != null || ended) return;
+    if (isWhole() || (source != null && !isQuicker(route, source))) return;
     if (timers.since(failed) < SHUN_MILLIS) return;
     source = route;
+    gainedAt = timers.now();
     tries = 0;
     windowBytes = BLUETOOTH_WINDOW_BYTES;
     ask(route);
   }
 
+  private static boolean isQuicker(Route one, Route other) {
+    return RouteDiscovery.isBluetooth(other.next().lane)
+        && !RouteDiscovery.isBluetooth(one.next().lane)
+        && one.distance() == 0;
+  }
+
   void heard(Data data, Neighbour from) {
     Route route = source;
-    if (ended || route == null || from.lane != route.next().lane) return;
+    if (route == null || from.lane != route.next().lane) return;
     if (!from.device.equals(route.next().device)) return;
     long end = (long) data.firstBlock() * BLOCK_BYTES + data.bytes().length;
     if (end > blob.size() || (end % BLOCK_BYTES != 0 && end != blob.size())) return;
@@ -112,6 +158,7 @@ final class Download {
     System.arraycopy(data.bytes(), 0, bytes, data.firstBlock() * BLOCK_BYTES, data.bytes().length);
     blocks.set(data.firstBlock(), endBlock);
     tries = 0;
+    gainedAt = timers.now();
     if (isWhole()) {
       finish(route);
     } else if (blocks.get(lastAsked)) {
@@ -132,7 +179,8 @@ final class Download {
 
   private void finish(Route route) {
     if (BlobId.of(bytes).equals(blob)) {
-      end();
+      stop();
+      all.completed(this);
     } else {
       blocks.clear();
       leave(route);
@@ -140,6 +188,12 @@ final class Download {
   }
 
   private void ask(Route route) {
+    waitsForMemory = !all.mayGrow(this);
+    if (waitsForMemory) {
+      gainedAt = timers.now();
+      overdue.after(4 * WAIT_MIN_MILLIS);
+      return;
+    }
     List<Run> runs = new ArrayList<>();
     int total = BlobMessage.blockCount(blob.size());
     int left = windowBytes / BLOCK_BYTES;
@@ -159,14 +213,30 @@ final class Download {
 
   private void await(Route route) {
     long roundTrips = Math.min(route.distance(), RouteDiscovery.HOPS_MAX) + 1L + tries;
-    overdue.after((WAIT_MIN_MILLIS << tries) + roundTrips * route.next().lane.roundTripMillis());
+    Lane lane = route.next().lane;
+    long least = lane.isBroadcast() ? WAIT_MIN_MILLIS << tries : CONNECTION_WAIT_MILLIS;
+    waitingSince = timers.now();
+    overdue.after(least + roundTrips * lane.roundTripMillis());
   }
 
   private void timeOut() {
-    if (!isRecent(wantedAt)) end();
+    if (!isRecent(wantedAt) && !isToBeKept) end();
     else if (source == null) search();
-    else if (++tries < TRIES_MAX && source.next().lane.isOpen()) ask(source);
-    else leave(source);
+    else if (!source.next().lane.isOpen() || timers.since(gainedAt) > STALL_MAX_MILLIS)
+      leave(source);
+    else if (waitsForMemory) ask(source);
+    else retry(source);
+  }
+
+  /** A source that is sending other blocks has not failed, and nor has one whose stream stalls. */
+  private void retry(Route route) {
+    Lane lane = route.next().lane;
+    boolean isBusy = all.lastDataFrom(route.next()) > waitingSince;
+    boolean isStalled = lane.isStream() && lane.silentMillis() >= timers.since(waitingSince);
+    if ((isBusy || isStalled) && !lane.isBroadcast() && timers.since(askedAt) < RENEWAL_MILLIS)
+      await(route);
+    else if (isBusy || ++tries < TRIES_MAX) ask(route);
+    else leave(route);
   }
 
   private void leave(Route route) {
@@ -192,13 +262,16 @@ final class Download {
     return timers.since(millis) < WANTED_MILLIS;
   }
 
-  void cancel() {
-    ended = true;
+  /** It keeps its blocks, and goes on from them if it is wanted again. */
+  void stop() {
     overdue.cancel();
+    source = null;
+    isToBeKept = false;
+    readers.clear();
+    wantedAt = soughtAt = tappedAt = Timers.LONG_AGO;
   }
 
   private void end() {
-    cancel();
-    onEnd.accept(this);
+    all.suspend(this);
   }
 }

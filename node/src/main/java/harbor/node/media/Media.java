@@ -9,123 +9,116 @@ import harbor.node.media.BlobMessage.Have;
 import harbor.node.media.BlobMessage.Kept;
 import harbor.node.media.BlobMessage.Offer;
 import harbor.node.media.BlobMessage.Seek;
+import harbor.node.media.BlobMessage.Started;
 import harbor.node.media.BlobStore.Pin;
 import harbor.node.media.RouteDiscovery.Route;
 import harbor.node.store.Delivery;
 import harbor.node.time.Clock;
 import harbor.room.History;
 import harbor.room.event.BlobId;
-import harbor.room.event.Device;
 import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
+import harbor.room.identity.UserId;
 import harbor.room.wire.Malformed;
 import harbor.sync.SideChannel;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Power;
-import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A node's pictures and files, as docs/files.md describes them. Any thread may call this. */
 public final class Media implements Listener {
-  private static final int DOWNLOADS_MAX = 1_024;
-  private static final long DOWNLOAD_BYTES_MAX = Runtime.getRuntime().maxMemory() / 4;
+  private record Waiter(CompletableFuture<Integer> received) {}
 
   public final BlobStore store;
 
+  private final Replica replica;
   private final DeviceId self;
+  private final FileMarks marks;
   private final Timers timers;
   private final Disk disk;
   private final RouteDiscovery discovery;
+  private final Downloads downloads;
   private final Uploads uploads;
   private final BlobCustody custody;
-
-  /** A stub does not name its blob. Any that this has forgotten leaves the cache within a day. */
-  private final Map<EventId, BlobId> blobsOfMessages = new BoundedMap<>(4_096);
-
-  private final Map<BlobId, Download> downloads = new LinkedHashMap<>();
-  private final Map<BlobId, List<Runnable>> waiters = new LinkedHashMap<>();
+  private final BlobSweeper sweeper;
+  private final Map<BlobId, Set<Waiter>> waiters = new HashMap<>();
 
   /**
    * @param writer one thread, which may block
    * @param node the node's thread
    */
-  public Media(
-      Device device,
-      SideChannel channel,
-      Supplier<History> history,
-      BlobStore store,
-      Executor writer,
-      Executor node,
-      Random random) {
-    this.self = device.id();
+  public Media(Replica replica, BlobStore store, Executor writer, Executor node, Random random) {
+    SideChannel channel = replica.sideChannel();
+    this.replica = replica;
+    this.self = replica.device().id();
+    this.marks = new FileMarks(replica, store);
     this.timers = channel.timers;
     this.store = store;
     this.disk = new Disk(writer, node);
     this.discovery = new RouteDiscovery(channel, store, random);
-    this.uploads = new Uploads(timers, store, blob -> store.has(blob) ? null : downloads.get(blob));
-    this.custody =
-        new BlobCustody(
-            device,
-            channel,
-            history,
-            store,
-            disk,
-            random,
-            (id, from) -> fetch(id, new Route(from, 0)));
+    this.custody = new BlobCustody(replica, store, disk, marks, this::fetchToKeep);
+    this.downloads = new Downloads(timers, discovery, this::save, custody::failedToFetch);
+    this.uploads = new Uploads(timers, store, blob -> store.has(blob) ? null : downloads.of(blob));
+    this.sweeper = new BlobSweeper(replica, store, disk, custody::review);
+    new RestoredFiles(timers, store, disk, pin -> pinned(pin.blob(), pin.message()))
+        .watch(Replica.usualPower(replica.device()) == Power.MAINS);
     channel.receiveWith(this::heard);
+    replica.listen(this);
+    replica.readers().limitMarksBy(marks::limit);
   }
 
   /** To be called before the node starts. */
   public static Media open(Path folder, Node node, Replica replica, Executor writer)
       throws IOException {
-    Device device = replica.device();
-    long cacheBytes = Replica.usualPower(device) == Power.MAINS ? 4L << 30 : 64L << 20;
-    BlobStore store = new BlobStore(folder, cacheBytes, Clock.SYSTEM::wallMillis);
+    long cacheBytes = Replica.usualPower(replica.device()) == Power.MAINS ? 4L << 30 : 64L << 20;
+    BlobStore store =
+        new BlobStore(folder, cacheBytes, Clock.SYSTEM::wallMillis, () -> freeBytesAt(folder));
     // A node is started anew once it has emptied its store.
-    if (replica.history().end() != null) store.clear();
+    if (replica.history().end() != null) {
+      store.clear();
+      RestoredFiles.clear(folder);
+    }
     // Asking for the channel sets its timers to the present.
     Executor there = task -> node.tell(each -> each.sideChannel().timers.alarm(task).after(0));
-    Media media =
-        new Media(
-            device,
-            replica.sideChannel(),
-            replica::history,
-            store,
-            writer,
-            there,
-            new SecureRandom());
-    replica.listen(media);
-    return media;
+    return new Media(replica, store, writer, there, new SecureRandom());
   }
 
-  /** Pins what was uploaded ahead of its message. Only on the node's thread. */
+  /** The folder is made with its first file, and may be a disk of its own. */
+  private static long freeBytesAt(Path folder) {
+    return (Files.exists(folder) ? folder : folder.resolveSibling(".")).toFile().getUsableSpace();
+  }
+
+  /** Only on the node's thread. */
   @Override
   public void placed(Placed placed) {
-    BlobId blob = BlobId.in(placed.event());
-    if (blob != null) blobsOfMessages.put(placed.id(), blob);
-    if (blob == null || !store.has(blob)) return;
-    if (!custody.isServer() && !placed.id().author().equals(self.user())) return;
-    Pin pin = new Pin(blob, placed.id(), Delivery.ONLY_ON_THIS_DEVICE);
-    disk.write(() -> store.pin(pin), custody::changed);
+    custody.placed(placed);
   }
 
   @Override
   public void erased(EventId message) {
-    BlobId blob = blobsOfMessages.remove(message);
+    BlobId blob = custody.messages.blobOf(message);
+    custody.messages.remove(message);
+    if (blob != null && custody.messages.naming(blob).isEmpty()) {
+      downloads.remove(blob);
+      custody.failedToFetch(blob);
+    }
     if (blob == null && store.pinOf(message) == null) return;
     disk.write(
         () -> {
@@ -136,53 +129,132 @@ public final class Media implements Listener {
   }
 
   /**
-   * Completes once the blob is on the disk, or fails with {@link BlobStore.Full}.
-   *
-   * @param message one that names it, or null if that is yet to be sent
+   * Takes a blob whose message is yet to be sent. Completes once it is on the disk, or fails with
+   * {@link BlobStore.Full}.
    */
-  public CompletableFuture<BlobId> add(byte[] bytes, @Nullable EventId message) {
+  public CompletableFuture<BlobId> upload(byte[] bytes, UserId user) {
     return disk.ask(
         () -> {
-          BlobId blob = store.put(bytes);
-          if (message != null) store.pin(new Pin(blob, message, Delivery.ONLY_ON_THIS_DEVICE));
-          disk.node().execute(custody::changed);
+          BlobId blob = store.upload(bytes, user);
           disk.node().execute(() -> stored(blob));
           return blob;
         });
   }
 
-  /** Empty if it is not here. */
-  public CompletableFuture<Optional<byte[]>> read(BlobId blob) {
-    return disk.ask(() -> Optional.ofNullable(store.readChecked(blob)));
+  /** As {@link #upload}, for the blob of a message that has been sent. */
+  public CompletableFuture<BlobId> add(byte[] bytes, EventId message) {
+    return disk.ask(
+        () -> {
+          BlobId blob = BlobId.of(bytes);
+          try {
+            store.keep(bytes, new Pin(blob, message, Delivery.ONLY_ON_THIS_DEVICE));
+          } finally {
+            if (store.has(blob)) disk.node().execute(() -> pinned(blob, message));
+          }
+          return blob;
+        });
+  }
+
+  /** Pins the blob that was reserved for a message. It never fails, since the message is sent. */
+  public CompletableFuture<RoomEvent> sent(RoomEvent message) {
+    BlobId blob = BlobId.in(message);
+    if (blob != null)
+      disk.write(
+          () -> store.pin(new Pin(blob, message.id(), Delivery.ONLY_ON_THIS_DEVICE)),
+          () -> custody.handover.pinned(message.id(), null));
+    return disk.ask(() -> message);
+  }
+
+  private void pinned(BlobId blob, EventId message) {
+    stored(blob);
+    custody.handover.pinned(message, null);
+  }
+
+  /** How far the message's file has come. Null if this node does not keep it. */
+  public @Nullable Delivery deliveryOf(EventId message) {
+    return marks.of(message);
+  }
+
+  /**
+   * Checks the blob, and gives what the function makes of its bytes, which it must not keep. Only
+   * one blob is in memory at a time. Empty unless a good copy is here.
+   */
+  public <T> CompletableFuture<Optional<T>> inspect(BlobId blob, Function<byte[], T> function) {
+    return disk.ask(() -> Optional.ofNullable(custody.checker.read(blob)).map(function));
+  }
+
+  /** A part of a blob, unchecked. */
+  public CompletableFuture<byte[]> read(BlobId blob, int from, int length) {
+    return disk.ask(() -> store.read(blob, from, length));
+  }
+
+  /** What this node knows of the messages that name a blob. */
+  public enum Standing {
+    /** One of them shows, or there is none. */
+    IN_USE,
+    /** Each is deleted or withdrawn. */
+    REMOVED,
+    /** The node has just started, and may not have come to them. */
+    UNKNOWN
+  }
+
+  public CompletableFuture<Standing> standingOf(BlobId blob) {
+    return CompletableFuture.supplyAsync(() -> judge(blob), disk.node());
+  }
+
+  private Standing judge(BlobId blob) {
+    List<EventId> messages = custody.messages.naming(blob);
+    if (messages.isEmpty()) return sweeper.hasReadHistory() ? Standing.IN_USE : Standing.UNKNOWN;
+    return messages.stream().allMatch(this::isRemoved) ? Standing.REMOVED : Standing.IN_USE;
+  }
+
+  private boolean isRemoved(EventId message) {
+    History history = replica.history();
+    Placed placed = history.placed(message);
+    return placed != null
+        && (!history.verdict(placed).isAccepted() || history.erasures().isDeleted(message));
   }
 
   /**
    * Fetches the blob for as long as this is repeated. Gives the number of bytes that have come,
-   * once that is all of them or the time is up.
+   * once that is all of them or the time is up. Fails with {@link BlobStore.Full} if it cannot be
+   * stored.
+   *
+   * @param reader names whose share of the searches it takes
    */
-  public CompletableFuture<Integer> want(BlobId blob, boolean overBluetooth, long waitMillis) {
+  public CompletableFuture<Integer> want(
+      BlobId blob, String reader, boolean overBluetooth, long waitMillis) {
+    if (store.has(blob)) return CompletableFuture.completedFuture(blob.size());
     CompletableFuture<Integer> received = new CompletableFuture<>();
-    disk.node().execute(() -> await(blob, overBluetooth, waitMillis, received));
+    try {
+      store.requireRoomToCache(blob);
+    } catch (BlobStore.Full full) {
+      received.completeExceptionally(full);
+      return received;
+    }
+    disk.node()
+        .execute(
+            () -> {
+              if (store.has(blob)) {
+                received.complete(blob.size());
+                return;
+              }
+              await(blob, waitMillis, received);
+              downloads.seek(blob, reader, overBluetooth);
+            });
     return received;
   }
 
-  private void await(
-      BlobId blob, boolean overBluetooth, long waitMillis, CompletableFuture<Integer> received) {
-    if (store.has(blob)) {
-      received.complete(blob.size());
-      return;
-    }
-    Download download = downloadOf(blob, 1);
-    if (download != null) download.seek(overBluetooth);
-    List<Runnable> all = waiters.computeIfAbsent(blob, id -> new ArrayList<>());
-    Runnable whole = () -> received.complete(blob.size());
-    all.add(whole);
+  private void await(BlobId blob, long waitMillis, CompletableFuture<Integer> received) {
+    Set<Waiter> all = waiters.computeIfAbsent(blob, id -> new HashSet<>());
+    Waiter waiter = new Waiter(received);
+    all.add(waiter);
     Runnable timeOut =
         () -> {
-          if (all.remove(whole) && all.isEmpty()) waiters.remove(blob);
-          Download now = downloads.get(blob);
-          int blocks = now == null ? 0 : now.blocks.cardinality();
-          received.complete(Math.min(blob.size() - 1, blocks * BlobMessage.BLOCK_BYTES));
+          if (all.remove(waiter) && all.isEmpty()) waiters.remove(blob);
+          Download download = downloads.of(blob);
+          received.complete(
+              download == null ? 0 : Math.min(blob.size() - 1, download.receivedBytes()));
         };
     timers.alarm(timeOut).after(waitMillis);
   }
@@ -198,56 +270,60 @@ public final class Media implements Listener {
       discovery.heard(seek, from.lane);
     } else if (message instanceof Have have) {
       discovery.heard(have, from);
-      Download download = downloads.get(have.blob());
-      if (download != null) download.found(new Route(from, have.distance()));
+      downloads.found(have.blob(), new Route(from, have.distance()));
+      custody.heard(have, from);
     } else if (message instanceof Get get && get.to().equals(self)) {
-      Route route = discovery.routeTo(get.blob());
-      if (route != null && !route.next().device.equals(from.device)) fetch(get.blob(), route);
-      if (store.has(get.blob()) || downloads.containsKey(get.blob())) uploads.heard(get, from.lane);
+      serve(get, from);
     } else if (message instanceof Data data) {
-      for (Download download : new ArrayList<>(downloads.values()))
-        if (download.blob.hash().hint() == data.hint()) download.heard(data, from);
+      downloads.heard(data, from);
       uploads.wake();
     } else if (message instanceof Offer offer && offer.to().equals(self)) {
       custody.heard(offer, from);
     } else if (message instanceof Kept kept) {
-      custody.heard(kept, from);
+      custody.handover.heard(kept, from);
+    } else if (message instanceof Started) {
+      custody.audit.heardStartOf(from);
     }
   }
 
-  /** What is fetched for other nodes leaves half of the room to this node's clients. */
-  private void fetch(BlobId blob, Route route) {
-    Download download = store.has(blob) ? null : downloadOf(blob, 0.5);
-    if (download != null) download.fetchAlong(route);
-  }
-
-  /** Null if it would take more than this share of the room. */
-  private @Nullable Download downloadOf(BlobId blob, double share) {
-    long bytes = downloads.values().stream().mapToLong(each -> each.bytes.length).sum();
-    if (downloads.size() >= share * DOWNLOADS_MAX || bytes >= share * DOWNLOAD_BYTES_MAX)
-      return downloads.get(blob);
-    return downloads.computeIfAbsent(blob, id -> new Download(id, timers, discovery, this::ended));
-  }
-
-  private void ended(Download download) {
-    if (!download.isWhole()) {
-      downloads.remove(download.blob);
-      return;
+  private void serve(Get get, Neighbour asker) {
+    BlobId blob = get.blob();
+    if (!store.has(blob)) {
+      Route route = discovery.routeTo(blob);
+      downloads.relay(
+          blob, route == null || route.next().device.equals(asker.device) ? null : route);
+    } else if (get.runs().stream().anyMatch(run -> run.first() == 0)) {
+      // The asker checks what it gets, and need not wait. It begins again if that was damaged.
+      custody.checker.ifIntact(blob, () -> {});
     }
+    if (store.has(blob) || downloads.of(blob) != null) uploads.heard(get, asker.lane);
+  }
+
+  private void fetchToKeep(BlobId blob, Route route) {
+    downloads.keep(blob, route);
+  }
+
+  private void save(Download download) {
+    BlobId blob = download.blob;
     disk.write(
-        () -> store.put(download.bytes),
+        () -> store.cache(blob, download.bytes),
         () -> {
-          downloads.remove(download.blob);
-          if (store.has(download.blob)) stored(download.blob);
+          if (store.has(blob)) {
+            stored(blob);
+            return;
+          }
+          downloads.suspend(download);
+          for (Waiter each : waiters.getOrDefault(blob, Set.of()))
+            each.received().completeExceptionally(BlobStore.Full.ofDisk());
         });
   }
 
   private void stored(BlobId blob) {
-    Download overtaken = downloads.remove(blob);
-    if (overtaken != null) overtaken.cancel();
-    waiters.getOrDefault(blob, List.of()).forEach(Runnable::run);
+    downloads.remove(blob);
+    waiters.getOrDefault(blob, Set.of()).forEach(each -> each.received().complete(blob.size()));
     discovery.stored(blob);
     uploads.wake();
     custody.stored(blob);
+    sweeper.stored();
   }
 }

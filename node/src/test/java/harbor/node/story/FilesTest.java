@@ -1,44 +1,27 @@
 package harbor.node.story;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harbor.node.media.BlobStore;
-import harbor.node.media.Media;
 import harbor.node.store.Delivery;
-import harbor.room.Action;
-import harbor.room.event.Attachment;
 import harbor.room.event.BlobId;
-import harbor.room.event.MessageOptions;
 import harbor.room.event.RoomEvent;
 import harbor.room.wire.WireWriter;
 import harbor.sync.SideChannel;
 import harbor.sync.frame.Item;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files between nodes, in virtual time. */
-class FilesTest {
-  @TempDir Path folder;
-
-  private final Map<Peer, Media> media = new HashMap<>();
-  private Conference conference = new Conference(1);
-
+class FilesTest extends FileStory {
   @Test
   void aFileReachesTheHomeServerUnaskedAndAnotherHallWhenItIsWanted() {
     Peer home = open(conference.home());
@@ -72,7 +55,7 @@ class FilesTest {
     RoomEvent message = send(ana, blob);
     conference.within(120_000, () -> ben.shows(message));
 
-    var unused = of(ben).want(BlobId.of(blob), false, 0);
+    var unused = want(ben, blob, false);
     conference.pass(60_000);
     assertThat(fileBytesOnAir()).isZero();
     assertThat(deliveryAt(ana, message)).isEqualTo(Delivery.ONLY_ON_THIS_DEVICE);
@@ -98,7 +81,7 @@ class FilesTest {
       conference.pass(60_000);
       for (int i = 0; i < 30; i++) {
         if (withFile) {
-          var unused = of(ben).want(BlobId.of(blob), true, 0);
+          var unused = want(ben, blob, true);
         }
         conference.pass(2_000);
         RoomEvent talk = ana.post("talk " + i);
@@ -119,11 +102,12 @@ class FilesTest {
     Peer ben = open(conference.member("ben"));
     byte[] blob = draw(10_000);
     send(ana, blob);
-    of(eve).add(blob, null).join();
+    of(eve).upload(blob, eve.device.user()).join();
     Files.write(folderOf(eve).resolve(BlobId.of(blob).toString()), draw(blob.length));
+    stalledWriters.add(eve);
     var hall = conference.air.hall(eve, ben);
     conference.pass(60_000);
-    var unused = of(ben).want(BlobId.of(blob), true, 0);
+    var unused = want(ben, blob, true);
     conference.pass(25_000);
     assertThat(fileBytesOnAir()).isGreaterThan(blob.length);
     assertThat(of(ben).store.has(BlobId.of(blob))).isFalse();
@@ -153,7 +137,7 @@ class FilesTest {
     byte[] sent = draw(100);
     byte[] read = draw(100);
     send(ana, sent);
-    of(ana).add(read, null).join();
+    of(ana).upload(read, ana.device.user()).join();
 
     conference.pass(25 * 3_600_000L);
 
@@ -171,7 +155,7 @@ class FilesTest {
     send(ana, blob);
     conference.pass(60_000);
     for (int i = 0; i < 2_000; i++) {
-      var unused = of(ben).want(BlobId.of(blob), true, 0);
+      var unused = want(ben, blob, true);
       byte[] datagram = nonsenseAbout(BlobId.of(blob), i % 2 == 0 ? ana : ben);
       eve.tell(each -> SideChannel.send(each.sideChannel().lanes().get(0), datagram));
       conference.pass(50);
@@ -201,18 +185,6 @@ class FilesTest {
     return out.toBytes();
   }
 
-  private long millisToFetch(Peer reader, byte[] blob, boolean tapped) {
-    long since = conference.steadyMillis();
-    BlobId id = BlobId.of(blob);
-    conference.within(
-        600_000,
-        () -> {
-          var unused = of(reader).want(id, tapped, 0);
-          return of(reader).store.has(id);
-        });
-    return conference.steadyMillis() - since;
-  }
-
   private int fileBytesOnAir() {
     int bytes = 0;
     for (Air.Said each : conference.air.said)
@@ -220,63 +192,8 @@ class FilesTest {
     return bytes;
   }
 
-  private RoomEvent send(Peer author, byte[] blob) {
-    Attachment file = new Attachment(BlobId.of(blob), "image/jpeg", "00".repeat(16), 4, 3, "", "");
-    var options = new MessageOptions(MessageOptions.Type.TEXT, null, List.of(), false, file);
-    RoomEvent message = author.act(new Action.Post("slide.jpg", null, options));
-    of(author).add(blob, message.id()).join();
-    return message;
-  }
-
-  private @Nullable Delivery deliveryAt(Peer peer, RoomEvent message) {
-    BlobStore.Pin pin = of(peer).store.pinOf(message.id());
-    return pin == null ? null : pin.delivery();
-  }
-
-  private byte @Nullable [] readAt(Peer peer, byte[] blob) {
-    return of(peer).read(BlobId.of(blob)).join().orElse(null);
-  }
-
-  private byte[] draw(int size) {
-    byte[] bytes = new byte[size];
-    conference.random.nextBytes(bytes);
-    return bytes;
-  }
-
   private Peer online(Peer peer) {
     conference.internet.connect(peer);
     return open(peer);
-  }
-
-  private Media of(Peer peer) {
-    return requireNonNull(media.get(peer));
-  }
-
-  private Path folderOf(Peer peer) {
-    return folder.resolve(peer.toString());
-  }
-
-  private Peer open(Peer peer) {
-    Executor node =
-        task ->
-            conference.after(
-                0, () -> peer.tell(each -> each.sideChannel().timers.alarm(task).after(0)));
-    try {
-      BlobStore store = new BlobStore(folderOf(peer), 64 << 20, peer::wallMillis);
-      var replica = peer.replica();
-      media.put(
-          peer,
-          new Media(
-              peer.device,
-              replica.sideChannel(),
-              replica::history,
-              store,
-              Runnable::run,
-              node,
-              new Random(1)));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return peer;
   }
 }

@@ -1,0 +1,94 @@
+package harbor.node.media;
+
+import harbor.node.Replica;
+import harbor.node.media.BlobStore.Pin;
+import harbor.room.event.BlobId;
+import harbor.room.graph.ArrivalOrder;
+import harbor.room.graph.Placed;
+import harbor.sync.time.Timers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Compares the folder of blobs with the history, both ways. The message is the durable record of a
+ * file, so this mends whatever a kill, a failed write or a lost disk has done to the pins.
+ */
+final class BlobSweeper {
+  private static final int PAGE_EVENTS = 256;
+  private static final long PAGE_GAP_MILLIS = 25;
+
+  /** A stub that gets its text back is not placed again, so a server reads its history anew. */
+  private static final long PASS_GAP_MILLIS = 6 * 3_600_000L;
+
+  private static final long SWEEP_MILLIS = 60_000;
+  private static final int SWEEP_PINS = 1_024;
+
+  private final Replica replica;
+  private final BlobStore store;
+  private final Disk disk;
+  private final Consumer<Placed> onEvent;
+  private final boolean isServer;
+  private final Timers.Alarm page;
+  private final Timers.Alarm sweep;
+  private long arrival = ArrivalOrder.START;
+  private boolean hasReadHistory;
+  private int swept;
+
+  BlobSweeper(Replica replica, BlobStore store, Disk disk, Consumer<Placed> onEvent) {
+    this.replica = replica;
+    this.store = store;
+    this.disk = disk;
+    this.onEvent = onEvent;
+    this.isServer = Keepers.isServer(replica.device().enrolment().badge().role());
+    this.page = replica.sideChannel().timers.alarm(this::readPage);
+    this.sweep = replica.sideChannel().timers.alarm(this::sweep);
+    if (isServer || !store.isEmpty()) page.after(0);
+    else hasReadHistory = true;
+    if (!store.isEmpty()) stored();
+  }
+
+  /** Whether the pass through the history that follows a start is over. */
+  boolean hasReadHistory() {
+    return hasReadHistory;
+  }
+
+  /** The store has a new blob. */
+  void stored() {
+    sweep.within(SWEEP_MILLIS);
+  }
+
+  private void readPage() {
+    List<Placed> events = replica.arrivals().placedAfter(arrival, PAGE_EVENTS);
+    events.forEach(onEvent);
+    if (events.size() == PAGE_EVENTS) {
+      arrival = replica.arrivals().arrivalOf(events.get(PAGE_EVENTS - 1).id());
+      page.after(PAGE_GAP_MILLIS);
+      return;
+    }
+    hasReadHistory = true;
+    arrival = ArrivalOrder.START;
+    if (isServer) page.after(PASS_GAP_MILLIS);
+    // In turn, and so after the pins that this pass has called for.
+    disk.write(store::releaseUnclaimed, () -> {});
+  }
+
+  /** Deletes the blobs of erased messages, and what has been in the cache for too long. */
+  private void sweep() {
+    List<Pin> pins = store.pins();
+    List<Pin> erased = new ArrayList<>();
+    for (int i = 0; i < Math.min(pins.size(), SWEEP_PINS); i++) {
+      swept = (swept + 1) % pins.size();
+      Placed message = replica.history().placed(pins.get(swept).message());
+      if (message != null && BlobId.in(message.event()) == null) erased.add(pins.get(swept));
+    }
+    disk.write(
+        () -> {
+          for (Pin pin : erased) store.unpin(pin.message());
+          store.trimCache();
+        },
+        () -> {
+          if (!store.isEmpty()) stored();
+        });
+  }
+}
