@@ -2,6 +2,7 @@ package harbor.matrix;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.session.Secrets;
+import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
@@ -49,5 +50,23 @@ record Browser(PrintedBadge badge) {
   Client signIn(Phone host) {
     JsonNode grant = present(host, answer(askForChallenge(host).ok())).ok();
     return host.client(grant.path("access_token").asText());
+  }
+
+  Client signInWithOwnKey(Phone host) {
+    Device device = Device.enrol(badge, new SigningKey(new byte[32]));
+    String enrolment = "{'enrolment': '" + Secrets.text(device.enrolment().bytes()) + "'";
+    Client anyone = host.client(null);
+    String challenge =
+        anyone
+            .post(Client.HARBOR + "/device/challenge", enrolment + "}")
+            .path("challenge")
+            .asText();
+    byte[] proof = device.key().sign(device.venue().statement("login", Secrets.bytes(challenge)));
+    String answer = ", 'challenge': '%s', 'proof': '%s'}".formatted(challenge, Secrets.text(proof));
+    return host.client(
+        anyone
+            .post(Client.HARBOR + "/device/login", enrolment + answer)
+            .path("access_token")
+            .asText());
   }
 }

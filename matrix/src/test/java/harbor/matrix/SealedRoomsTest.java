@@ -9,9 +9,14 @@ import harbor.room.event.Event;
 import harbor.room.identity.UserId;
 import harbor.sync.frame.Question;
 import harbor.sync.frame.SearchHit;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A phone seals and opens for its own clients, and a gateway for the devices that it hosts. */
 class SealedRoomsTest {
@@ -131,6 +136,56 @@ class SealedRoomsTest {
               "/sync?chat.harbor.extensions=true&timeout=3000&since="
                   + sync.path("next_batch").asText());
     assertThat(sync.toString()).contains("waiting for you");
+  }
+
+  /** Ben has joined at the gateway, and waits there for the key to so many messages. */
+  private Client joinUnknownAfter(int messages) {
+    invite(2);
+    for (int i = 0; i < messages; i++) ana.say(room, "walrus " + i);
+    exchange();
+    Client ben = new Browser(2, "Ben").signIn(gateway);
+    ben.post("/join/" + room, "");
+    return ben;
+  }
+
+  private void grant() throws InterruptedException {
+    exchange();
+    int before = gateway.eventsIn(room).size();
+    while (phone.eventsIn(room).size() == before) Thread.sleep(20);
+    exchange();
+  }
+
+  @Test
+  @Timeout(300)
+  void aStreamThatResumesAfterARestartIsToldOfALateKey() throws InterruptedException {
+    joinUnknownAfter(1);
+    Client ben = new Browser(2, "Ben").signInWithOwnKey(gateway);
+    StreamReader before = new StreamReader(ben);
+    before.until("m.room.message");
+    grant();
+    gateway.restart();
+
+    assertThat(new StreamReader(ben, before.cursor()).until("next_batch").toString())
+        .contains("\"limited\":true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(300)
+  void aStockClientHearsEveryTextWhoseKeyCameLateAndNoStandIn(boolean restarts)
+      throws InterruptedException {
+    Client ben = joinUnknownAfter(30);
+    JsonNode sync = ben.get("/sync");
+    Set<String> heard = new HashSet<>(sync.findValuesAsText("body"));
+    grant();
+    if (restarts) gateway.restart();
+
+    for (int polls = 0; polls < 10; polls++) {
+      sync = ben.get("/sync?since=" + sync.path("next_batch").asText());
+      heard.addAll(sync.findValuesAsText("body"));
+    }
+
+    assertThat(heard).hasSize(30).allMatch(text -> text.startsWith("walrus"));
   }
 
   @Test

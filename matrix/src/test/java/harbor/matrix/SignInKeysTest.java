@@ -3,8 +3,8 @@ package harbor.matrix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import harbor.matrix.session.Secrets;
-import harbor.room.event.Device;
+import harbor.room.event.Enrolment;
+import harbor.room.identity.EncryptionKey;
 import harbor.room.identity.SigningKey;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -111,18 +111,42 @@ class SignInKeysTest {
     String search = "{'search_categories': {'room_events': {'search_term': 'walrus'}}}";
 
     assertThat(ana.post("/search", search).findValues("result")).hasSize(1);
-    assertThat(browser().post("/search", search).findValues("result")).isEmpty();
+    assertThat(badge.signInWithOwnKey(gateway).post("/search", search).findValues("result"))
+        .isEmpty();
   }
 
   @Test
   void aBrowsersTokenFindsNoSealedTextByAPushRule() {
-    Client browser = browser();
+    Client browser = badge.signInWithOwnKey(gateway);
     browser.put(
         "/pushrules/global/content/guess",
         "{'pattern': 'walrus', 'actions': ['notify', {'set_tweak': 'highlight'}]}");
 
     assertThat(highlights(ana)).containsExactly("1");
     assertThat(highlights(browser)).containsExactly("0");
+  }
+
+  @Test
+  void aHostedDeviceCannotPassForABrowser() {
+    JsonNode offer = badge.askForChallenge(gateway).ok();
+    Enrolment disguised =
+        Enrolment.sign(
+            badge.badge(),
+            badge.enrolment(offer).deviceKey(),
+            EncryptionKey.of(new SigningKey(new byte[32])));
+
+    assertThat(
+            Browser.present(gateway, badge.answer(offer, disguised, badge.badge().secret()))
+                .error())
+        .isEqualTo("400 M_INVALID_PARAM");
+  }
+
+  @Test
+  @ExpectedToFail("only the venue's key can revoke a device")
+  void aDeviceThatHasSignedOutIsGivenNoNewKey() {
+    ana.post("/logout", "");
+
+    assertThat(deviceCount()).isOne();
   }
 
   private static List<String> highlights(Client client) {
@@ -136,19 +160,5 @@ class SignInKeysTest {
 
   private Client clientOf(JsonNode grant) {
     return gateway.client(grant.path("access_token").asText());
-  }
-
-  private Client browser() {
-    Device device = Device.enrol(badge.badge(), new SigningKey(new byte[32]));
-    String enrolment = "{'enrolment': '" + Secrets.text(device.enrolment().bytes()) + "'";
-    Client anyone = gateway.client(null);
-    String challenge =
-        anyone
-            .post(Client.HARBOR + "/device/challenge", enrolment + "}")
-            .path("challenge")
-            .asText();
-    byte[] proof = device.key().sign(device.venue().statement("login", Secrets.bytes(challenge)));
-    String answer = ", 'challenge': '%s', 'proof': '%s'}".formatted(challenge, Secrets.text(proof));
-    return clientOf(anyone.post(Client.HARBOR + "/device/login", enrolment + answer));
   }
 }

@@ -11,7 +11,7 @@ import { derive, type DeviceKey, fromBase64, toBase64 } from "../roaming/signing
 import type { Told, Writing } from "./Auditor";
 import { bodyOf } from "./bodies";
 import { isSameDevice } from "./devices";
-import { type Audience, Epoch, readShare, SECRET_BYTES, shareOf } from "./Epoch";
+import { type Audience, Epoch, readShare, SECRET_BYTES, shareOf, unlessDamaged } from "./Epoch";
 import { Keys } from "./Keys";
 
 /** In a request for a draft: the key share that it is to need, or the room's creation for none. */
@@ -153,7 +153,13 @@ export class Sealer {
       const events = parts.map((each) => this.keys.auditor.signedByOneOf(audience.devices, each));
       const epoch = this.keys.openAny(room, parts);
       const bodies = events.map((each) => each && toBase64(each.body));
-      if (epoch && `${epoch.sharesFor(audience).map(toBase64)}` === `${bodies}`)
+      // Some who were only invited when it was made may have joined since.
+      const invited = unlessDamaged(() => readShare(events[0]!.body))?.invited || [];
+      const isReader = (user: number) =>
+        audience.invited.includes(user) || audience.devices.some((each) => each.user === user);
+      if (!invited.every(isReader) || audience.invited.some((user) => !invited.includes(user)))
+        continue;
+      if (epoch && `${epoch.sharesFor({ ...audience, invited }).map(toBase64)}` === `${bodies}`)
         return [
           epoch,
           `$${idOfSigned(fromBase64(parts[parts.length - 1]!))}`,

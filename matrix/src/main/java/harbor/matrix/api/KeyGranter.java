@@ -12,6 +12,7 @@ import harbor.room.Change;
 import harbor.room.Refused;
 import harbor.room.Room;
 import harbor.room.event.Device;
+import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
@@ -22,8 +23,10 @@ import harbor.room.seal.KeyGrants;
 import harbor.room.seal.KeyShare;
 import harbor.room.seal.Sealing;
 import harbor.room.state.Member;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -64,6 +67,8 @@ final class KeyGranter implements Listener {
   @Override
   public void placed(Placed placed) {
     if (placed.kind() == Kind.JOIN || KeyShare.is(placed)) schedule(placed.room());
+    if (replica == null || !(placed.event() instanceof Enrolment enrolment)) return;
+    replica.history().roomsConcerning(enrolment.author()).forEach(this::schedule);
   }
 
   @Override
@@ -92,18 +97,25 @@ final class KeyGranter implements Listener {
     scheduled.remove(id);
     Room room = now.history().sealedRoom(id);
     if (room == null) return;
+    Queue<DeviceId> granters = new ArrayDeque<>();
+    for (Member member : room.members()) granters.addAll(Devices.idsOf(now, member.user()));
+    grantInTurns(id, granters, now);
+  }
+
+  /** The node does its other work between two devices. */
+  private void grantInTurns(EventId id, Queue<DeviceId> granters, Replica now) {
+    Room room = now.history().sealedRoom(id);
+    DeviceId next = granters.poll();
+    if (room == null || next == null) return;
+    node.tell(later -> later.readers().run(() -> grantInTurns(id, granters, later)));
     KeyGrants keyGrants = Sealing.of(now.history()).keyGrants;
-    for (Member member : room.members()) {
-      for (DeviceId each : Devices.idsOf(now, member.user())) {
-        List<KeyGrants.Due> owed =
-            Devices.maySign(now, each) ? keyGrants.dueFrom(each, room) : List.of();
-        Device device = owed.isEmpty() ? null : Devices.of(now, each);
-        if (device == null) continue;
-        for (KeyGrants.Due due : owed) {
-          Action grant = keyGrants.actionFor(device, due);
-          if (grant != null) now.submit(new Request(device, id, grant, null), retrying(id));
-        }
-      }
+    List<KeyGrants.Due> owed =
+        Devices.maySign(now, next) ? keyGrants.dueFrom(next, room) : List.of();
+    Device device = owed.isEmpty() ? null : Devices.of(now, next);
+    if (device == null) return;
+    for (KeyGrants.Due due : owed) {
+      Action grant = keyGrants.actionFor(device, due);
+      if (grant != null) now.submit(new Request(device, id, grant, null), retrying(id));
     }
   }
 

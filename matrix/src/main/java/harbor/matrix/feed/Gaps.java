@@ -9,6 +9,8 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
+import harbor.room.seal.Sealing;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
 import java.util.ArrayList;
@@ -177,7 +179,7 @@ final class Gaps {
   /**
    * For the clients that never read a room again. Verdicts are not stored, so what was withdrawn in
    * a gap is not known, and they are told of all that is withdrawn now. They are also given what
-   * was rejected when a gap began, and is accepted now.
+   * was rejected or had no key when a gap began, and can be read now.
    */
   private void search() {
     sync.unfinished(sync.token.searching(), sync::isJoined)
@@ -203,7 +205,8 @@ final class Gaps {
           Verdict verdict = sync.history.verdict(placed);
           withdrawals.addWithdrawal(placed, verdict);
           if (verdict.isAccepted() && marks.isOwnMessage(placed)) own.add(placed);
-          if (!verdict.isAccepted() || !wasRejected.test(placed)) continue;
+          if (!verdict.isAccepted() || !(wasRejected.test(placed) || wasLockedAtAGap(placed)))
+            continue;
           returned.add(placed.id());
           bytesLeft -= weightBytes(sync.view(room), placed.id());
         }
@@ -229,6 +232,19 @@ final class Gaps {
     Predicate<Placed> rejected = placed -> false;
     for (long start : sync.gapStarts) rejected = rejected.or(sync.history.rejectedAt(room, start));
     return rejected;
+  }
+
+  private boolean wasLockedAtAGap(Placed post) {
+    Room room = sync.room(post.room());
+    DeviceId device = sync.query.reader().device();
+    if (device == null || !room.isSealed()) return false;
+    long postCame = sync.arrivals.arrivalOf(post.id());
+    long keyCame =
+        Sealing.of(sync.history).opener.sharesFor(device, room, post.roomEvent()).stream()
+            .mapToLong(share -> sync.arrivals.arrivalOf(share.id()))
+            .min()
+            .orElse(postCame);
+    return postCame < keyCame && !sync.gapStarts.subSet(postCame, keyCame).isEmpty();
   }
 
   /** Adds events to what this sync gives of their room. */

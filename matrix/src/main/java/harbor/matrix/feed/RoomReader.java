@@ -57,7 +57,7 @@ final class RoomReader {
 
   RoomReader(RoomView view, SyncQuery query, TimelineBudget budget) {
 
-    this.view = view.filtered(query.filter().timeline());
+    this.view = (query.isStock() ? view.awaitingKeys() : view).filtered(query.filter().timeline());
     this.query = query;
     this.budget = budget;
     this.wholeState = query.fullState();

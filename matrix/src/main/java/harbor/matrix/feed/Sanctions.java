@@ -8,10 +8,15 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.Placed;
+import harbor.room.seal.KeyShare;
+import harbor.room.seal.Sealing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the arrivals that may have changed the verdicts of older events. For one question only. */
+/**
+ * Finds the arrivals that may have changed the verdicts of older events, or made them readable. For
+ * one question only.
+ */
 final class Sanctions {
   private final History history;
   private final ArrivalOrder arrivals;
@@ -24,8 +29,12 @@ final class Sanctions {
 
   boolean isAmong(List<EventId> arrived) {
     return arrived.stream()
-        .map(id -> requireNonNull(history.placed(id)).kind())
-        .anyMatch(kind -> kind.governs() || kind == Kind.KEEP);
+        .map(id -> requireNonNull(history.placed(id)))
+        .anyMatch(
+            each ->
+                each.kind().governs()
+                    || each.kind() == Kind.KEEP
+                    || (KeyShare.is(each) && Sealing.of(history).isLateKey(each)));
   }
 
   /** The arrival number of the last event that may have withdrawn talk in every room. */

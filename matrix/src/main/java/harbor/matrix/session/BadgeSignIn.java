@@ -138,6 +138,9 @@ public final class BadgeSignIn {
     if (!keyFor(replica, badge).equals(enrolment.deviceKey())) throw Challenges.stale();
     Device present = present(replica, badge);
     if (present != null) return new Guest(present, null);
+    if (enrolment.encryptionKey() != null)
+      throw MatrixError.invalid(
+          "A hosted device enrols no encryption key, so that others know it.");
     String salt = devices.nextSalt(badge);
     SigningKey key = HostedDevice.keyOf(replica.device(), badge, salt);
     return new Guest(new Device(replica.device().venue(), enrolment, key), salt);

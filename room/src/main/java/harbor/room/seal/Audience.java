@@ -13,6 +13,7 @@ import harbor.room.state.Member;
 import harbor.room.state.Membership;
 import harbor.room.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,14 +22,17 @@ import java.util.TreeSet;
  * Those who are to read what is written in a sealed room now: every device, not revoked, of
  * everyone who has joined it or is invited.
  *
- * @param digest differs for any other members, devices or revocations
+ * @param digest differs for any other readers, devices or revocations. An invitee's join adds no
+ *     reader, and so leaves it as it is
  * @param devices by user, and then by id
+ * @param readers all who have joined or are invited
  * @param revoked the devices of present and former members that are left out for that reason
  */
 public record Audience(
     EventId room,
     EventId digest,
     List<Enrolment> devices,
+    List<UserId> readers,
     List<UserId> invited,
     List<DeviceId> revoked) {
   /** Of its devices, and of those who are invited. */
@@ -41,6 +45,7 @@ public record Audience(
 
   static Audience of(History history, EventStore store, Room room, Exclusions without) {
     List<Enrolment> devices = new ArrayList<>();
+    List<UserId> readers = new ArrayList<>();
     List<UserId> invited = new ArrayList<>();
     List<DeviceId> revoked = new ArrayList<>();
     Set<EventId> grounds = new TreeSet<>(List.of(room.id()));
@@ -53,7 +58,7 @@ public record Audience(
           (isInvited || member.membership() == Membership.JOINED)
               && invitations.admit(member.user())
               && !without.users().contains(member.user());
-      if (reads) grounds.add(member.since().id());
+      if (reads) readers.add(member.user());
       if (reads && isInvited) invited.add(member.user());
       for (Enrolment each : store.enrolmentsOf(member.user())) {
         if (history.isRevoked(each.device()) || without.devices().contains(each.device())) {
@@ -65,11 +70,19 @@ public record Audience(
       }
     }
     // A device that this node has never heard of may have been granted the last epoch's secret.
-    for (Placed each : invited.isEmpty() ? List.<Placed>of() : store.revocations())
-      if (invited.contains(each.subject())) grounds.add(each.id());
+    for (Placed each : store.revocations())
+      if (readers.contains(each.subject())) grounds.add(each.id());
     WireWriter all = new WireWriter().list(grounds, EventId::write).list(revoked, DeviceId::write);
-    all.list(invitations.actsOfInsiders(), EventId::write);
-    return new Audience(room.id(), EventId.hashOf(all.toBytes()), devices, invited, revoked);
+    all.list(readers, UserId::write).list(invitations.actsOfInsiders(), EventId::write);
+    return new Audience(
+        room.id(), EventId.hashOf(all.toBytes()), devices, readers, invited, revoked);
+  }
+
+  /** Whether it is for this audience, some of whom may have joined since. */
+  boolean isNamedIn(KeyShare.Header header) {
+    return header.audience().equals(digest)
+        && new HashSet<>(header.invited()).containsAll(invited)
+        && new HashSet<>(readers).containsAll(header.invited());
   }
 
   public boolean includes(DeviceId device) {

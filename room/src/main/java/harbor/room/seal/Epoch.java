@@ -6,6 +6,7 @@ import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
+import harbor.room.identity.UserId;
 import harbor.room.wire.Sha256;
 import harbor.room.wire.WireWriter;
 import java.util.ArrayList;
@@ -65,7 +66,12 @@ final class Epoch {
 
   /** The shares that give this secret to an audience, in the order in which they are signed. */
   List<KeyShare> sharesFor(Audience audience) {
-    KeyShare.Header header = new KeyShare.Header(id(), audience.digest(), audience.invited());
+    return sharesFor(audience, audience.invited());
+  }
+
+  /** As they were made when these had not joined yet. */
+  List<KeyShare> sharesFor(Audience audience, List<UserId> invited) {
+    KeyShare.Header header = new KeyShare.Header(id(), audience.digest(), invited);
     List<Enrolment> devices = audience.devices();
     List<KeyShare> shares = new ArrayList<>();
     for (int at = 0; at < devices.size(); at += KeyShare.WRAPS_MAX) {

@@ -40,8 +40,7 @@ public final class Invitations {
     acts = history.stateEvents(room.id());
     for (Placed each : acts) {
       UserId sender = each.roomEvent().sender();
-      if (each.kind() == Kind.LEAVE || each.kind() == Kind.KICK || each.kind() == Kind.BAN)
-        everGone.add(requireNonNull(each.subject()));
+      if (isDeparture(each)) everGone.add(requireNonNull(each.subject()));
       boolean invites = each.kind() == Kind.INVITE && !sender.equals(each.subject());
       if (invites) anyBySender.computeIfAbsent(sender, none -> new ArrayList<>()).add(each);
       if ((!invites && each.kind() != Kind.LEAVE) || !history.verdict(each).isAccepted()) continue;
@@ -54,6 +53,10 @@ public final class Invitations {
     }
     creation = room.creation();
     reached = reach(bySender).keySet();
+  }
+
+  static boolean isDeparture(Placed act) {
+    return act.kind() == Kind.LEAVE || act.kind() == Kind.KICK || act.kind() == Kind.BAN;
   }
 
   /**
@@ -76,16 +79,17 @@ public final class Invitations {
   }
 
   /**
-   * Their memberships and power events, whatever the verdicts. An audience can return to what it
-   * was, when an invitation falls, but these only grow. So an epoch that was granted meanwhile
-   * never fits again.
+   * Their invitations, departures and power events, whatever the verdicts. An audience can return
+   * to what it was, when an invitation falls, but these only grow. So an epoch that was granted
+   * meanwhile never fits again.
    */
   List<EventId> actsOfInsiders() {
     Set<UserId> insiders = everInvited();
     List<EventId> ids = new ArrayList<>();
     for (Placed each : acts)
-      if (each.kind() != Kind.SETTING && insiders.contains(each.roomEvent().sender()))
-        ids.add(each.id());
+      if (each.kind() != Kind.SETTING
+          && each.kind() != Kind.JOIN
+          && insiders.contains(each.roomEvent().sender())) ids.add(each.id());
     return ids;
   }
 

@@ -11,13 +11,13 @@ import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
+import harbor.room.seal.KeyNeeds.Need;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -25,12 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Late keys. Whoever writes to someone who is invited may not know the device with which they will
- * join. Any device that was given the epoch's secret then grants it to that one.
+ * join. Any device that was given the epoch's secret then grants it to that one. The writer does
+ * not wait for the join.
  */
 public final class KeyGrants {
-  /** A device writes under an epoch soon after it was made, or never. */
-  private static final int POSTS_READ = 64;
-
   /** Of each author's epochs in a room, only so many of the latest are still granted. */
   private static final int EPOCHS_PER_AUTHOR_MAX = 256;
 
@@ -53,18 +51,6 @@ public final class KeyGrants {
   public record Due(
       Placed source, EventId follows, List<Enrolment> devices, List<Placed> invitations) {}
 
-  /**
-   * Holds for as long as the room's state and its shares stay as they are.
-   *
-   * @param joiners the devices that have signed each user's joins
-   * @param settled the devices that were found to owe nothing
-   */
-  private record Survey(
-      EventId state,
-      Map<UserId, Set<DeviceId>> joiners,
-      Invitations invitations,
-      Set<DeviceId> settled) {}
-
   private final History history;
   private final EventStore store;
   private final Shares shares;
@@ -76,8 +62,18 @@ public final class KeyGrants {
     this.shares = shares;
   }
 
-  void reconsider(EventId room) {
-    surveys.remove(room);
+  /** For a state event, an enrolment, a revocation or a share. */
+  void reconsider(Placed placed) {
+    if (placed.event() instanceof Enrolment enrolment) {
+      surveys.values().removeIf(each -> each.audience.readers().contains(enrolment.author()));
+      return;
+    }
+    if (placed.kind().revokes() || placed.kind() == Kind.BAN) surveys.clear();
+    Survey survey = surveys.get(placed.room());
+    if (survey == null) return;
+    KeyShare share = KeyShare.in(placed);
+    if (share != null && share.header().isGrant()) survey.ungranted.remove(share.header().epoch());
+    else surveys.remove(placed.room());
   }
 
   /**
@@ -88,39 +84,40 @@ public final class KeyGrants {
     if (room.membership(granter.user()) != Membership.JOINED) return List.of();
     if (!history.couldPost(room.id(), granter)) return List.of();
     Survey survey = surveyOf(room);
-    if (survey.settled().contains(granter)) return List.of();
-    Audience audience = Audience.of(history, store, room, Audience.Exclusions.NONE);
-    if (!audience.includes(granter)) return List.of();
+    if (survey.settled.contains(granter) || !survey.audience.includes(granter)) return List.of();
     List<Due> due = new ArrayList<>();
-    Set<UserId> insiders = survey.invitations().everInvited();
-    int favoursLeft = FAVOURS_MAX - shares.grantCountOf(granter, room.id());
+    int favoursLeft = FAVOURS_MAX - shares.grantsBy(granter, room.id()).size();
     Set<EventId> followed = new HashSet<>();
-    for (Shares.Found last :
-        shares.latest(
-            room.id(), EPOCHS_PER_AUTHOR_MAX, each -> insiders.contains(each.author.user()))) {
-      List<Shares.Found> parts = shares.partsUpTo(room.id(), last.placed().id());
-      Holder holder = new Holder(granter, parts);
-      boolean isOptional = followed.contains(last.placed().id()) || due.size() >= favoursLeft;
-      if (isOptional && !holder.hasWritten()) continue;
-      for (Shares.Found part : parts) {
-        followed.add(part.placed().id());
-        if (!part.share().lists(granter)) continue;
-        Set<UserId> users = new HashSet<>(part.share().header().invited());
-        Map<UserId, Placed> overlooked = holder.overlooked(survey.invitations());
-        users.addAll(overlooked.keySet());
-        Set<DeviceId> owed = owed(users, parts, survey, holder::reliesOn);
-        List<Enrolment> devices =
-            audience.devices().stream()
-                .filter(each -> owed.contains(each.device()))
-                .limit(KeyShare.WRAPS_MAX)
-                .collect(Collectors.toList());
-        if (!devices.isEmpty() || holder.mustRetain())
-          due.add(
-              new Due(
-                  part.placed(), last.placed().id(), devices, List.copyOf(overlooked.values())));
+    for (KeyNeeds.OfEpoch epoch : survey.epochs()) {
+      ShareSummary last = epoch.last();
+      boolean isOptional = followed.contains(last.id) || due.size() >= favoursLeft;
+      for (ShareSummary part : epoch.parts()) followed.add(part.id);
+      boolean isVoid = history.isVoid(last.id);
+      if (epoch.needs().isEmpty() && !isVoid) continue;
+      if (!KeyNeeds.listsAny(epoch.parts(), Set.of(granter))) continue;
+      boolean hasWritten = shares.hasWrittenUnder(granter, room.id(), last.id);
+      if (isOptional && !hasWritten) continue;
+      // A grant may be rubbish, so whoever wrote under the epoch relies on nobody else's.
+      List<Enrolment> devices =
+          survey.devicesIn(
+              unmet(
+                  hasWritten ? epoch.needs() : survey.ungranted(epoch),
+                  room.id(),
+                  last.epoch,
+                  grant -> grant.author.equals(granter)));
+      // Or a member could make others' talk unreadable to latecomers, by overdrawing her badge.
+      boolean mustRetain =
+          isVoid
+              && hasWritten
+              && shares.grantsBy(granter, room.id()).stream()
+                  .noneMatch(grant -> grant.epoch.equals(last.epoch));
+      if (devices.isEmpty() && !mustRetain) continue;
+      for (ShareSummary part : epoch.parts()) {
+        Placed source = part.lists(granter) ? history.placed(part.id) : null;
+        if (source != null) due.add(new Due(source, last.id, devices, epoch.invitations()));
       }
     }
-    if (due.isEmpty() && !history.hasOverdrafts()) survey.settled().add(granter);
+    if (due.isEmpty() && !history.hasOverdrafts()) survey.settled.add(granter);
     return due;
   }
 
@@ -132,95 +129,108 @@ public final class KeyGrants {
     return epoch == null ? null : epoch.grantTo(due.devices()).asAction(room, due.follows());
   }
 
-  boolean isOwed(DeviceId device, Room room, List<Shares.Found> parts) {
-    return parts.get(0).share().header().invited().contains(device.user())
-        && owed(Set.of(device.user()), parts, surveyOf(room), grant -> !grant.lists(device))
-            .contains(device);
+  /** Whether a device that has joined is yet to be granted the epoch of this share. */
+  boolean isOwed(DeviceId device, Room room, List<Shares.Found> found) {
+    List<ShareSummary> parts = Shares.summariesOf(found);
+    if (!parts.get(0).invited().contains(device.user())) return false;
+    Set<DeviceId> joiners = surveyOf(room).needs.joinersOf(device.user(), parts);
+    return joiners.contains(device)
+        && !KeyNeeds.listsAny(parts, joiners)
+        && !isGranted(joiners, room.id(), parts.get(0).epoch, grant -> !grant.lists(device));
   }
 
-  /**
-   * The devices by which these users have joined. Once one of a user's has the secret, no other is
-   * owed it, or whoever copies a badge could get old keys by signing another join.
-   */
-  private Set<DeviceId> owed(
-      Set<UserId> users, List<Shares.Found> parts, Survey survey, Predicate<ShareSummary> counts) {
-    Shares.Found first = parts.get(0);
-    List<ShareSummary> grants =
-        shares.grantsOf(first.placed().room(), first.share().header().epoch());
-    Predicate<DeviceId> hasSecret =
-        device ->
-            parts.stream().anyMatch(part -> part.share().lists(device))
-                || grants.stream().anyMatch(grant -> grant.lists(device) && counts.test(grant));
-    Set<DeviceId> owed = new HashSet<>();
-    for (UserId user : users) {
-      Set<DeviceId> joiners = survey.joiners().getOrDefault(user, Set.of());
-      if (joiners.stream().noneMatch(hasSecret)) owed.addAll(joiners);
-    }
-    return owed;
+  private List<Need> unmet(
+      List<Need> needs, EventId room, EventId epoch, Predicate<ShareSummary> counts) {
+    List<Need> unmet = new ArrayList<>(needs);
+    unmet.removeIf(need -> isGranted(need.devices(), room, epoch, counts));
+    return unmet;
+  }
+
+  private boolean isGranted(
+      Set<DeviceId> devices, EventId room, EventId epoch, Predicate<ShareSummary> counts) {
+    for (DeviceId device : devices)
+      for (ShareSummary grant : shares.grantsTo(device, room, epoch))
+        if (counts.test(grant)) return true;
+    return false;
   }
 
   private Survey surveyOf(Room room) {
     Survey known = surveys.get(room.id());
-    if (known != null && known.state().equals(room.stateDigest())) return known;
-    Map<UserId, Set<DeviceId>> joiners = new HashMap<>();
-    for (Placed each : history.stateEvents(room.id())) {
-      DeviceId device = each.roomEvent().device();
-      if (each.kind() == Kind.JOIN)
-        joiners.computeIfAbsent(device.user(), none -> new HashSet<>()).add(device);
-    }
+    if (known != null && known.state.equals(room.stateDigest())) return known;
     if (surveys.size() > ROOMS_KEPT) surveys.clear();
-    Survey survey =
-        new Survey(room.stateDigest(), joiners, new Invitations(room, history), new HashSet<>());
+    Survey survey = new Survey(room);
     surveys.put(room.id(), survey);
     return survey;
   }
 
-  /** A device that one epoch's shares list. */
-  private final class Holder {
-    private final DeviceId device;
-    private final List<Shares.Found> parts;
-    private final Placed last;
-    private @Nullable Boolean hasWritten;
+  /**
+   * What is the same for every granter, of whom a host may have a thousand. It holds for as long as
+   * the room's state, its devices and its epochs stay as they are.
+   */
+  private final class Survey {
+    final EventId room;
+    final EventId state;
+    final Audience audience;
+    final KeyNeeds needs;
 
-    Holder(DeviceId device, List<Shares.Found> parts) {
-      this.device = device;
-      this.parts = parts;
-      last = parts.get(parts.size() - 1).placed();
+    /** The devices that were found to owe nothing. */
+    final Set<DeviceId> settled = new HashSet<>();
+
+    /** By epoch, and then by its last share. */
+    final Map<EventId, Map<EventId, List<Need>>> ungranted = new HashMap<>();
+
+    private @Nullable List<KeyNeeds.OfEpoch> epochs;
+
+    Survey(Room of) {
+      room = of.id();
+      state = of.stateDigest();
+      audience = Audience.of(history, store, of, Audience.Exclusions.NONE);
+      needs = new KeyNeeds(of, history, audience);
     }
 
-    /** A grant may be rubbish, so whoever wrote under the epoch relies on nobody else's. */
-    boolean reliesOn(ShareSummary grant) {
-      return grant.author.equals(device)
-          || (!hasWritten()
-              && history.verdict(Objects.requireNonNull(history.placed(grant.id))).isAccepted());
-    }
-
-    /** Only a writer has checked that these shares are the epoch's own. */
-    Map<UserId, Placed> overlooked(Invitations invitations) {
-      Set<UserId> known = new HashSet<>(parts.get(0).share().header().invited());
-      for (Shares.Found part : parts)
-        for (KeyShare.Wrap wrap : part.share().wraps()) known.add(wrap.device().user());
-      Map<UserId, Placed> overlooked = invitations.overlookedAt(last.key(), known);
-      return overlooked.isEmpty() || hasWritten() ? overlooked : Map.of();
-    }
-
-    /** Or a member could make others' talk unreadable to latecomers, by overdrawing her badge. */
-    boolean mustRetain() {
-      if (!history.isVoid(last.id()) || !hasWritten()) return false;
-      return shares.grantsOf(last.room(), parts.get(0).share().header().epoch()).stream()
-          .noneMatch(grant -> grant.author.equals(device));
-    }
-
-    boolean hasWritten() {
-      if (hasWritten == null) {
-        hasWritten =
-            store.pageOfSender(last.room(), device.user(), last.key(), POSTS_READ).stream()
-                .map(Placed::roomEvent)
-                .anyMatch(
-                    post ->
-                        post.device().equals(device) && last.id().equals(SealedBody.shareOf(post)));
+    /** The latest first. */
+    List<KeyNeeds.OfEpoch> epochs() {
+      if (epochs != null) return epochs;
+      List<KeyNeeds.OfEpoch> all = new ArrayList<>();
+      Set<UserId> insiders = needs.invitations.everInvited();
+      for (ShareSummary last :
+          shares.latest(
+              room, EPOCHS_PER_AUTHOR_MAX, each -> insiders.contains(each.author.user()))) {
+        List<ShareSummary> parts = shares.summariesUpTo(room, last);
+        if (!parts.isEmpty()) all.add(needs.of(parts));
       }
-      return hasWritten;
+      epochs = all;
+      return all;
+    }
+
+    /** The needs that any holder of the secret may meet, and that no accepted grant has met. */
+    List<Need> ungranted(KeyNeeds.OfEpoch epoch) {
+      ShareSummary last = epoch.last();
+      return ungranted
+          .computeIfAbsent(last.epoch, none -> new HashMap<>())
+          .computeIfAbsent(
+              last.id,
+              same -> {
+                List<Need> open = unmet(epoch.needs(), room, last.epoch, this::isAccepted);
+                open.removeIf(Need::isWritersDuty);
+                return open;
+              });
+    }
+
+    /** Those of the audience, and as many as one grant holds. */
+    List<Enrolment> devicesIn(List<Need> unmet) {
+      if (unmet.isEmpty()) return List.of();
+      Set<DeviceId> owed = new HashSet<>();
+      for (Need each : unmet) owed.addAll(each.devices());
+      return audience.devices().stream()
+          .filter(each -> owed.contains(each.device()))
+          .limit(KeyShare.WRAPS_MAX)
+          .collect(Collectors.toList());
+    }
+
+    private boolean isAccepted(ShareSummary grant) {
+      Placed placed = history.placed(grant.id);
+      return placed != null && history.verdict(placed).isAccepted();
     }
   }
 }

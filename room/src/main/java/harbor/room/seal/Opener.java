@@ -143,6 +143,12 @@ public final class Opener {
     return new Key(null, given.shares().isEmpty() ? Legibility.NO_KEY : Legibility.DAMAGED);
   }
 
+  /** The shares and grants that give a device this post's key. */
+  public List<Placed> sharesFor(DeviceId reader, Room room, RoomEvent post) {
+    EventId share = SealedBody.shareOf(post);
+    return share == null ? List.of() : givenTo(reader, room, share).shares();
+  }
+
   /** Of the epoch whose share a post names. */
   public Given givenTo(DeviceId reader, Room room, EventId share) {
     List<Shares.Found> parts = shares.partsUpTo(room.id(), share);
@@ -150,7 +156,7 @@ public final class Opener {
     List<Placed> listing = new ArrayList<>();
     for (Shares.Found part : parts) if (part.share().lists(reader)) listing.add(part.placed());
     for (Shares.Found grant :
-        shares.grantsTo(reader, room.id(), parts.get(0).share().header().epoch()))
+        shares.readGrantsTo(reader, room.id(), parts.get(0).share().header().epoch()))
       listing.add(grant.placed());
     return new Given(listing, keyGrants.isOwed(reader, room, parts));
   }

@@ -35,7 +35,7 @@ public final class Sealer {
 
   private record Writer(EventId enrolment, EventId room) {}
 
-  private record Current(EventId audience, EventId share, Epoch epoch) {}
+  private record Current(KeyShare.Header header, EventId share, Epoch epoch) {}
 
   private final History history;
   private final EventStore store;
@@ -67,7 +67,7 @@ public final class Sealer {
     Writer writer = new Writer(author.enrolment().id(), roomId);
     Current known = current.get(writer);
     Current now =
-        known != null && known.audience().equals(audience.digest()) && isSound(known.share())
+        known != null && audience.isNamedIn(known.header()) && isSound(known.share())
             ? known
             : adoptOrMake(author, audience, nowMillis, publisher);
     if (current.size() > ROOMS_KEPT) current.clear();
@@ -84,20 +84,24 @@ public final class Sealer {
     for (List<Shares.Found> parts : candidatesFor(author.id(), audience)) {
       Epoch epoch = checked(author, audience, parts);
       if (epoch != null)
-        return new Current(audience.digest(), parts.get(parts.size() - 1).placed().id(), epoch);
+        return new Current(
+            parts.get(0).share().header(), parts.get(parts.size() - 1).placed().id(), epoch);
     }
     Epoch epoch = Epoch.madeBy(author, audience, nowMillis);
     EventId last = audience.room();
-    for (KeyShare part : epoch.sharesFor(audience))
-      last = publisher.publish(part.asAction(audience.room(), last)).id();
-    return new Current(audience.digest(), last, epoch);
+    List<KeyShare> made = epoch.sharesFor(audience);
+    for (KeyShare part : made) last = publisher.publish(part.asAction(audience.room(), last)).id();
+    return new Current(made.get(0).header(), last, epoch);
   }
 
   /** The epoch, if these shares give it to all of the audience and to nobody else. */
   private static @Nullable Epoch checked(
       Device author, Audience audience, List<Shares.Found> parts) {
     Epoch epoch = Shares.open(author, parts);
-    List<KeyShare> proper = epoch == null ? List.of() : epoch.sharesFor(audience);
+    List<KeyShare> proper =
+        epoch == null
+            ? List.of()
+            : epoch.sharesFor(audience, parts.get(0).share().header().invited());
     if (proper.size() != parts.size()) return null;
     for (int i = 0; i < parts.size(); i++)
       if (!Arrays.equals(proper.get(i).toBytes(), parts.get(i).share().toBytes())) return null;
@@ -113,7 +117,7 @@ public final class Sealer {
   private boolean fits(List<Shares.Found> parts, Audience audience) {
     int wraps = 0;
     for (Shares.Found part : parts) {
-      if (!part.share().header().audience().equals(audience.digest())) return false;
+      if (!audience.isNamedIn(part.share().header())) return false;
       if (!audience.includes(part.author())) return false;
       wraps += part.share().wraps().size();
     }
@@ -130,16 +134,15 @@ public final class Sealer {
 
   /** The device's own come first, so that others' bad ones cannot make it publish again. */
   private List<List<Shares.Found>> candidatesFor(DeviceId author, Audience audience) {
-    List<Shares.Found> all =
+    List<ShareSummary> all =
         shares.latest(
             audience.room(),
             OFFERS_PER_MEMBER_MAX,
             each -> each.audience.equals(audience.digest()) && audience.includes(each.author));
-    all.sort(Comparator.comparing(each -> !each.author().equals(author)));
+    all.sort(Comparator.comparing(each -> !each.author.equals(author)));
     List<List<Shares.Found>> candidates = new ArrayList<>();
-    for (Shares.Found last : all) {
-
-      List<Shares.Found> parts = shares.partsUpTo(audience.room(), last.placed().id());
+    for (ShareSummary last : all) {
+      List<Shares.Found> parts = shares.partsUpTo(audience.room(), last.id);
       if (fits(parts, audience)) candidates.add(parts);
       if (candidates.size() == CANDIDATES_MAX) break;
     }

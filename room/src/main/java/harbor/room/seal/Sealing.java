@@ -2,6 +2,7 @@ package harbor.room.seal;
 
 import harbor.room.History;
 import harbor.room.KeyTracker;
+import harbor.room.event.Kind;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
 
@@ -18,7 +19,7 @@ public final class Sealing implements KeyTracker {
 
   private Sealing(History history, EventStore store) {
     this.history = history;
-    shares = new Shares(history);
+    shares = new Shares(history, store);
     sealer = new Sealer(history, store, shares);
     keyGrants = new KeyGrants(history, store, shares);
     opener = new Opener(history, shares, keyGrants);
@@ -30,11 +31,12 @@ public final class Sealing implements KeyTracker {
 
   @Override
   public void placed(Placed placed) {
-    boolean isShare = KeyShare.is(placed);
-    if (isShare) shares.placed(placed);
-    if (!isShare && !placed.kind().isState()) return;
+    shares.placed(placed);
+    Kind kind = placed.kind();
+    if (!KeyShare.is(placed) && !kind.isState() && !kind.revokes() && kind != Kind.ENROLMENT)
+      return;
     opener.reconsider(placed.room());
-    keyGrants.reconsider(placed.room());
+    keyGrants.reconsider(placed);
   }
 
   @Override

@@ -1,9 +1,14 @@
 package harbor.room.seal;
 
 import harbor.room.event.EventId;
+import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
+import harbor.room.identity.UserId;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** What is kept in memory of a key share, so that a flood of them need not be read again. */
 final class ShareSummary {
@@ -11,6 +16,8 @@ final class ShareSummary {
   final DeviceId author;
   final EventId epoch;
   final EventId audience;
+  final OrderKey key;
+  private final int[] invited;
 
   /** Ascending. */
   private final long[] devices;
@@ -20,6 +27,8 @@ final class ShareSummary {
     author = placed.roomEvent().device();
     epoch = share.header().epoch();
     audience = share.header().audience();
+    key = placed.key();
+    invited = share.header().invited().stream().mapToInt(UserId::number).toArray();
     devices = share.wraps().stream().mapToLong(wrap -> packed(wrap.device())).sorted().toArray();
   }
 
@@ -29,6 +38,16 @@ final class ShareSummary {
 
   boolean lists(DeviceId device) {
     return Arrays.binarySearch(devices, packed(device)) >= 0;
+  }
+
+  Set<UserId> invited() {
+    return Arrays.stream(invited)
+        .mapToObj(UserId::new)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  void addListedUsersTo(Set<UserId> users) {
+    for (long each : devices) users.add(new UserId((int) (each >> Integer.SIZE)));
   }
 
   private static long packed(DeviceId device) {

@@ -1,23 +1,30 @@
 package harbor.room.seal;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.room.History;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
 import harbor.room.graph.Relation;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a room's key shares, whatever their verdicts: a ban must not take others' talk along. */
 final class Shares {
   private static final int ROOMS_KEPT = 1_024;
+  private static final int PAGE = 256;
   private static final int PARTS_MAX = Audience.SIZE_MAX / KeyShare.WRAPS_MAX;
 
   /** One grant to a device is enough, and each takes time to try. */
@@ -29,29 +36,56 @@ final class Shares {
     }
   }
 
+  /** One epoch, as it was granted to one device. */
+  private record Gift(EventId epoch, DeviceId device) {}
+
   private static final class Index {
     final List<ShareSummary> parts = new ArrayList<>();
-    final Map<EventId, List<ShareSummary>> grantsByEpoch = new HashMap<>();
+    final Set<EventId> longEpochs = new HashSet<>();
+    final Map<EventId, List<ShareSummary>> partsByLast = new HashMap<>();
+    final Map<Gift, List<ShareSummary>> grants = new HashMap<>();
+    final Map<DeviceId, List<ShareSummary>> grantsByAuthor = new HashMap<>();
+
+    /** The shares that each device's posts name, once that has been asked for. */
+    final Map<DeviceId, Set<EventId>> used = new HashMap<>();
 
     void add(Placed placed) {
       KeyShare share = KeyShare.in(placed);
       if (share == null) return;
       ShareSummary summary = new ShareSummary(placed, share);
-      if (!summary.isGrant()) parts.add(summary);
-      else grantsByEpoch.computeIfAbsent(summary.epoch, none -> new ArrayList<>()).add(summary);
+      if (!summary.isGrant()) {
+        parts.add(summary);
+        if (share.wraps().size() == KeyShare.WRAPS_MAX) longEpochs.add(summary.epoch);
+        return;
+      }
+      grantsByAuthor.computeIfAbsent(summary.author, none -> new ArrayList<>()).add(summary);
+      share.wraps().stream()
+          .map(wrap -> new Gift(summary.epoch, wrap.device()))
+          .distinct()
+          .forEach(gift -> grants.computeIfAbsent(gift, none -> new ArrayList<>(1)).add(summary));
+    }
+
+    void noteUse(RoomEvent post) {
+      Set<EventId> known = used.get(post.device());
+      EventId share = known == null ? null : SealedBody.shareOf(post);
+      if (known != null && share != null) known.add(share);
     }
   }
 
   private final History history;
+  private final EventStore store;
   private final Map<EventId, Index> byRoom = new LinkedHashMap<>(16, 0.75f, true);
 
-  Shares(History history) {
+  Shares(History history, EventStore store) {
+    this.store = store;
     this.history = history;
   }
 
   void placed(Placed placed) {
     Index known = byRoom.get(placed.room());
-    if (known != null) known.add(placed);
+    if (known == null || !placed.kind().isPost()) return;
+    known.add(placed);
+    known.noteUse(placed.roomEvent());
   }
 
   private Index indexOf(EventId room) {
@@ -65,37 +99,65 @@ final class Shares {
   }
 
   /** Each author's latest that are wanted and are no grants, the latest first. */
-  List<Found> latest(EventId room, int perAuthor, Predicate<ShareSummary> wanted) {
-    return read(room, indexOf(room).parts, perAuthor, wanted);
+  List<ShareSummary> latest(EventId room, int perAuthor, Predicate<ShareSummary> wanted) {
+    return latestAmong(indexOf(room).parts, perAuthor, wanted);
   }
 
-  List<ShareSummary> grantsOf(EventId room, EventId epoch) {
-    return indexOf(room).grantsByEpoch.getOrDefault(epoch, List.of());
+  List<ShareSummary> grantsBy(DeviceId author, EventId room) {
+    return indexOf(room).grantsByAuthor.getOrDefault(author, List.of());
   }
 
-  int grantCountOf(DeviceId author, EventId room) {
-    int count = 0;
-    for (List<ShareSummary> grants : indexOf(room).grantsByEpoch.values())
-      for (ShareSummary each : grants) if (each.author.equals(author)) count++;
-    return count;
+  List<ShareSummary> grantsTo(DeviceId device, EventId room, EventId epoch) {
+    return indexOf(room).grants.getOrDefault(new Gift(epoch, device), List.of());
   }
 
-  List<Found> grantsTo(DeviceId device, EventId room, EventId epoch) {
-    return read(room, grantsOf(room, epoch), GRANTS_PER_AUTHOR_MAX, each -> each.lists(device));
+  /** Those of {@link #grantsTo} that are worth trying. */
+  List<Found> readGrantsTo(DeviceId device, EventId room, EventId epoch) {
+    List<Found> grants = new ArrayList<>();
+    for (ShareSummary each :
+        latestAmong(grantsTo(device, room, epoch), GRANTS_PER_AUTHOR_MAX, any -> true)) {
+      Found found = find(room, each.id);
+      if (found != null) grants.add(found);
+    }
+    return grants;
   }
 
-  private List<Found> read(
-      EventId room, List<ShareSummary> all, int perAuthor, Predicate<ShareSummary> wanted) {
-    List<Found> shares = new ArrayList<>();
+  private static List<ShareSummary> latestAmong(
+      List<ShareSummary> all, int perAuthor, Predicate<ShareSummary> wanted) {
+    List<ShareSummary> shares = new ArrayList<>();
     Map<UserId, Integer> counts = new HashMap<>();
     for (int i = all.size() - 1; i >= 0; i--) {
       ShareSummary each = all.get(i);
-      if (!wanted.test(each) || counts.merge(each.author.user(), 1, Integer::sum) > perAuthor)
-        continue;
-      Found found = find(room, each.id);
-      if (found != null) shares.add(found);
+      if (wanted.test(each) && counts.merge(each.author.user(), 1, Integer::sum) <= perAuthor)
+        shares.add(each);
     }
     return shares;
+  }
+
+  /** Whether one of the device's posts names this share. */
+  boolean hasWrittenUnder(DeviceId device, EventId room, EventId share) {
+    Index index = indexOf(room);
+    if (index.used.putIfAbsent(device, new HashSet<>()) == null) {
+      List<Placed> page = store.pageOfSender(room, device.user(), null, PAGE);
+      while (!page.isEmpty()) {
+        for (Placed each : page) index.noteUse(each.roomEvent());
+        page = store.pageOfSender(room, device.user(), page.get(page.size() - 1).key(), PAGE);
+      }
+    }
+    return requireNonNull(index.used.get(device)).contains(share);
+  }
+
+  /** As {@link #partsUpTo}. It reads the store once, and only if the epoch has a full share. */
+  List<ShareSummary> summariesUpTo(EventId room, ShareSummary last) {
+    Index index = indexOf(room);
+    if (!index.longEpochs.contains(last.epoch)) return List.of(last);
+    return index.partsByLast.computeIfAbsent(last.id, id -> summariesOf(partsUpTo(room, id)));
+  }
+
+  static List<ShareSummary> summariesOf(List<Found> parts) {
+    List<ShareSummary> summaries = new ArrayList<>();
+    for (Found each : parts) summaries.add(new ShareSummary(each.placed(), each.share()));
+    return summaries;
   }
 
   /**

@@ -28,6 +28,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Eve, an attendee, has made a public room in which only she may do anything. */
 class OfficialJoinTest {
@@ -130,6 +131,17 @@ class OfficialJoinTest {
     Story.assertRefused(LEVEL_TOO_LOW, () -> hall.act(eve, new Action.Ban(olga.user())));
     Story.assertRefused(LEVEL_TOO_LOW, () -> hall.act(eve, new Action.Kick(olga.user())));
     Story.assertRefused(LEVEL_TOO_LOW, () -> hall.setLevel(eve, olga, -1));
+  }
+
+  @Test
+  @ExpectedToFail("her join can cite the creation, and no closing binds her")
+  void aRoomThatWasClosedLongAgoStaysShut() throws Refused {
+    hall.act(eve, new Action.SetJoinRule(JoinRule.INVITE));
+    hall.post(eve, "Now we are among ourselves");
+
+    hall.add(olga.sign(joinCiting(hall, olga.enrolment().id())));
+
+    assertThat(hall.membership(olga)).isNotEqualTo(Membership.JOINED);
   }
 
   @Test

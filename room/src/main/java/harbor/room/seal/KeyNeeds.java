@@ -1,0 +1,105 @@
+package harbor.room.seal;
+
+import static java.util.Objects.requireNonNull;
+
+import harbor.room.History;
+import harbor.room.Room;
+import harbor.room.event.Enrolment;
+import harbor.room.event.Kind;
+import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
+import harbor.room.identity.UserId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Whom each epoch's own shares have missed, in one state of a room. It reads no share. */
+final class KeyNeeds {
+  /**
+   * One user's devices. Once one of them has the secret no other is owed it, or whoever copies a
+   * badge could get old keys by signing another join.
+   *
+   * @param isWritersDuty whether only a device that wrote under the epoch is to grant it
+   */
+  record Need(Set<DeviceId> devices, boolean isWritersDuty) {}
+
+  /**
+   * @param invitations of those whom the epoch overlooked, an inviter before her guests
+   */
+  record OfEpoch(List<ShareSummary> parts, List<Need> needs, List<Placed> invitations) {
+    ShareSummary last() {
+      return parts.get(parts.size() - 1);
+    }
+  }
+
+  final Invitations invitations;
+
+  private final Map<UserId, List<Placed>> joinsAndDepartures = new HashMap<>();
+  private final Map<UserId, Set<DeviceId>> devicesOfInvited = new HashMap<>();
+  private final Set<DeviceId> readers = new HashSet<>();
+
+  KeyNeeds(Room room, History history, Audience audience) {
+    invitations = new Invitations(room, history);
+    for (Placed each : history.stateEvents(room.id())) {
+      if (each.kind() == Kind.JOIN
+          || (Invitations.isDeparture(each) && history.verdict(each).isAccepted()))
+        joinsAndDepartures
+            .computeIfAbsent(requireNonNull(each.subject()), none -> new ArrayList<>())
+            .add(each);
+    }
+    for (UserId user : audience.invited()) devicesOfInvited.put(user, new HashSet<>());
+    for (Enrolment each : audience.devices()) {
+      readers.add(each.device());
+      Set<DeviceId> devices = devicesOfInvited.get(each.author());
+      if (devices != null) devices.add(each.device());
+    }
+  }
+
+  OfEpoch of(List<ShareSummary> parts) {
+    Set<UserId> invited = parts.get(0).invited();
+    Set<UserId> known = new HashSet<>(invited);
+    for (ShareSummary part : parts) part.addListedUsersTo(known);
+    Map<UserId, Placed> overlooked =
+        invitations.overlookedAt(parts.get(parts.size() - 1).key, known);
+    List<Need> needs = new ArrayList<>();
+    for (UserId user : invited) {
+      Set<DeviceId> joiners = joinersOf(user, parts);
+      // The writer may be gone for good by the time that the invitee joins.
+      needs.add(
+          joiners.isEmpty()
+              ? new Need(devicesOfInvited.getOrDefault(user, Set.of()), true)
+              : new Need(joiners, false));
+    }
+    // Only a writer has checked that these shares are the epoch's own.
+    for (UserId user : overlooked.keySet()) needs.add(new Need(joinersOf(user, parts), true));
+    needs.removeIf(
+        need ->
+            need.devices().stream().noneMatch(readers::contains)
+                || listsAny(parts, need.devices()));
+    return new OfEpoch(parts, needs, List.copyOf(overlooked.values()));
+  }
+
+  static boolean listsAny(List<ShareSummary> parts, Set<DeviceId> devices) {
+    for (ShareSummary part : parts) for (DeviceId each : devices) if (part.lists(each)) return true;
+    return false;
+  }
+
+  /**
+   * The devices that have signed the user's joins. Once she has come back, those of a stay that
+   * ended before the epoch no longer count.
+   */
+  Set<DeviceId> joinersOf(UserId user, List<ShareSummary> parts) {
+    Set<DeviceId> joiners = new HashSet<>();
+    boolean hasEnded = false;
+    for (Placed each : joinsAndDepartures.getOrDefault(user, List.of())) {
+      boolean joins = each.kind() == Kind.JOIN;
+      if (joins && hasEnded) joiners.clear();
+      if (joins) joiners.add(each.roomEvent().device());
+      hasEnded = !joins && (hasEnded || each.key().compareTo(parts.get(0).key) < 0);
+    }
+    return joiners;
+  }
+}
