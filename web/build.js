@@ -5,7 +5,6 @@
 import { execFileSync } from "node:child_process";
 import * as fs from "node:fs";
 import { basename } from "node:path";
-import { gzipSync } from "node:zlib";
 
 const SOURCES = "src/main/ts";
 const STATIC = "src/main/static";
@@ -44,9 +43,13 @@ const smallest = async ({ path, text, contents }) =>
     ? (await minify(text, { module: true, ecma: 2020, compress: { passes: 3 } })).code
     : contents;
 
-const keep = (name, bytes) => fs.writeFileSync(`${SITE}/${name}.gz`, gzipSync(bytes, { level: 9 }));
+// Zopfli's gzip is 4% smaller than zlib's.
+const { gzipAsync } = (await import("@gfx/zopfli")).default;
+const keep = async (name, bytes) =>
+  fs.writeFileSync(`${SITE}/${name}.gz`, await gzipAsync(Buffer.from(bytes), { numiterations: 5 }));
 fs.rmSync(SITE, { recursive: true, force: true });
 fs.mkdirSync(SITE, { recursive: true });
-for (const file of outputFiles) keep(basename(file.path), await smallest(file));
-for (const file of fs.readdirSync(STATIC)) keep(file, fs.readFileSync(`${STATIC}/${file}`));
-for (const page of pages) keep(`${page}.html`, fs.readFileSync(`${SOURCES}/${page}/index.html`));
+for (const file of outputFiles) await keep(basename(file.path), await smallest(file));
+for (const file of fs.readdirSync(STATIC)) await keep(file, fs.readFileSync(`${STATIC}/${file}`));
+for (const page of pages)
+  await keep(`${page}.html`, fs.readFileSync(`${SOURCES}/${page}/index.html`));

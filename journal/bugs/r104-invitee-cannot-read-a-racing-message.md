@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Found by:** a review of [private talk](../private-talk.md)
-- **Test:** none
+- **Test:** `LateKeysTest.anInviteeReadsALaterMessageWhoseWriterHadNotHeardOfTheInvitation`, which is expected to fail
 - **Cost:** none
 
 **How it shows.** Ana invites Cy to a sealed room that is in use. Ben, who has not heard of that, writes under the epoch that he has used so far. His message comes after the invitation, and Cy sees "This message was not encrypted for this device". Direct messages are not affected, since their invitation is older than every epoch.

@@ -4,12 +4,13 @@ import { arrive } from "./entry/arrival";
 import { Entry, type Login } from "./entry/Entry";
 import { identityOf, isOfLogin, keptLogin } from "./entry/login";
 import { advice } from "./entry/signIn";
+import { endSignIn } from "./entry/signOut";
 import { takeLeave } from "./entry/farewell";
 import { storage } from "./entry/storage";
 import { isTooOld, TooOld } from "./entry/TooOld";
 import { requestWithin } from "./model/requests";
 import { Session } from "./model/Session";
-import { finishLogouts, logOutEverywhere } from "./roaming/logouts";
+import { finishLogouts } from "./roaming/logouts";
 import { keepAppOffline } from "./roaming/offline";
 import { followRoaming, hostsFor, owedLogouts } from "./roaming/setup";
 import { Shell } from "./shell/Shell";
@@ -29,7 +30,7 @@ function SignedIn({ login, signOut }: { login: Login; signOut(why?: string): voi
       if (!isOfLogin(event) || identityOf(keptLogin()) === identityOf(login))
         return session.reload();
       // Another tab has signed out, or in anew. A device has tokens that only this tab knows.
-      if (login.device) return leave();
+      if (login.device) return void leave();
       session.stop();
       signOut();
     };
@@ -47,11 +48,9 @@ function SignedIn({ login, signOut }: { login: Login; signOut(why?: string): voi
       session.stop();
     };
   }, []);
-  const leave = (why?: string) => {
-    if (login.device) logOutEverywhere(owedLogouts, login.device, session.hosts!.addresses());
-    else session.request("POST", "/logout").catch(() => {});
+  const leave = async (why?: string) => {
     session.stop();
-    session.shelf.remove("history");
+    await endSignIn(login);
     signOut(why);
   };
   const refused = session.connection.value === "refused";

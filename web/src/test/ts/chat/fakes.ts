@@ -49,7 +49,7 @@ export function memoryTable<T>(keyPath: keyof T): Table<T> & { isFull: boolean }
       if (table.isFull) throw new DOMException("full", "QuotaExceededError");
       for (const record of some) records.set(record[keyPath] as string, structuredClone(record));
     },
-    remove: async (key: string) => records.delete(key),
+    remove: async (...keys: string[]) => keys.forEach((key) => records.delete(key)),
   };
   return table;
 }

@@ -29,3 +29,9 @@ test("only the staff set a status or replace a report", () => {
   const { report, status } = caseOf(filed, by(OLGA, ...other, textOfStatus("taken")));
   assert.deepEqual([report?.reason, status], ["Other", "taken"]);
 });
+
+test("a report is not called open if an organiser's answer cannot be read", () => {
+  const locked = [ANA, OLGA].map((sender) => ({ sender, text: "🔒", isLocked: true }));
+  assert.equal(caseOf(locked).status, "unknown");
+  assert.equal(caseOf(locked, by(OLGA, textOfStatus("taken"))).status, "taken");
+});

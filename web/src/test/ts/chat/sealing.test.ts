@@ -139,6 +139,14 @@ test("a host can neither put plain text into a sealed room nor change a sender",
   assert.deepEqual(await read(keysOf(ANA), events), ["DAMAGED", "DAMAGED"]);
 });
 
+// It fails once the bug is mended. Then take `assert.rejects` away.
+test("expected to fail: a post whose signature is wrong is not shown", () =>
+  assert.rejects(async () => {
+    const post = vectors.posts[0]!;
+    const forged = { ...post, bytes: post.bytes.slice(0, -128) + vectors.grant.slice(-128) };
+    assert.deepEqual(await read(keysOf(ANA), [eventOf(forged)]), ["DAMAGED"]);
+  }, assert.AssertionError));
+
 test("a key that no member has signed opens nothing", async () => {
   const forged = vectors.share.slice(0, -128) + vectors.grant.slice(-128);
   assert.deepEqual(await read(keysOf(ANA), [eventOf(vectors.posts[0]!)], [forged]), ["DAMAGED"]);

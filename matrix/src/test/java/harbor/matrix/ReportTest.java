@@ -2,6 +2,7 @@ package harbor.matrix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.room.identity.Role;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,34 @@ class ReportTest {
     introduceOlga();
 
     assertThat(reportToOlga(threatenAndDelete(ben.createRoom()))).hasSize(1);
+  }
+
+  @Test
+  void manyReportsToManyOrganisersLeaveTheReporterHerVoice() {
+    for (int i = 100; i < 140; i++)
+      gateway.receive(List.of(Badges.device(i, Role.ORGANISER, "Olga").enrolment()));
+    String room = ana.createRoom();
+
+    for (int i = 0; i < 20; i++) ana.post("/users/@u4:harbor/report", "{'reason': 'Again'}");
+
+    for (int i = 0; i < 200; i++) ana.say(room, "x".repeat(8_000));
+    assertThat(ana.texts(room)).hasSize(200);
+  }
+
+  @Test
+  void noRoomBecomesAReportOrCeasesToBeOneByANewName() {
+    introduceOlga();
+    String report = ana.post("/users/@u4:harbor/report", "{}").path("chat.harbor.room_id").asText();
+    String other = ana.post("/createRoom", "{}").path("room_id").asText();
+
+    assertThat(rename(report, "Urgent")).isEqualTo(403);
+    assertThat(rename(other, "Report to the staff")).isEqualTo(403);
+    assertThat(rename(other, "Lunch")).isEqualTo(200);
+  }
+
+  private int rename(String room, String name) {
+    return ana.call("PUT", "/rooms/" + room + "/state/m.room.name/", "{'name': '" + name + "'}")
+        .status();
   }
 
   private void introduceOlga() {

@@ -1,5 +1,7 @@
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { expect, Reader } from "../roaming/drafts";
+import { userOf } from "../roaming/intents";
 import {
   type DeviceKey,
   drawKey,
@@ -10,10 +12,12 @@ import {
   KEY_BYTES,
   sign,
   SIGNATURE_BYTES,
+  sized,
   statement,
   toBase64,
   verify,
 } from "../roaming/signing";
+import { open, seal } from "../sealing/hpke";
 
 const CODE = /harbor:badge\/(\d+)\/([\w-]*)/;
 const CHALLENGE_BYTES = 32;
@@ -24,6 +28,8 @@ const [BY_VENUE, BY_DESK] = [0x10, 0x20];
 const ROLES = 4;
 /** With its check. A browser has no use for it. */
 const FRAME_KEY_BYTES = 20;
+
+const SEALED_TO_BADGE = sized("harbor/3/locker");
 
 /** Says, to the person who holds the badge, what is wrong with it. */
 export class BadBadge extends Error {}
@@ -59,6 +65,14 @@ export class Badge {
     throw new BadBadge("This code is damaged, or a part of it is missing. Try again.");
   }
 
+  get user(): string {
+    return userOf(readBadge(new Reader(this.issued)).user);
+  }
+
+  get venueKey(): string {
+    return toBase64(this.venue);
+  }
+
   /** The half that every enrolment shows to everyone. */
   publicPart(): string {
     return toBase64(join(this.issued, this.label));
@@ -85,11 +99,28 @@ export class Badge {
     return { venue: toBase64(this.venue), badge: this.publicPart(), enrolment, seed };
   }
 
+  /** Throws unless `sealToBadge` has sealed it to this badge. */
+  open(sealed: Uint8Array): Uint8Array {
+    const { toMontgomery, toMontgomerySecret } = ed25519.utils;
+    const [secretKey, publicKey] = [
+      toMontgomerySecret(this.seed),
+      toMontgomery(getPublicKey(this.seed)),
+    ];
+    return open({ secretKey, publicKey }, SEALED_TO_BADGE, sealed);
+  }
+
   prove(challenge: string): string {
     return toBase64(
       sign(statement("login", this.venue, exactly(CHALLENGE_BYTES, challenge)), this.seed),
     );
   }
+}
+
+/** It takes only the badge's public part, which is all that a browser keeps of it. */
+export function sealToBadge(publicPart: string, secret: Uint8Array): Uint8Array {
+  const { key } = readBadge(new Reader(fromBase64(publicPart)));
+  const coins = crypto.getRandomValues(new Uint8Array(KEY_BYTES));
+  return seal(ed25519.utils.toMontgomery(key), SEALED_TO_BADGE, coins, secret);
 }
 
 /** Reads a badge, up to its label. */

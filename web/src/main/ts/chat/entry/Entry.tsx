@@ -7,7 +7,6 @@ import { toast } from "../ui/Toasts";
 import { Badge } from "./Badge";
 import {
   identityOf,
-  keepLogin,
   keptLogin,
   type Login,
   loginOf,
@@ -20,6 +19,7 @@ import { FarewellPage } from "./FarewellPage";
 import { Onboarding } from "./Onboarding";
 import { keepPendingBadge, pendingBadge } from "./pendingBadge";
 import { advice } from "./signIn";
+import { beginSignIn, lockAbsent } from "./signOut";
 
 export type { Login };
 
@@ -36,7 +36,7 @@ type Stage =
 /** IndexedDB can hang, and the app must open all the same. */
 const RESTORE_PATIENCE_MILLIS = 5_000;
 
-const restored = Promise.race([restoreLogin(), pause(RESTORE_PATIENCE_MILLIS)]);
+const restored = Promise.race([restoreLogin().then(lockAbsent), pause(RESTORE_PATIENCE_MILLIS)]);
 
 async function stageInAddress(): Promise<Stage | undefined> {
   // At once, since whoever opened the page may lead it on to a room as soon as it has loaded.
@@ -73,8 +73,8 @@ function withArrival(login: Login): Login {
 export function Entry({ children }: Props) {
   const [stage, setStage] = useState<Stage>({ at: "start" });
 
-  async function enter(login: Login) {
-    await keepLogin(login);
+  async function enter(login: Login, badge?: Badge) {
+    await beginSignIn(login, badge);
     setStage({ at: "app", login });
   }
 
@@ -96,8 +96,8 @@ export function Entry({ children }: Props) {
         setStage(keptStage());
         toast("That link is for someone else. To use it, sign out first.", { danger: true });
       };
-      loginOf(stage.token).then(follow, (failure) => {
-        noteEnd(failure);
+      loginOf(stage.token).then(follow, async (failure) => {
+        await noteEnd(failure);
         const spent = failure instanceof Refusal && failure.status === 401;
         setStage(keptStage(spent ? "That link no longer signs you in." : advice(failure)));
       });
@@ -109,12 +109,9 @@ export function Entry({ children }: Props) {
   if (stage.at === "onboarding")
     return <Onboarding {...stage} onLogin={enter} onStay={() => setStage(keptStage())} />;
 
-  const identity = identityOf(stage.login);
   function signOut(why?: string) {
-    // Another tab may have signed in since.
-    if (identityOf(keptLogin()) === identity) void keepLogin(undefined);
     history.replaceState(null, "", location.pathname);
     setStage(keptStage(why));
   }
-  return <Fragment key={identity}>{children(stage.login, signOut)}</Fragment>;
+  return <Fragment key={identityOf(stage.login)}>{children(stage.login, signOut)}</Fragment>;
 }

@@ -30,7 +30,8 @@ export function NameStep({ suggested, replaced, busy, problem, onName, onBack }:
       {replaced && (
         <p class="problem">
           This browser is signed in with badge {replaced}. If you go on, that login ends, and you
-          write under the badge that you have just opened.
+          write under the badge that you have just opened. What {replaced} has not sent yet waits
+          until that badge signs in here again.
         </p>
       )}
       <form

@@ -2,6 +2,7 @@ import { useEffect, useState } from "preact/hooks";
 import { badgeOf } from "../model/Roll";
 import { AppOffer } from "./AppOffer";
 import { Badge } from "./Badge";
+import { noteEnd } from "./farewell";
 import { keptLogin, type Login } from "./login";
 import { NameStep } from "./NameStep";
 import { keepPendingBadge } from "./pendingBadge";
@@ -12,7 +13,7 @@ interface Props {
   /** From a link. Nothing is signed until the person has seen whose badge it is. */
   code?: string;
   problem?: string;
-  onLogin: (login: Login) => Promise<void>;
+  onLogin: (login: Login, badge: Badge) => Promise<void>;
   /** Goes back to the login that the browser has. */
   onStay: () => void;
 }
@@ -36,7 +37,13 @@ export function Onboarding({ code, problem: earlier, onLogin, onStay }: Props) {
   const read = (text: string | Promise<string>) =>
     attempt(async () => {
       const given = await text;
-      setHolder(await holderOf(Badge.parse(given)));
+      const badge = Badge.parse(given);
+      setHolder(
+        await holderOf(badge).catch(async (failure) => {
+          await noteEnd(failure, badge);
+          throw failure;
+        }),
+      );
       if (!kept) keepPendingBadge(given);
     });
 
@@ -58,7 +65,7 @@ export function Onboarding({ code, problem: earlier, onLogin, onStay }: Props) {
               const arriving = name === holder.name ? {} : { name };
               const login = await signIn(holder);
               keepPendingBadge(undefined);
-              await onLogin({ ...login, arriving });
+              await onLogin({ ...login, arriving }, holder.badge);
             })
           }
           onBack={() => {

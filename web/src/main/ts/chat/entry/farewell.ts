@@ -1,14 +1,18 @@
 /** Empties the browser when the event is over or its user is erased, but for what was never sent. */
 import { signal } from "@preact/signals";
 import { Refusal } from "../../common/api";
-import type { Session } from "../model/Session";
+import type { Kept } from "../model/Outbox";
+import { type Session, shelfOf } from "../model/Session";
 import { Shelf } from "../model/Shelf";
-import { dropTables } from "../model/Table";
-import { ENDED } from "../roaming/ending";
+import { dropTables, tableOf } from "../model/Table";
+import { ENDED, provesEnd } from "../roaming/ending";
 import { textIn } from "../roaming/intents";
 import type { SavedHistory } from "../roaming/savedHistory";
-import { draftOf, isInOrder, type Signed } from "../roaming/SignedLog";
-import { unlessDamaged } from "../sealing/Epoch";
+import { draftOf, isInOrder, logTablesOf, type Signed, SignedLog } from "../roaming/SignedLog";
+import { shareOf, unlessDamaged } from "../sealing/Epoch";
+import type { Badge } from "./Badge";
+import { keptLogin } from "./login";
+import { discardLockers, endSignIn, unlock } from "./signOut";
 import { storage } from "./storage";
 
 export interface Farewell {
@@ -29,30 +33,67 @@ export function dismissFarewell() {
   farewell.value = undefined;
 }
 
-/** For a page that is not signed in, as Android's is at each start. */
-export function noteEnd(failure: unknown) {
-  if (failure instanceof Refusal && failure.errcode === ENDED)
-    farewell.value ??= { why: "ended", unsent: (failure.body as Told)["chat.harbor.unsent"] ?? [] };
+function reasonIn(refusal: Refusal | undefined): Farewell["why"] | undefined {
+  if (refusal?.errcode === ENDED) return "ended";
+  return (refusal?.body as Told | undefined)?.["chat.harbor.erased"] && "erased";
+}
+
+/** For a sign-in that has failed: with a badge, or with a token, as Android's is at each start. */
+export async function noteEnd(failure: unknown, badge?: Badge) {
+  if (!(failure instanceof Refusal)) return;
+  const why = reasonIn(failure);
+  if (!why || (why === "ended" && badge && !provesEnd(failure, { venue: badge.venueKey }))) return;
+  if (badge) await unlock(badge);
+  const login = why === "ended" ? keptLogin() : undefined;
+  await wipe(why, failure, [badge?.user ?? [], login?.user ?? []].flat());
+  if (login) await endSignIn(login);
 }
 
 /** For a session that was refused. It does nothing if that had another reason. */
 export async function takeLeave(session: Session) {
-  const told = (session.refusal?.body ?? {}) as Told;
-  const hasEnded = session.refusal?.errcode === ENDED;
-  if (!hasEnded && !told["chat.harbor.erased"]) return;
-  const own = [...(told["chat.harbor.unsent"] ?? []), ...(await unsentIn(session))];
-  // Another tab may have been first, and has then taken them out of the log.
-  const unsent = [
-    ...new Set([...((shelf.get<Farewell>("farewell") ?? farewell.value)?.unsent ?? []), ...own]),
-  ];
-  session.shelf.clear();
-  shelf.put("farewell", (farewell.value = { why: hasEnded ? "ended" : "erased", unsent }));
-  await dropTables(`harbor/${session.user}`).catch(() => {});
+  const why = reasonIn(session.refusal);
+  if (why) await wipe(why, session.refusal!, [session.user], session);
 }
 
-async function unsentIn(session: Session): Promise<string[]> {
-  const logged = (await session.hosts?.signer.log.eventsOrNone()) ?? [];
-  const waiting = session.outbox.entries.value.filter(
+/** @param users those who are here to be told. The end takes all others' things too. */
+async function wipe(why: Farewell["why"], refusal: Refusal, users: string[], session?: Session) {
+  const own = await Promise.all(users.map((user) => unsentOf(user, session)));
+  // Another tab may have been first, and has then taken them out of the log.
+  const earlier = (shelf.get<Farewell>("farewell") ?? farewell.value)?.unsent ?? [];
+  const atNode = (refusal.body as Told)["chat.harbor.unsent"] ?? [];
+  const unsent = [...new Set([...earlier, ...atNode, ...own.flat()])];
+  const prefixes = why === "ended" ? ["harbor/@"] : users.map((user) => `harbor/${user}`);
+  for (const prefix of prefixes) new Shelf(storage, prefix).clear();
+  shelf.put("farewell", (farewell.value = { why, unsent }));
+  await Promise.all(users.map(discardLockers));
+  await Promise.all(prefixes.map(dropTables)).catch(() => {});
+}
+
+async function unsentOf(user: string, session?: Session): Promise<string[]> {
+  const log = session?.hosts?.signer.log ?? new SignedLog(logTablesOf(user));
+  const logged = await log.eventsOrNone();
+  const own = shelfOf(user, storage);
+  const durable = await tableOf<Kept>(`harbor/${user}/outbox`, "id")
+    .all()
+    .catch(() => []);
+  const entries =
+    session?.outbox.entries.value ??
+    [...own.within("outbox").all<Kept>(), ...durable].filter((each) => "deed" in each);
+
+  /** Empty if it is sealed, and the browser no longer has it. */
+  const textOf = (event: Signed): string => {
+    const { room, eventId, name } = event;
+    if (!shareOf(draftOf(event))) return unlessDamaged(() => textIn(draftOf(event))) ?? "";
+    const deed = entries.find(({ id }) => id === name)?.deed;
+    const saved = own.get<SavedHistory>("history")?.rooms[room]?.["chat.harbor.superseded"];
+    return (
+      (deed?.kind === "post" ? deed.text : undefined) ??
+      session?.room(room)?.message(eventId)?.text ??
+      saved?.find(({ event_id }) => event_id === eventId)?.content.body ??
+      ""
+    );
+  };
+  const waiting = entries.filter(
     ({ id, eventId }) => !eventId && logged.every(({ name }) => name !== id),
   );
   return [
@@ -61,24 +102,9 @@ async function unsentIn(session: Session): Promise<string[]> {
         (each) =>
           each.upload && !each.delivery && isInOrder(each) && draftOf(each).kind === "message",
       )
-      .map((each) => textOf(each, session)),
+      .map(textOf),
     ...waiting.flatMap(({ deed }) =>
       deed.kind === "post" || deed.kind === "edit" ? deed.text : [],
     ),
   ];
-}
-
-/** Empty if it is sealed, and the page no longer has it. */
-function textOf(event: Signed, session: Session): string {
-  const { room, eventId, name } = event;
-  if (!session.readersOf(room).isSealed.peek())
-    return unlessDamaged(() => textIn(draftOf(event))) ?? "";
-  const deed = session.outbox.entries.value.find(({ id }) => id === name)?.deed;
-  const saved = session.shelf.get<SavedHistory>("history")?.rooms[room]?.["chat.harbor.superseded"];
-  return (
-    (deed?.kind === "post" ? deed.text : undefined) ??
-    session.room(room)?.message(eventId)?.text ??
-    saved?.find(({ event_id }) => event_id === eventId)?.content.body ??
-    ""
-  );
 }

@@ -52,7 +52,9 @@ export function RoomDetails({ room }: { room: Room }) {
             {state.may(session.user, "invite") &&
               !state.isFollowed.value &&
               offer(Invite, "invite", "Invite")}
-            {state.may(session.user, "state_default") && offer(Edit, "edit", "Edit room")}
+            {state.may(session.user, "state_default") &&
+              !room.reporter.value &&
+              offer(Edit, "edit", "Edit room")}
             {linkTo(room) && offer(DoorSign, "code", "QR code")}
             {room.readers.isSealed.value && offer(WhoCanRead, "lock", "Devices")}
             <button type="button" onClick={() => setMuted(session, room.id, !isMuted)}>

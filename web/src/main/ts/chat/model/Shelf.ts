@@ -40,7 +40,7 @@ export class Shelf {
     for (const name of this.names()) this.remove(name);
   }
 
-  private names(): string[] {
+  names(): string[] {
     return Array.from({ length: this.storage.length }, (_, i) => this.storage.key(i) ?? "")
       .filter((key) => key.startsWith(this.prefix))
       .sort()

@@ -10,7 +10,7 @@ export interface Table<T> {
   /** Keeps the first record of each key, and returns that one. */
   addIfAbsent(record: T): Promise<T>;
   put(records: T[]): Promise<unknown>;
-  remove(key: string): Promise<unknown>;
+  remove(...keys: string[]): Promise<unknown>;
 }
 
 const STORE = "events";
@@ -60,9 +60,9 @@ export function tableOf<T>(name: string, keyPath: keyof T & string): Table<T> {
         for (const record of records) store.put(record);
         return () => undefined;
       }),
-    remove: (key) =>
+    remove: (...keys) =>
       transact("readwrite", (store) => {
-        store.delete(key);
+        for (const key of keys) store.delete(key);
         return () => undefined;
       }),
   };

@@ -4,9 +4,21 @@ import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { hrefOf } from "../ui/route";
 
-/** Makes a room by invitation. No host can then pass it off as one that is not encrypted. */
-export async function createSealedRoom(session: Session, request: object): Promise<string> {
+/**
+ * Makes a room by invitation. No host can then pass it off as one that is not encrypted.
+ *
+ * @param whenSigned runs once this browser has signed the room, and before any host can have it
+ */
+export async function createSealedRoom(
+  session: Session,
+  request: object,
+  whenSigned?: (room: string) => Promise<unknown>,
+): Promise<string> {
   const body = { ...request, preset: "private_chat", creation_content: { [SEALED]: true } };
+  session.hosts?.signer.whenSigned.set(body, async (room) => {
+    session.readersOf(room).noteSealed();
+    await whenSigned?.(room);
+  });
   const { room_id } = await session.request<{ room_id: string }>("POST", "/createRoom", body);
   session.readersOf(room_id).noteSealed();
   return room_id;

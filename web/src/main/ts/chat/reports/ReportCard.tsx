@@ -76,6 +76,8 @@ export function ReportCard({ room, venue, opensUnasked }: Props) {
     if (report && !isCopied) await copy(room, report);
     await postIn(room, [textOfStatus(next)]);
   };
+  const shareStatus = () =>
+    status === "unknown" ? undefined : postIn(room, [textOfStatus(status)]);
   const [first] = room.posts.value;
   return (
     <article class="card report">
@@ -100,7 +102,7 @@ export function ReportCard({ room, venue, opensUnasked }: Props) {
         {by && status !== "open" && (
           <>
             {" "}
-            · {status} by <bdi>{state.nameOf(by)}</bdi>
+            · {status === "unknown" ? "answered" : status} by <bdi>{state.nameOf(by)}</bdi>
           </>
         )}
       </p>
@@ -126,20 +128,22 @@ export function ReportCard({ room, venue, opensUnasked }: Props) {
             Read
           </ActionButton>
         )}
-        {isIn && status === "open" && (
+        {isIn && (status === "open" || status === "unknown") && (
           <ActionButton class="primary" act={mark("taken")}>
             Take
           </ActionButton>
         )}
         {isIn && status !== "done" && <ActionButton act={mark("done")}>Mark as done</ActionButton>}
-        {isIn && status !== "open" && <ActionButton act={mark("open")}>Reopen</ActionButton>}
+        {isIn && (status === "taken" || status === "done") && (
+          <ActionButton act={mark("open")}>Reopen</ActionButton>
+        )}
         {isIn && (
           <a class="pill" href={hrefOf("room", room.id)}>
             Conversation{room.reading.unread.value > 0 && ` (${room.reading.unread.value} new)`}
           </a>
         )}
-        {report && isCopied && (
-          <ActionButton act={() => copy(room, report).then(mark(status))}>Share again</ActionButton>
+        {report && (
+          <ActionButton act={() => copy(room, report).then(shareStatus)}>Share again</ActionButton>
         )}
       </div>
       {report && status !== "done" && (

@@ -7,11 +7,12 @@ import { Bar, Blank } from "../ui/Pane";
 import { hrefOf } from "../ui/route";
 import { staffOf } from "./filing";
 import { caseOf, isStaff, queueOf } from "./queue";
-import type { Status } from "./report";
+import type { Case } from "./report";
 import { ReportCard } from "./ReportCard";
 
-const HEADINGS: [Status, string][] = [
+const HEADINGS: [Case["status"], string][] = [
   ["open", "Open"],
+  ["unknown", "With a colleague"],
   ["taken", "Taken"],
   ["done", "Done"],
 ];

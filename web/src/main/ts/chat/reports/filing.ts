@@ -9,11 +9,21 @@ import { type Report, REPORT_ROOM, textsOf } from "./report";
 
 export interface Staff {
   staff: string[];
+  /** Those whom the user's next report is to invite. */
+  recipients: string[];
   /** The venue's key. */
   venue: string;
 }
 
 export const staffOf = (session: Session) => session.request<Staff>("GET", `${HARBOR}/staff`);
+
+/** A report is known by its name, so no other room may take that. */
+export function mustNotNameAReport(name: string): string {
+  if (name !== REPORT_ROOM) return name;
+  throw new Mistake(
+    "That name is kept for reports. To make one, choose Report on a message or a person.",
+  );
+}
 
 /** Returns the id of the report's room. */
 export async function file(session: Session, report: Omit<Report, "evidence">): Promise<string> {
@@ -27,18 +37,23 @@ export async function file(session: Session, report: Omit<Report, "evidence">): 
       "chat.harbor.room_id"
     ]!;
   }
-  const staff = (await staffOf(session)).staff.filter((user) => user !== subject);
+  const staff = (await staffOf(session)).recipients.filter((user) => user !== subject);
   if (staff.length === 0)
     throw new Mistake(
       "No organiser is known who could take this. Please go to the staff in person.",
     );
   const evidence = room && event ? await gather(session, room, event) : "";
-  const id = await createSealedRoom(session, {
-    name: REPORT_ROOM,
-    invite: staff.filter((user) => user !== session.user),
-  });
-  await post(textsOf({ ...report, evidence }), (text) =>
-    session.outbox.add(id, { kind: "post", text }),
+  // The host's last answer may never come, and the room is then made all the same.
+  let stored: Promise<void> | undefined;
+  const store = (id: string) => {
+    stored = post(textsOf({ ...report, evidence }), (text) =>
+      session.outbox.add(id, { kind: "post", text }),
+    );
+    return stored.catch(() => {});
+  };
+  const invite = staff.filter((user) => user !== session.user);
+  const id = await createSealedRoom(session, { name: REPORT_ROOM, invite }, store).finally(
+    () => stored,
   );
   return id;
 }

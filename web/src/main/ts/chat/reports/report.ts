@@ -23,7 +23,8 @@ export interface Report {
 export interface Case {
   /** Undefined if this device can read none. */
   report?: Report;
-  status: Status;
+  /** It is unknown if an organiser has since written what this device cannot read. */
+  status: Status | "unknown";
   /** The organiser who gave it that status. */
   by?: string;
   /** Whether an organiser has posted it again, so that it does not depend on its reporter. */
@@ -43,17 +44,19 @@ export const textOfStatus = (status: Status) => `Status: ${status}`;
 
 /** The staff's last copy counts, or else the reporter's first report. So does the staff's last status. */
 export function caseIn(
-  messages: readonly Pick<Message, "sender" | "text">[],
+  messages: readonly (Pick<Message, "sender" | "text"> & { isLocked?: boolean })[],
   reporter: string,
   isStaff: (user: string) => boolean,
 ): Case {
   const found: Case = { status: "open", isCopied: false };
   const lastOf = new Map<string, Report>();
-  for (const { sender, text } of messages) {
+  for (const { sender, text, isLocked } of messages) {
     if (sender !== reporter && !isStaff(sender)) continue;
     const [, subject, room, event, reason = ""] = HEADING.exec(text) ?? [];
     const status = STATUS.exec(text)?.[1] as Status | undefined;
-    if (subject) {
+    if (isLocked) {
+      if (isStaff(sender)) [found.status, found.by] = ["unknown", sender];
+    } else if (subject) {
       lastOf.set(sender, { subject, room, event, reason, evidence: "" });
       if (!found.report || isStaff(sender)) found.report = lastOf.get(sender);
       found.isCopied ||= isStaff(sender);

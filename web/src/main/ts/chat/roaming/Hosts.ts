@@ -41,6 +41,9 @@ const ASKED_HOSTS = 4;
 /** The address of the host that served the page. */
 const ORIGIN = "";
 
+/** Of all the hosts that a user's shelf knows. */
+export const addressesOn = (shelf: Shelf) => [ORIGIN, ...(shelf.get<string[]>("hosts") ?? [])];
+
 export interface HostInfo {
   name: string;
   /** How many people have called it lately. */
@@ -291,7 +294,7 @@ export class Hosts {
 
   /** Of all the venue's hosts. */
   addresses(): string[] {
-    return [ORIGIN, ...(this.options.shelf.get<string[]>("hosts") ?? [])];
+    return addressesOn(this.options.shelf);
   }
 
   private async describe(address: string, token: string | undefined, millis: number) {

@@ -39,6 +39,8 @@ export class Signer {
   readonly uploader: Uploader;
   readonly resender: Resender;
   readonly sealer: Sealer;
+  /** By a request's body, what is to be done once it can no longer be taken back. It must not fail. */
+  readonly whenSigned = new WeakMap<object, (room: string) => Promise<unknown>>();
   /** For each room, the latest time in the order that the user has seen. */
   private readonly seenTimes = new Map<string, number>();
   private readonly deviceTag: string;
@@ -87,7 +89,14 @@ export class Signer {
       : [asking(send, method, path, body), intents[0]!];
     const events = await this.log.events();
     const notBefore = intent.kind === "create" ? 0 : await this.notBefore(intent.room!, events);
-    if (!name) return this.writeSuspended(send, ask as Ask<T>, intents, { notBefore });
+    if (!name)
+      return this.writeSuspended(
+        send,
+        ask as Ask<T>,
+        intents,
+        { notBefore },
+        this.whenSigned.get(body as object),
+      );
     const kept = await this.log.placeOf(name);
     const place = kept ? placeAt(kept, events) : { notBefore };
     return { event_id: (await this.writeOnce(send, ask, intent, name, place)).eventId } as T;
@@ -118,7 +127,13 @@ export class Signer {
    * For any other request: the host suspends it for each of its events, until that is signed. It
    * stores none before the last is, and nor does the log, so a room is made whole or not at all.
    */
-  async writeSuspended<T>(send: Request, ask: Ask<T>, intents: Intent[], place: Place): Promise<T> {
+  async writeSuspended<T>(
+    send: Request,
+    ask: Ask<T>,
+    intents: Intent[],
+    place: Place,
+    whenSigned?: (room: string) => Promise<unknown>,
+  ): Promise<T> {
     const [events, needs]: [Signed[], Need[]] = [[], []];
     let answer = ask(place);
     for (const intent of intents) {
@@ -132,7 +147,10 @@ export class Signer {
       const room = events[0]?.room ?? intent.room!;
       const event = await this.sign(send, draft, intent, room, place, events);
       for (const need of event.needs) needs.push(need);
-      if (events.push(event.signed) === intents.length) await this.log.add(events, needs);
+      if (events.push(event.signed) === intents.length) {
+        await this.log.add(events, needs);
+        await whenSigned?.(event.signed.room);
+      }
       const { signature } = event.signed.upload!;
       answer = send<T>("POST", `${HARBOR}/drafts/${draft.draft_id}`, { signature });
     }

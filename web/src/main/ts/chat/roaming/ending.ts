@@ -9,7 +9,7 @@ export const ENDED = "CHAT.HARBOR_ENDED";
 const [REASON_AT, OVER] = [7, 4];
 
 /** Whether the venue's key has ended the event. No host's word is enough to have a browser emptied. */
-export function provesEnd({ errcode, body }: Refusal, device: DeviceKey): boolean {
+export function provesEnd({ errcode, body }: Refusal, device: Pick<DeviceKey, "venue">): boolean {
   const isProved = () => {
     const end = fromBase64((body as Record<string, string>)["chat.harbor.end"]!);
     const venue = fromBase64(device.venue);

@@ -1,6 +1,7 @@
 import { useSignal } from "@preact/signals";
 import type { Session } from "../model/Session";
 import { createSealedRoom } from "../people/direct";
+import { mustNotNameAReport } from "../reports/filing";
 import { ENCRYPTED, NOT_ENCRYPTED } from "../sealing/Privacy";
 import { hrefOf, replaceRoute } from "../ui/route";
 import { FormDialog, mustShow } from "../ui/FormDialog";
@@ -8,7 +9,11 @@ import { FormDialog, mustShow } from "../ui/FormDialog";
 export function NewRoom({ session, onClose }: { session: Session; onClose(): void }) {
   const isPrivate = useSignal(false);
   const create = async ({ name, topic, preset }: Record<string, string>) => {
-    const body = { name: mustShow(name, "The name"), topic: topic?.trim() || undefined, preset };
+    const body = {
+      name: mustNotNameAReport(mustShow(name, "The name")),
+      topic: topic?.trim() || undefined,
+      preset,
+    };
     if (isPrivate.value) return replaceRoute(hrefOf("room", await createSealedRoom(session, body)));
     const made = await session.request<{ room_id: string }>("POST", "/createRoom", body);
     replaceRoute(hrefOf("room", made.room_id));

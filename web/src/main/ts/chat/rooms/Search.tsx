@@ -16,15 +16,30 @@ const TYPING_MILLIS = 250;
 const BEFORE_MAX = 30;
 const EXCERPT_MAX = 200;
 
+/** What Back brings again. The browser's history outlasts a sign-in, and so has only numbers. */
+interface Trail {
+  terms: Map<number, string>;
+  /** The search that the user has left for one of its results. */
+  left?: { visit: number; term: string; finder: Finder; scrollTop: number };
+}
+
+const trails = new WeakMap<Session, Trail>();
+
+function trailOf(session: Session): Trail {
+  if (!trails.has(session)) trails.set(session, { terms: new Map() });
+  return trails.get(session)!;
+}
+
 /** Searches all that the node holds of one room, or of all that the user is in. */
 export function Search({ session, room }: { session: Session; room?: Room }) {
-  // The term is kept with the page in the history, so that coming back from a result finds it.
-  const term = useSignal<string>(history.state?.term ?? "");
+  const visit = useMemo<number>(() => history.state?.visit ?? Math.random(), []);
+  const term = useSignal(trailOf(session).terms.get(visit) ?? "");
   const asked = useSignal(term.peek().trim());
   useSignalEffect(() => {
     const typed = term.value;
     const timer = setTimeout(() => {
-      history.replaceState({ ...history.state, term: typed }, "");
+      history.replaceState({ ...history.state, visit }, "");
+      trailOf(session).terms.set(visit, typed);
       asked.value = typed.trim();
     }, TYPING_MILLIS);
     return () => clearTimeout(timer);
@@ -64,12 +79,11 @@ export function Search({ session, room }: { session: Session; room?: Room }) {
   );
 }
 
-/** The search that the user has left for one of its results, to come back to. */
-let left: { visit: number; term: string; finder: Finder; scrollTop: number } | undefined;
-
 function Results({ session, term, room }: { session: Session; term: string; room?: Room }) {
   const list = useRef<HTMLUListElement>(null);
   const scroller = () => list.current!.closest(".scroll")!;
+  const trail = trailOf(session);
+  const { left } = trail;
   const resumed = useMemo(
     () => (left && left.visit === history.state?.visit && left.term === term ? left : undefined),
     [term],
@@ -80,14 +94,13 @@ function Results({ session, term, room }: { session: Session; term: string; room
     [term],
   );
   useLayoutEffect(() => {
-    left = undefined;
+    trail.left = undefined;
     if (resumed) scroller().scrollTop = resumed.scrollTop;
     void (resumed ? finder.resume((id) => session.room(id)) : finder.findMore());
     return () => finder.stop();
   }, [finder]);
   const leave = () => {
-    left = { visit: Math.random(), term, finder, scrollTop: scroller().scrollTop };
-    history.replaceState({ ...history.state, visit: left.visit }, "");
+    trail.left = { visit: history.state?.visit, term, finder, scrollTop: scroller().scrollTop };
   };
   const [hits, phase, failure] = [finder.hits.value, finder.phase.value, finder.failure.value];
   const isWhole = phase === "done" && Object.keys(finder.gaps.value).length === 0;

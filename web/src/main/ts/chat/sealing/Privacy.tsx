@@ -47,6 +47,10 @@ export function PrivacyNotes({ room }: { room: Room }) {
     );
   }
   const hosted = readers.devices.value.filter((each) => each.mayBeHosted).map(({ user }) => user);
+  const partner = state.partner.value;
+  const isAlone =
+    state.joinedCount.value <= 1 &&
+    readers.devices.value.every(({ user }) => user === room.session.user || readers.hasGone(user));
   return (
     <>
       <button type="button" class="privacy-note" onClick={() => (isListing.value = true)}>
@@ -59,6 +63,15 @@ export function PrivacyNotes({ room }: { room: Room }) {
           <u>Who can read</u>
         </span>
       </button>
+      {partner && readers.hasGone(partner) && isAlone && (
+        <p class="privacy-note warning" role="status">
+          <Icon name="warning" size={16} />
+          <span>
+            {namesOf(room, [partner])} is not in this conversation. Nobody will read what you write
+            here.
+          </span>
+        </p>
+      )}
       {readers.news.value.length > 0 && (
         <div class="privacy-note warning" role="status">
           <Icon name="key" size={16} />

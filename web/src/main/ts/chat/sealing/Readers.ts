@@ -43,7 +43,7 @@ export class Readers implements Witness {
   private readonly known = signal(NOTHING);
   readonly isSealed = computed(() => this.known.value.isSealed === true);
   readonly devices = computed(() => this.known.value.devices);
-  readonly news = computed(() => this.known.value.news);
+  readonly news = computed(() => this.known.value.news.filter(({ user }) => !this.hasGone(user)));
   private asking: "no" | "yes" | "again" = "no";
 
   constructor(
@@ -57,6 +57,10 @@ export class Readers implements Witness {
   /** Another tab may have changed the shelf. */
   reload() {
     this.known.value = this.shelf.get<Known>("readers") ?? this.known.peek();
+  }
+
+  hasGone(user: string): boolean {
+    return user in this.known.value.departures;
   }
 
   noteSealed() {

@@ -94,6 +94,8 @@ export function UrgentButton({ room }: { room: Room }) {
 }
 
 function UrgentForm() {
+  // Or whoever signs in next would find it open.
+  useEffect(() => () => void (writing.value = undefined), []);
   if (!writing.value) return null;
   const { announcement, corrected } = writing.value;
   return (

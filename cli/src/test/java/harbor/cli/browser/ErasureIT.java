@@ -16,21 +16,6 @@ class ErasureIT extends BrowserTest {
   private static final String SOON = " --erase-after 2";
 
   /** All that the page has stored, and the same with each run of base64url decoded. */
-  private static final String STORAGE =
-      """
-      async () => {
-        const ask = (request) => new Promise((done) => (request.onsuccess = () => done(request.result)));
-        let all = JSON.stringify([localStorage, sessionStorage]);
-        for (const { name } of await indexedDB.databases()) {
-          const database = await ask(indexedDB.open(name));
-          for (const store of database.objectStoreNames)
-            all += JSON.stringify(await ask(database.transaction(store).objectStore(store).getAll()));
-          database.close();
-        }
-        return all + all.replace(/(?:[\\w-]{4}){20,}/g, (run) => atob(run.replaceAll("-", "+").replaceAll("_", "/")));
-      }
-      """;
-
   @Test
   void aDeletedMessageLeavesEveryDiskAndBrowserAlsoWhereItWasCutOff() throws Exception {
     Host gateway = startRoamingHosts(SmallVenue.GATEWAY + SOON).get(0);
@@ -175,6 +160,6 @@ class ErasureIT extends BrowserTest {
   }
 
   private static String storageOf(Chat chat) {
-    return String.valueOf(chat.page().evaluate(STORAGE));
+    return chat.tab().storage();
   }
 }

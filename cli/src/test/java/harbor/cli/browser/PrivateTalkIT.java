@@ -282,6 +282,28 @@ class PrivateTalkIT extends BrowserTest {
     chat.page().evaluate("page => { location.hash = `#/${page}` }", page);
   }
 
+  @Test
+  void onceTheOtherHasLeftTheNotesSayThatNobodyReads() throws Exception {
+    Chat ana = arrive(east, "u3");
+    Chat ben = arrive(east, "u4");
+    writeTo(ana, "Ben");
+    ana.send("A walrus");
+    accept(ben, "Ana");
+    assertThat(ben.message("walrus")).isVisible();
+    browsers.open(linkOf(east, "u4")).button("Start chatting").click();
+    assertThat(ana.page().getByText("has a new device")).isVisible();
+
+    ben.tab().find(LINK, "Members").click();
+    ben.tab().button("Leave").click();
+    ben.page().locator("dialog").locator(ben.tab().button("Leave")).click();
+
+    assertThat(ana.page().getByText("Nobody will read what you write here")).isVisible();
+    assertThat(ana.page().getByText("has a new device")).hasCount(0);
+    ana.page().reload();
+    assertThat(ana.page().getByText("Nobody will read what you write here")).isVisible();
+    ana.tab().audit("private-alone");
+  }
+
   private static void writeTo(Chat writer, String name) throws IOException {
     goTo(writer, "");
     writer.tab().find(LINK, "Write to someone").click();

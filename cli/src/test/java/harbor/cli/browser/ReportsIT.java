@@ -5,7 +5,9 @@ import static com.microsoft.playwright.options.AriaRole.LINK;
 import static com.microsoft.playwright.options.AriaRole.REGION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.microsoft.playwright.APIResponse;
 import com.microsoft.playwright.Locator;
+import com.microsoft.playwright.Route;
 import com.microsoft.playwright.options.AriaRole;
 import harbor.cli.role.RunningNode;
 import harbor.cli.role.Shell;
@@ -13,6 +15,7 @@ import harbor.cli.role.SmallVenue;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -128,6 +131,34 @@ class ReportsIT extends BrowserTest {
     for (String words : List.of("Open (2)", "He follows me", "Rude", "You walrus"))
       assertThat(queue(olga, "Open")).containsText(words);
     olga.tab().audit("report-queue-public");
+  }
+
+  @Test
+  void aReportIsWholeThoughItsLastAnswerIsLostAndThePageIsClosed() throws Exception {
+    venue.addOrganiser("Olga");
+    Host gateway = start(SmallVenue.GATEWAY);
+    Chat olga = arrive(gateway, "u6");
+    Chat ana = arrive(gateway, "u3");
+    arrive(gateway, "u4").send("You walrus");
+    String direct = "//127.0.0.1:" + gateway.apiPort();
+    AtomicBoolean isLost = new AtomicBoolean();
+    ana.page()
+        .route(
+            url -> url.contains("/drafts/"),
+            route -> {
+              String url = route.request().url().replaceFirst("//[^/]+", direct);
+              APIResponse answer = route.fetch(new Route.FetchOptions().setUrl(url));
+              if (answer.ok()) isLost.set(true);
+              else route.fulfill(new Route.FulfillOptions().setResponse(answer));
+            });
+
+    report(ana, "walrus", "He follows me");
+    ana.page().waitForCondition(isLost::get);
+    ana.page().reload();
+
+    follow(olga, "^Reports");
+    for (String words : List.of("Open (1)", "He follows me", "You walrus"))
+      assertThat(queue(olga, "Open")).containsText(words);
   }
 
   private static void report(Chat chat, String message, String reason) throws IOException {

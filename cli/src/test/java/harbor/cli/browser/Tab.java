@@ -50,6 +50,21 @@ final class Tab {
         .observe(document, { subtree: true, childList: true, characterData: true });
       """;
 
+  private static final String STORAGE =
+      """
+      async () => {
+        const ask = (request) => new Promise((done) => (request.onsuccess = () => done(request.result)));
+        let all = JSON.stringify([localStorage, sessionStorage]);
+        for (const { name } of await indexedDB.databases()) {
+          const database = await ask(indexedDB.open(name));
+          for (const store of database.objectStoreNames)
+            all += JSON.stringify(await ask(database.transaction(store).objectStore(store).getAll()));
+          database.close();
+        }
+        return all + all.replace(/(?:[\\w-]{4}){20,}/g, (run) => atob(run.replaceAll("-", "+").replaceAll("_", "/")));
+      }
+      """;
+
   private final Page page;
   private final List<Request> requests = new ArrayList<>();
   private final List<String> misdeeds = new ArrayList<>();
@@ -98,6 +113,11 @@ final class Tab {
   void awaitNotice(String text) {
     String shown = "text => [...notices].some(each => each?.includes(text))";
     page.waitForCondition(() -> Boolean.TRUE.equals(page.evaluate(shown, text)));
+  }
+
+  /** All that the page's origin has stored. */
+  String storage() {
+    return String.valueOf(page.evaluate(STORAGE));
   }
 
   List<Request> requests() {

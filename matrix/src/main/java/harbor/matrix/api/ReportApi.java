@@ -1,7 +1,6 @@
 package harbor.matrix.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
@@ -20,7 +19,9 @@ import harbor.room.event.PowerLevels;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +36,27 @@ final class ReportApi {
   private static final int REASON_LENGTH_MAX = 2_000;
   private static final int STAFF_MAX = 64;
 
+  /** Whoever takes a report invites the others. */
+  private static final int FEW_STAFF = 4;
+
+  /** About the weight of one invitation. */
+  private static final long INVITATION_WEIGHT = 8 << 10;
+
+  /**
+   * What a report to all the staff must leave of an allowance: half of an attendee's honest share.
+   */
+  private static final long KEPT_FOR_TALK = (8 << 20) / 3;
+
   private ReportApi() {}
+
+  /** A report is known by its name, so no sealed room may take that later, or drop it. */
+  static void requireSameSort(Room room, Action action) {
+    if (room.isSealed()
+        && action instanceof Action.Configure change
+        && change.key().equals(Body.Setting.NAME)
+        && ROOM_NAME.equals(change.value()) != ROOM_NAME.equals(room.setting(Body.Setting.NAME)))
+      throw MatrixError.forbidden("A report keeps its name, and no other room can take it.");
+  }
 
   static void addTo(Api api) {
     api.add("POST", "/rooms/:room/report/:event", filing(ReportApi::ofEvent));
@@ -89,7 +110,7 @@ final class ReportApi {
                       matter.apply(exchange, replica),
                       reason,
                       session.user(),
-                      staffOf(exchange, replica)))
+                      recipientsOf(exchange, replica)))
           .thenCompose(steps -> CreationApi.foundHere(exchange, request, steps))
           .thenApply(room -> Json.object().put("chat.harbor.room_id", Ids.room(room.id())));
     };
@@ -121,15 +142,32 @@ final class ReportApi {
 
   private static CompletableFuture<JsonNode> staff(Exchange exchange) {
     return exchange.read(
-        replica -> staffOf(exchange, replica),
-        staff -> {
+        replica ->
+            Map.of(
+                "staff", staffOf(exchange, replica), "recipients", recipientsOf(exchange, replica)),
+        lists -> {
           ObjectNode json =
               Json.object()
                   .put("venue", Secrets.text(exchange.session().device().venue().key().bytes()));
-          ArrayNode list = json.putArray("staff");
-          for (UserId each : staff) list.add(Ids.user(each));
+          lists.forEach(
+              (name, users) -> users.stream().map(Ids::user).forEach(json.putArray(name)::add));
           return json;
         });
+  }
+
+  /**
+   * All the staff, unless inviting them would begin to cost the reporter her voice. Then a few,
+   * first those who have signed in.
+   */
+  private static Set<UserId> recipientsOf(Exchange exchange, Replica replica) {
+    History history = replica.history();
+    Set<UserId> staff = staffOf(exchange, replica);
+    if (history.affords(
+        exchange.session().user(), KEPT_FOR_TALK + staff.size() * INVITATION_WEIGHT)) return staff;
+    return staff.stream()
+        .sorted(Comparator.comparing(user -> history.badgeOf(user) == null))
+        .limit(FEW_STAFF)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Those whose badges this node holds, and those whom the announcements list. */

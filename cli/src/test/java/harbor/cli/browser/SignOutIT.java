@@ -1,0 +1,104 @@
+package harbor.cli.browser;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static com.microsoft.playwright.options.AriaRole.LINK;
+import static com.microsoft.playwright.options.AriaRole.LISTITEM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.cli.role.Shell;
+import harbor.cli.role.SmallVenue;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The next user of a browser gets nothing of the last one's, and nothing unsent is lost. */
+class SignOutIT extends BrowserTest {
+  private Host gateway;
+  private Chat ana;
+
+  @BeforeEach
+  void signIn() throws Exception {
+    gateway = start(SmallVenue.GATEWAY);
+    ana = arrive(gateway, "u3");
+  }
+
+  @Test
+  void whatIsUnsentIsLockedAwayUntilHerBadgeIsBack() throws Exception {
+    signOutWithUnsentWords();
+    assertThat(ana.tab().storage()).doesNotContain("walrus");
+
+    enterAs("u3");
+    ana.tab().find(LINK, "^Hall").click();
+
+    assertThat(ana.message("An unsent walrus")).hasCount(1);
+    assertThat(ana.composer()).hasValue("A drafted walrus");
+  }
+
+  @Test
+  void afterTheEndHerBadgeShowsWhatWasUnsentAndEmptiesTheBrowser() throws Exception {
+    signOutWithUnsentWords();
+    venue.shell.answer("venue end v", "y", "end the event");
+    Shell.await("it is over", () -> gateway.node().status().has("chat.harbor.end"));
+
+    ana.page().navigate(linkOf(gateway, "u3"));
+
+    assertThat(ana.page().getByText("The event is over")).isVisible();
+    assertThat(ana.page().getByRole(LISTITEM).allInnerTexts()).containsExactly("An unsent walrus");
+    ana.tab().button("Delete these too").click();
+    assertThat(ana.tab().storage()).doesNotContain("walrus", "@u3");
+  }
+
+  @Test
+  void anotherBadgeEndsHerSignIn() throws Exception {
+    ana.send("A sent walrus");
+    assertThat(ana.message("walrus")).isVisible();
+    ana.page().reload();
+    assertThat(ana.message("walrus")).isVisible();
+    String token =
+        String.valueOf(ana.page().evaluate("JSON.parse(localStorage['harbor.login']).token"));
+
+    enterAs("u4");
+
+    assertThat(ana.tab().storage()).doesNotContain("walrus");
+    Shell.await(
+        "her token is refused",
+        () -> gateway.node().callAs(token, "GET", "v3/account/whoami", "").has("errcode"));
+  }
+
+  @Test
+  void backShowsTheNextUserNoSearchOfHers() throws Exception {
+    ana.send("A sent walrus");
+    assertThat(ana.message("walrus")).isVisible();
+    ana.page().evaluate("location.hash = '#/search'");
+    ana.page().getByLabel("Search messages").fill("walrus");
+    ana.page().locator("a.result").click();
+    signOut();
+    enterAs("u4");
+
+    for (int presses = 0; presses < 10 && !ana.page().url().endsWith("#/search"); presses++)
+      ana.page().goBack();
+
+    assertThat(ana.page().getByLabel("Search messages").inputValue()).isEmpty();
+  }
+
+  private void signOutWithUnsentWords() throws Exception {
+    gateway.toBrowsers().cut();
+    ana.send("An unsent walrus");
+    ana.awaitDelivery("walrus", "only_in_this_browser", "Only in this browser");
+    ana.composer().fill("A drafted walrus");
+    signOut();
+    gateway.toBrowsers().mend();
+  }
+
+  private void signOut() {
+    ana.page().evaluate("location.hash = '#/settings'");
+    ana.tab().button("Sign out").click();
+    ana.page().locator("dialog").locator(ana.tab().button("Sign out")).click();
+    assertThat(ana.page().getByText("Welcome to Harbor")).isVisible();
+  }
+
+  private void enterAs(String user) throws Exception {
+    ana.page().navigate(linkOf(gateway, user));
+    ana.tab().button("Start chatting").click();
+    assertThat(ana.tab().find(LINK, "Browse rooms")).isVisible();
+  }
+}
