@@ -9,6 +9,8 @@
 
 **Cause.** The digest of the audience had each member's membership event. A join changed it, though the readers stayed the same.
 
-**Fix.** The digest leaves joins out. A writer checks an epoch with the list of invitees that its shares have, if all of those are still readers.
+**Fix.** Among more than 16 users the digest leaves joins out. A writer checks an epoch with the list of invitees that its shares have, if all of those are still readers.
+
+**What was tried.** Leaving joins out in every room failed `PrivateTalkIT.aBrowserGrantsTheKeyToAnInviteeOfWhomItsGatewayHadNotHeard`. A new member's first post used to make an epoch, which could be granted to someone whom she had not heard of. Under an older epoch that is [R104](r104-invitee-cannot-read-a-racing-message.md).
 
 **What stays.** An invitee who signs in only as she joins is a new device, and so still makes an epoch. Each later one must then be granted all the earlier epochs. The next step is to let a grant extend the present epoch to her device. A browser must then check grants as it checks shares, and writers must trust a grant that they have checked. That was not built.

@@ -195,6 +195,12 @@ function SignOut({ session, signOut }: { session: Session; signOut(): void }) {
           {waiting > 0 && (
             <p class="problem">{counted(waiting, "message")} will not be sent until you do.</p>
           )}
+          {session.files.unsent.value.size > 0 && (
+            <p class="problem">
+              {counted(session.files.unsent.value.size, "file")} may not have been passed on yet.
+              Others may not get it until you sign in here again.
+            </p>
+          )}
           {atRisk.value > 0 && (
             <p class="problem">
               {counted(atRisk.value, "message")} may not have been passed on yet. If need be, this

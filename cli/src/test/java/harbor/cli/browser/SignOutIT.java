@@ -5,6 +5,8 @@ import static com.microsoft.playwright.options.AriaRole.LINK;
 import static com.microsoft.playwright.options.AriaRole.LISTITEM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.microsoft.playwright.Route;
+import com.microsoft.playwright.options.FilePayload;
 import harbor.cli.role.Shell;
 import harbor.cli.role.SmallVenue;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,6 +80,23 @@ class SignOutIT extends BrowserTest {
       ana.page().goBack();
 
     assertThat(ana.page().getByLabel("Search messages").inputValue()).isEmpty();
+  }
+
+  @Test
+  void theFormWarnsOfAFileThatIsOnlyInTheBrowser() {
+    ana.page().route(url -> url.contains("/files/%24"), Route::abort);
+    ana.page()
+        .locator("input[type=file][multiple]")
+        .setInputFiles(new FilePayload("slides.pdf", "application/pdf", new byte[2_000]));
+    ana.page().locator("dialog").locator(ana.tab().button("^Send$")).click();
+    assertThat(ana.message("slides.pdf")).isVisible();
+
+    ana.page().evaluate("location.hash = '#/settings'");
+    ana.tab().button("Sign out").click();
+
+    assertThat(ana.page().locator("dialog").innerText()).contains("1 file may not have been");
+    ana.page().setViewportSize(Tab.PHONE.width, Tab.PHONE.height);
+    ana.tab().photograph("sign-out-with-a-file");
   }
 
   private void signOutWithUnsentWords() throws Exception {

@@ -22,8 +22,7 @@ import java.util.TreeSet;
  * Those who are to read what is written in a sealed room now: every device, not revoked, of
  * everyone who has joined it or is invited.
  *
- * @param digest differs for any other readers, devices or revocations. An invitee's join adds no
- *     reader, and so leaves it as it is
+ * @param digest differs for any other readers, devices or revocations.
  * @param devices by user, and then by id
  * @param readers all who have joined or are invited
  * @param revoked the devices of present and former members that are left out for that reason
@@ -37,6 +36,12 @@ public record Audience(
     List<DeviceId> revoked) {
   /** Of its devices, and of those who are invited. */
   public static final int SIZE_MAX = 1_024;
+
+  /**
+   * A join adds no reader. A young epoch can be granted to more of those whom its writers had not
+   * heard of, so a join still makes one where that is cheap: among so many users.
+   */
+  private static final int RENEWED_AT_A_JOIN_MAX = 16;
 
   /** What a browser has learnt at other hosts, and this node may lack. */
   public record Exclusions(Set<UserId> users, Set<DeviceId> devices) {
@@ -73,7 +78,8 @@ public record Audience(
     for (Placed each : store.revocations())
       if (readers.contains(each.subject())) grounds.add(each.id());
     WireWriter all = new WireWriter().list(grounds, EventId::write).list(revoked, DeviceId::write);
-    all.list(readers, UserId::write).list(invitations.actsOfInsiders(), EventId::write);
+    all.list(readers, UserId::write)
+        .list(invitations.actsOfInsiders(readers.size() <= RENEWED_AT_A_JOIN_MAX), EventId::write);
     return new Audience(
         room.id(), EventId.hashOf(all.toBytes()), devices, readers, invited, revoked);
   }

@@ -79,16 +79,16 @@ public final class Invitations {
   }
 
   /**
-   * Their invitations, departures and power events, whatever the verdicts. An audience can return
-   * to what it was, when an invitation falls, but these only grow. So an epoch that was granted
-   * meanwhile never fits again.
+   * Their memberships and power events, whatever the verdicts. An audience can return to what it
+   * was, when an invitation falls, but these only grow. So an epoch that was granted meanwhile
+   * never fits again.
    */
-  List<EventId> actsOfInsiders() {
+  List<EventId> actsOfInsiders(boolean withJoins) {
     Set<UserId> insiders = everInvited();
     List<EventId> ids = new ArrayList<>();
     for (Placed each : acts)
       if (each.kind() != Kind.SETTING
-          && each.kind() != Kind.JOIN
+          && (withJoins || each.kind() != Kind.JOIN)
           && insiders.contains(each.roomEvent().sender())) ids.add(each.id());
     return ids;
   }
