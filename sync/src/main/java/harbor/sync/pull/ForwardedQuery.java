@@ -32,6 +32,7 @@ final class ForwardedQuery<T> {
 
   final List<T> askers = new ArrayList<>();
 
+  final List<Neighbour> asked;
   private final Question question;
   private final List<Neighbour> silent;
   private final Reputation reputation;
@@ -39,9 +40,12 @@ final class ForwardedQuery<T> {
   private final long startedAt;
   private final double patienceMillis;
   private final List<Found> found = new ArrayList<>();
+  private int answers;
+  private boolean hasTurned;
 
   ForwardedQuery(Item.Query query, List<Neighbour> sides, Reputation reputation, Timers timers) {
     this.question = query.question();
+    this.asked = new ArrayList<>(sides);
     this.silent = new ArrayList<>(sides);
     this.reputation = reputation;
     this.timers = timers;
@@ -55,9 +59,22 @@ final class ForwardedQuery<T> {
 
   void heard(@Nullable Answer answer, Neighbour side) {
     silent.remove(side);
+    if (answer != null) answers++;
     if (answer == null || (question instanceof Question.PageOf && answer.end() == null)) return;
     Found one = new Found(answer, side);
     if (answer.whole() || one.worth() > 0) found.add(one);
+  }
+
+  /** Whether the one side that was asked has answered, and has no keeper. */
+  boolean hasMetDeadEnd() {
+    return answers == 1 && !hasTurned && found.stream().noneMatch(each -> each.answer.whole());
+  }
+
+  /** One more side is asked, and its answer is weighed against the first. */
+  void turnTo(Neighbour side) {
+    hasTurned = true;
+    asked.add(side);
+    silent.add(side);
   }
 
   boolean isOver() {

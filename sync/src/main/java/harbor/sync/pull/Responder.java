@@ -1,5 +1,6 @@
 package harbor.sync.pull;
 
+import harbor.sync.held.NameTopics;
 import harbor.room.window.PageQuery;
 import harbor.sync.frame.Answer;
 import harbor.sync.frame.Item;
@@ -182,16 +183,14 @@ final class Responder {
     if (up != null && isWorthAsking(up, query, asker)) return List.of(up);
     if (isKeeper) return List.of();
     if (HeldRooms.isOfTheVenue(topic)) return List.of();
-    List<Neighbour> below = new ArrayList<>(routes.subscribers(topic));
+    List<Neighbour> below = subscribers(topic);
     below.removeIf(each -> !isWorthAsking(each, query, asker));
     Neighbour holder = holders.get(topic);
     if (holder != null && !(holder.lane.isOpen() && isWorthAsking(holder, query, asker)))
       holder = null;
     if (query.reach() <= 2) {
-      if (holder != null
-          && (below.isEmpty() || below.contains(holder))
-          && !wantsSecondOpinion(query, holder)) return List.of(holder);
-      if (!below.isEmpty()) return List.of(below.get(context.random.nextInt(below.size())));
+      Neighbour one = oneOf(below, holder, query);
+      if (one != null) return List.of(one);
     } else if (holder != null) {
       // Only the asker can check what came, and it searches so widely because that was of no use.
       transfers.reputation.noteUseless(holder);
@@ -222,10 +221,8 @@ final class Responder {
 
   private void forward(Case first, List<Neighbour> next) {
     Item.Query query = first.query;
-    if (query.question() instanceof Question.Surplus surplus) {
+    if (query.question() instanceof Question.Surplus surplus)
       transfers.noteSource(surplus.hints(), first.asker);
-      for (Neighbour to : next) transfers.noteNamed(surplus.hints(), to);
-    }
     int reach = Math.max(0, query.reach() - (next.size() > 1 ? 1 : 0));
     Passage passage = new Passage(next, query.question(), query.urgent(), reach);
     ForwardedQuery<Case> search =
@@ -234,26 +231,68 @@ final class Responder {
             each -> new ForwardedQuery<>(query, next, transfers.reputation, context.timers));
     search.askers.add(first);
     if (search.askers.size() > 1) return;
-    for (Neighbour to : next)
-      pendingQueries.forward(
-          to,
-          query,
-          reach,
-          answer -> {
-            search.heard(answer, to);
-            passBackIfOver(passage);
-          });
+    for (Neighbour to : next) passTo(to, passage, search);
+  }
+
+  private void passTo(Neighbour side, Passage passage, ForwardedQuery<Case> search) {
+    if (passage.question instanceof Question.Surplus surplus)
+      transfers.noteNamed(surplus.hints(), side);
+    pendingQueries.forward(
+        side,
+        search.askers.get(0).query,
+        passage.reach,
+        answer -> {
+          search.heard(answer, side);
+          passBackIfOver(passage);
+        });
+  }
+
+  /**
+   * Nobody sends a query back to the side from which it came. So if upstream has no keeper, only
+   * this node can try the members in its own branch.
+   */
+  private @Nullable Neighbour childToTry(Passage passage, ForwardedQuery<Case> search) {
+    int topic = passage.question.topic();
+    if (!search.hasMetDeadEnd()
+        || HeldRooms.isOfTheVenue(topic)
+        || passage.to.size() > 1
+        || passage.to.get(0) != routes.upstream()
+        || keeper.keepsWhole(topic)) return null;
+    List<Neighbour> below = subscribers(topic);
+    for (Case each : search.askers) below.removeIf(it -> it.device.equals(each.asker.device));
+    return below.isEmpty() ? null : oneOf(below, holders.get(topic), search.askers.get(0).query);
+  }
+
+  /** Whoever subscribes to a room keeps the names of its people too. */
+  private List<Neighbour> subscribers(int topic) {
+    List<Neighbour> children = new ArrayList<>(routes.subscribers(topic));
+    if (children.isEmpty()) children.addAll(routes.subscribers(NameTopics.twinOf(topic)));
+    return children;
+  }
+
+  private @Nullable Neighbour oneOf(
+      List<Neighbour> below, @Nullable Neighbour holder, Item.Query query) {
+    if (holder != null
+        && (below.isEmpty() || below.contains(holder))
+        && !wantsSecondOpinion(query, holder)) return holder;
+    return below.isEmpty() ? null : below.get(context.random.nextInt(below.size()));
   }
 
   private void passBackIfOver(Passage passage) {
     ForwardedQuery<Case> search = forwarded.get(passage);
     if (search == null || !search.isOver()) return;
+    Neighbour child = childToTry(passage, search);
+    if (child != null) {
+      search.turnTo(child);
+      passTo(child, passage, search);
+      return;
+    }
     forwarded.remove(passage);
     int topic = passage.question.topic();
     ForwardedQuery.Found found = search.best();
     boolean isWhole = found != null && found.answer().whole();
     if (found != null && isWhole) holders.put(topic, found.side());
-    else for (Neighbour asked : passage.to) holders.remove(topic, asked);
+    else for (Neighbour asked : search.asked) holders.remove(topic, asked);
     if (found == null
         || (!isWhole && (keeper.keepsWhole(topic) || holdsMore(passage.question, found.worth())))) {
       search.askers.forEach(this::answerHere);
