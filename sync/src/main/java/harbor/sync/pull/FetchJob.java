@@ -97,6 +97,12 @@ final class FetchJob {
     return gained;
   }
 
+  /** So many of the hints are held only by other events than those that were meant. */
+  void noteMistaken(int count) {
+    gained -= count;
+    missed += count;
+  }
+
   /** How many did not come, or were refused. */
   int missed() {
     return missed;

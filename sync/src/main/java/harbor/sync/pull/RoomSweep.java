@@ -1,5 +1,8 @@
 package harbor.sync.pull;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.List;
 import harbor.room.event.EventId;
 import harbor.room.window.PageQuery;
 import harbor.sync.frame.Answer;
@@ -33,6 +36,7 @@ final class RoomSweep extends Sweep {
   private final SourceDiscovery sourceDiscovery;
   private final @Nullable EventId room;
   private final boolean pressing;
+  private final Set<Integer> named = new HashSet<>();
   private @Nullable SingleQueryRound page;
   private boolean paged;
   private @Nullable SingleQueryRound widening;
@@ -72,10 +76,29 @@ final class RoomSweep extends Sweep {
       noteCount(page.sourceCount());
       expectAsCounted();
       page = null;
+      // A page's events pass for held if their hints are, but a creation is known by its whole id.
+      if (room != null && context.held.hasHint(topic) && !context.holdings.holds(room))
+        fetchJob.add(topic, source, true, false);
     }
     fetchJob.review();
     widenWindow();
-    return super.advance();
+    boolean isOver = super.advance();
+    if (isOver) checkWhatCame();
+    return isOver;
+  }
+
+  @Override
+  void order(List<Integer> needs, List<Integer> lacking, boolean urgent, boolean spreads) {
+    named.addAll(lacking);
+    super.order(needs, lacking, urgent, spreads);
+  }
+
+  /** An event of another topic may share the hint of one that was named. */
+  private void checkWhatCame() {
+    RoomHints mine = context.rooms.of(topic);
+    named.removeIf(hint -> !context.held.hasHint(hint) || context.refusedIds.contains(hint));
+    if (mine != null && !hasFailed() && !named.isEmpty() && (room != null || topic == HeldRooms.VENUE))
+      fetchJob.noteMistaken(named.size() - mine.among(Range.ALL, List.copyOf(named)).size());
   }
 
   @Override

@@ -68,6 +68,7 @@ final class Transfers {
 
   private final Map<Neighbour, List<Event>> unpacked = new LinkedHashMap<>();
   private final RelayCache cache = new RelayCache();
+  private final StandIns standIns = new StandIns();
   private final Map<Integer, Boolean> pulled = new BoundedMap<>(PULLED_MAX);
   private final Timers.Alarm ask;
 
@@ -111,7 +112,10 @@ final class Transfers {
 
   /** These events are being named to a neighbour, in an answer or an offer. */
   void noteNamed(List<Integer> hints, Neighbour to) {
-    for (int hint : hints) cache.noteNamed(hint, to);
+    for (int hint : hints) {
+      cache.noteNamed(hint, to);
+      standIns.noteNamed(hint, to);
+    }
   }
 
   boolean hasRoomFor(Neighbour source) {
@@ -164,12 +168,16 @@ final class Transfers {
       Neighbour source = sources.get(hint);
       boolean canForward = source != null && source.lane.isOpen() && source != asker;
       // Whoever asks again where nothing is lost was sent another event with that hint.
-      boolean wasWrong = canForward && lane.isStillDelivering(hint) && lane.hintLog.wasServed(hint);
+      boolean wasWrong =
+          canForward
+              && (standIns.takeRejection(hint, asker)
+                  || (lane.isStillDelivering(hint) && lane.hintLog.wasServed(hint)));
       if (!wasWrong
           && lane.queuedBytes(Priority.BULK) > 0
           && !get.urgent()
           && lane.isStillDelivering(hint)) continue;
       boolean isHeld = !wasWrong && context.held.hasHint(hint);
+      if (isHeld && canForward) standIns.noteGiven(hint, asker);
       if (isHeld
           && (goesInParcels(lane)
               || lane.isStream()
