@@ -51,7 +51,9 @@ public record Answer(
     /** The hints are the same, and the events are not. */
     TWINS,
     /** Another in earshot has just been given a long listing, and will ask for the events. */
-    BUSY
+    BUSY,
+    /** A server lacks the room's creation, and would take it. */
+    NO_ROOM
   }
 
   public Answer(
@@ -124,6 +126,6 @@ public record Answer(
   }
 
   private static boolean isBare(Form form) {
-    return form == Form.SAME || form == Form.UNKNOWN || form == Form.TWINS || form == Form.BUSY;
+    return form == Form.SAME || form == Form.UNKNOWN || form == Form.TWINS || form == Form.BUSY || form == Form.NO_ROOM;
   }
 }

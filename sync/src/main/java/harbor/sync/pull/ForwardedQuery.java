@@ -25,6 +25,15 @@ final class ForwardedQuery<T> {
   private static final double PATIENCE_PER_HOP = 0.8;
 
   record Found(Answer answer, Neighbour side) {
+    boolean wantsRoom() {
+      return answer.form() == Answer.Form.NO_ROOM;
+    }
+
+    /** Whether no stranger's copy may be given in its place. */
+    boolean isFinal() {
+      return answer.whole() || wantsRoom();
+    }
+
     int worth() {
       return Math.max(answer.count(), answer.names().size());
     }
@@ -62,12 +71,12 @@ final class ForwardedQuery<T> {
     if (answer != null) answers++;
     if (answer == null || (question instanceof Question.PageOf && answer.end() == null)) return;
     Found one = new Found(answer, side);
-    if (answer.whole() || one.worth() > 0) found.add(one);
+    if (answer.whole() || one.worth() > 0 || one.wantsRoom()) found.add(one);
   }
 
   /** Whether the one side that was asked has answered, and has no keeper. */
   boolean hasMetDeadEnd() {
-    return answers == 1 && !hasTurned && found.stream().noneMatch(each -> each.answer.whole());
+    return answers == 1 && !hasTurned && found.stream().noneMatch(Found::isFinal);
   }
 
   /** One more side is asked, and its answer is weighed against the first. */

@@ -78,6 +78,10 @@ final class Interest {
   private boolean wasVouchedFor;
   private boolean hasVouchedInError;
   private boolean hasLostOrphans;
+
+  /** The last round has offered a keeper something, and only the next can show that it arrived. */
+  private boolean hasOffered;
+
   private int heldAtLastRound;
   private long startedAt;
 
@@ -193,6 +197,11 @@ final class Interest {
     return room == null || settledAt >= millis;
   }
 
+  /** Whether the last round has left neither this node nor a keeper lacking anything. */
+  boolean isLevelWithKeeper() {
+    return wasVouchedFor && unvouched == 0 && !hasOffered;
+  }
+
   boolean isWhole() {
     // Two who have just joined would otherwise vouch for each other, and never ask the server.
     boolean mayLearnBetter = compared && !wasVouchedFor && routes.isInServersTree();
@@ -264,6 +273,7 @@ final class Interest {
         starter.start(
             source, reachOver(lane), !compared || prompted || (misses > 0 && misses < MISSES_MAX));
     round.followsLostOrphans = hasLostOrphans;
+    round.followsOffer = hasOffered;
     startedAt = context.timers.now();
     inDoubt = false;
     prompted = false;
@@ -327,6 +337,8 @@ final class Interest {
     hasVouchedInError |= compared && last.fetchJob.gained() >= Pull.BEHIND_FROM;
     wasVouchedFor |= isSettled && last.isVouchedFor();
     hasLostOrphans = last.fetchJob.mayHaveLostOrphans() || (hasLostOrphans && !isSettled);
+    boolean isFirstOffer = !hasOffered;
+    hasOffered = last.hasOffered() && (last.isVouchedFor() || last.hasFailed());
     compared |= isSettled || misses >= 2;
     misses = isSettled ? 0 : last.fetchJob.gained() >= Pull.BEHIND_FROM ? 1 : misses + 1;
     if (!isSettled && misses > 1 && room != null) routes.seekPeers();
@@ -338,11 +350,11 @@ final class Interest {
                 && (unvouched > 0 || rounds < ROUNDS_PER_SECOND_OPINION));
 
     long most =
-        context.held.size() == heldAtLastRound && !hasGap()
+        context.held.size() == heldAtLastRound && !hasGap() && !hasOffered
             ? GAP_MAX_MILLIS
             : GAP_UNDER_TALK_MILLIS;
     heldAtLastRound = context.held.size();
-    gapMillis = last.fetchJob.gained() > 0 ? GAP_MIN_MILLIS : Math.min(2 * gapMillis, most);
+    gapMillis = last.fetchJob.gained() > 0 || (hasOffered && isFirstOffer) ? GAP_MIN_MILLIS : Math.min(2 * gapMillis, most);
     Lane lane = last.source.lane;
     // All who hear a broadcast share one budget, and the venue's topics seldom change.
     int times =

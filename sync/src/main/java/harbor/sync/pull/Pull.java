@@ -1,5 +1,7 @@
 package harbor.sync.pull;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import harbor.room.event.Body;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -65,6 +67,9 @@ public final class Pull {
 
   /** By topic. */
   private final Map<Integer, Interest> topics = new HashMap<>();
+
+  /** Rooms that its user has left, which are swept until a server has got back what it lost. */
+  private final Set<EventId> owedRooms = new LinkedHashSet<>();
 
   private final List<Interest> interests = new ArrayList<>();
   private final List<StoreSweep> storeSweeps = new ArrayList<>();
@@ -289,15 +294,21 @@ public final class Pull {
   }
 
   private Round askForMine(Neighbour source, int reach, boolean pressing) {
-    int sum = QueryEvaluator.sumOf(context.holdings.about(context.self().user()));
-    return new SingleQueryRound(
-        means, source, reach, new Question.Mine(context.self(), sum), pressing);
+    return new UserRound(
+        means,
+        source,
+        reach,
+        pressing,
+        room -> {
+          if (!topics.containsKey(room.hint()) && owedRooms.add(room)) noteRoomsChanged();
+        });
   }
 
   private void noteRooms() {
     roomsChanged = false;
     boolean isInDoubt = mayLackRooms();
-    List<EventId> rooms = context.holdings.roomsOf(context.self().user());
+    List<EventId> rooms = new ArrayList<>(context.holdings.roomsOf(context.self().user()));
+    rooms.addAll(owedRooms);
     for (EventId room : memberSync.dropAllBut(rooms)) interests.remove(topics.remove(room.hint()));
     for (EventId room : rooms) {
       if (topics.containsKey(room.hint()) || room.hint() == Question.STORE) continue;
@@ -345,6 +356,7 @@ public final class Pull {
   }
 
   private void pursue() {
+    roomsChanged |= owedRooms.removeIf(this::isLevelWithKeeper);
     if (roomsChanged) noteRooms();
     if (pullContext.isPartial()) {
       context.openInbox();
@@ -394,6 +406,11 @@ public final class Pull {
                 && (topics.containsKey(page.room().hint())
                     || (!mayLackRooms() && context.holdings.isPlaced(page.room()))));
     return wanted;
+  }
+
+  private boolean isLevelWithKeeper(EventId room) {
+    Interest interest = topics.get(room.hint());
+    return interest != null && interest.isLevelWithKeeper();
   }
 
   private boolean mayLackRooms() {

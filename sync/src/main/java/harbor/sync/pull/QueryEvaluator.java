@@ -98,7 +98,11 @@ final class QueryEvaluator {
   }
 
   private @Nullable Answer compare(Question.Compare theirs, boolean whole) {
-    if (!context.rooms.knows(theirs.topic())) return Answer.bare(Answer.Form.SAME, false, 0);
+    if (!context.rooms.knows(theirs.topic())) {
+      boolean wantsRoom =
+          context.isServer && context.canStore() && !context.refusedIds.contains(theirs.topic());
+      return Answer.bare(wantsRoom ? Answer.Form.NO_ROOM : Answer.Form.SAME, false, 0);
+    }
     RoomHints mine = context.rooms.of(theirs.topic());
     if (mine == null) return null;
     Range range = theirs.range();

@@ -294,7 +294,7 @@ final class Responder {
     if (found != null && isWhole) holders.put(topic, found.side());
     else for (Neighbour asked : search.asked) holders.remove(topic, asked);
     if (found == null
-        || (!isWhole && (keeper.keepsWhole(topic) || holdsMore(passage.question, found.worth())))) {
+        || (!found.isFinal() && (keeper.keepsWhole(topic) || holdsMore(passage.question, found.worth())))) {
       search.askers.forEach(this::answerHere);
       return;
     }

@@ -1,5 +1,11 @@
 package harbor.sync.pull;
 
+import harbor.room.event.Enrolment;
+import harbor.room.event.RoomEvent;
+import harbor.room.event.Event;
+import java.util.Queue;
+import java.util.ArrayList;
+import java.util.List;
 import harbor.sync.frame.Answer;
 import harbor.sync.frame.Question;
 import harbor.sync.held.SyncContext;
@@ -32,7 +38,11 @@ abstract class Round {
    */
   boolean followsLostOrphans;
 
+  /** Likewise, what has been offered in vain is offered again with its signers' enrolments. */
+  boolean followsOffer;
+
   private final PendingQueries pendingQueries;
+  private boolean hasOffered;
   private int unanswered;
   private int sourceCount;
   private long answeredAt;
@@ -101,6 +111,29 @@ abstract class Round {
 
   final boolean isAsking() {
     return unanswered > 0;
+  }
+
+  /** Whether the source has turned out to lack something, and has been told so. */
+  final boolean hasOffered() {
+    return hasOffered;
+  }
+
+  /** Names as many of the events as fit one question, and takes those off the queue. */
+  final void offer(int topic, Queue<Integer> hints) {
+    List<Integer> some = new ArrayList<>();
+    while (!hints.isEmpty() && some.size() < Question.Surplus.HINTS_MAX) some.add(hints.remove());
+    hasOffered = true;
+    ask(new Question.Surplus(topic, some), false, answer -> {});
+  }
+
+  /** The hints of the enrolments by which a held event is checked. */
+  final List<Integer> signersOf(int hint) {
+    List<Integer> hints = new ArrayList<>();
+    for (Event event : context.withHint(hint))
+      if (event instanceof RoomEvent signed)
+        for (Enrolment each : context.enrolments(signed.device())) hints.add(each.id().hint());
+    hints.removeIf(each -> !context.held.hasHint(each));
+    return hints;
   }
 
   final void ask(Question question, boolean urgent, Consumer<Answer> then) {

@@ -1,5 +1,6 @@
 package harbor.sync.pull;
 
+import java.util.Set;
 import harbor.sync.frame.Answer;
 import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
@@ -51,6 +52,7 @@ abstract class Sweep extends Round {
   private final boolean isOldestFirst;
   private final Queue<Stretch> stretches;
   private final ArrayDeque<Integer> surplus = new ArrayDeque<>();
+  private final Set<Integer> offeredSigners = new HashSet<>();
 
   /** Whether the last listing had authors that were new here. */
   private boolean lacksNeeds = true;
@@ -108,7 +110,7 @@ abstract class Sweep extends Round {
       return true;
     }
     int free = questionsAtOnce() - unansweredCount();
-    for (int i = 0; i < OFFERS_AT_ONCE && !surplus.isEmpty(); i++) offer();
+    for (int i = 0; i < OFFERS_AT_ONCE && !surplus.isEmpty(); i++) offer(topic, surplus);
     if (stretches.isEmpty()) return awaited == 0 && !isAsking();
     RoomHints mine = context.rooms.of(topic);
     if ((mine == null && context.rooms.knows(topic)) || putsOff(stretches.element(), mine))
@@ -204,6 +206,7 @@ abstract class Sweep extends Round {
           if (now == null || !heeds(stretch, answer)) fail();
           else if (answer.form() == Answer.Form.DIFFERENCE) settle(stretch, answer, now, urgent);
           else if (answer.form() == Answer.Form.LISTING) read(stretch, answer, now, urgent);
+          else if (answer.form() == Answer.Form.NO_ROOM && !isOldestFirst) offerRoom();
           else if (answer.form() == Answer.Form.TWINS) seekTwins(stretch, now);
           else if (answer.form() == Answer.Form.UNKNOWN && listed == 0)
             narrow(stretch, answer, count, sums);
@@ -348,15 +351,19 @@ abstract class Sweep extends Round {
   void offerLater(int count, List<Integer> hints) {
     for (int hint : hints) {
       if (offered++ >= OFFERED_MAX) return;
+      if (followsOffer)
+        for (int signer : signersOf(hint)) if (offeredSigners.add(signer)) surplus.add(signer);
       surplus.add(hint);
       if (context.held.isShared(hint)) surplus.add(hint);
     }
   }
 
-  private void offer() {
-    List<Integer> some = new ArrayList<>();
-    while (!surplus.isEmpty() && some.size() < Question.Surplus.HINTS_MAX)
-      some.add(surplus.remove());
-    ask(new Question.Surplus(topic, some), false, answer -> {});
+  /** A creation is in no topic, so no comparison finds it. The next sweep offers the rest. */
+  private void offerRoom() {
+    if (!context.held.hasHint(topic)) return;
+    surplus.add(topic);
+    surplus.addAll(signersOf(topic));
+    offer(topic, surplus);
+    fail();
   }
 }
