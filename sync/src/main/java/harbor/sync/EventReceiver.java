@@ -79,6 +79,7 @@ final class EventReceiver implements FecReceiver.Recipient {
 
     this.pull = new Pull(context, new PullsHost(), routes);
     this.antiEntropy = new AntiEntropy(context, fetcher, pull, reconciliationPolicy, air);
+    fetcher.onGivingUp(pull::suspectLoss);
   }
 
   void heard(Item.Slice slice, Neighbour from, LaneHandler handler) {
@@ -310,6 +311,11 @@ final class EventReceiver implements FecReceiver.Recipient {
     @Override
     public boolean isSweepingBacklog() {
       return antiEntropy.isSweepingBacklog();
+    }
+
+    @Override
+    public boolean isBehindHome() {
+      return antiEntropy.homeLag().isBehind() && antiEntropy.homeLag().hearsHome();
     }
 
     @Override

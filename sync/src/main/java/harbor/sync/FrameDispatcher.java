@@ -207,7 +207,8 @@ final class FrameDispatcher {
   private void answer(Item.Addressed item, Neighbour from, LaneHandler handler) {
     boolean mayKnow =
         item instanceof Item.Awaited && (context.isServer || AwaitedReceipts.isMeeting(from.lane));
-    if (item.to() == null && !handler.isResponsible() && !mayKnow) return;
+    boolean isForAll = item instanceof Item.Query any && any.question().equals(Question.LOSS_ALERT);
+    if (item.to() == null && !handler.isResponsible() && !mayKnow && !isForAll) return;
     if (item instanceof Item.Want want) {
       handler.answer(want, from);
     } else if (item instanceof Item.Pulling pulling) {

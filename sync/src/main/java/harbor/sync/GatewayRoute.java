@@ -1,5 +1,6 @@
 package harbor.sync;
 
+import harbor.sync.held.HeldRooms;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Root;
 import harbor.sync.held.SyncContext;
@@ -85,6 +86,20 @@ final class GatewayRoute implements Routes {
       for (Lane lane : port.mesh.subscribersOf(room))
         if (lane.neighbourTable.lastHeard() != null) children.add(lane.neighbourTable.lastHeard());
     return children;
+  }
+
+  @Override
+  public List<Lane> downstream() {
+    List<Lane> lanes = new ArrayList<>();
+    // Every child subscribes to the sanctions.
+    for (Port port : ports.all()) lanes.addAll(port.mesh.subscribersOf(HeldRooms.VENUE));
+    Neighbour up = upstream();
+    for (Link.Medium medium : FASTEST_FIRST) {
+      LaneHandler air = ports.broadcastOn(medium);
+      if (air == null || air.isIgnored() || !air.lane.hasListeners()) continue;
+      if (air.lane.isSpeaker() || (up != null && up.lane.isStream())) lanes.add(air.lane);
+    }
+    return lanes;
   }
 
   @Override

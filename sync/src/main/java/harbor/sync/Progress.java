@@ -48,7 +48,12 @@ public final class Progress {
     return antiEntropy.gapsSpokenOfAt().isPresent() || pull.isBehind();
   }
 
-  /** When they last did, if it {@link #knowsOfGaps}. */
+  /** Whether it may lack a few events of its own rooms, and has someone to ask for them. */
+  public boolean hasUnmetWants() {
+    return neighbourCounter.hasAnyone() && pull.hasUnmetWants();
+  }
+
+  /** When others last spoke of them, if it {@link #knowsOfGaps}. */
   public OptionalLong gapsSpokenOfAt() {
     return later(pull.gapsSpokenOfAt(), antiEntropy.gapsSpokenOfAt());
   }

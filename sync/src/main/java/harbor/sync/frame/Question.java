@@ -16,6 +16,9 @@ public sealed interface Question {
   /** The topic of all that a node holds. Only a neighbour is asked about it. */
   int STORE = EventId.VENUE.hint() - 1;
 
+  /** Talk may have passed me by, so compare your rooms. It is not answered. */
+  Question LOSS_ALERT = new Surplus(STORE, List.of());
+
   /** The hint of the room that it is about, or one of the venue's topics. */
   int topic();
 

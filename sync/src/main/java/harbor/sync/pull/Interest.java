@@ -23,6 +23,7 @@ final class Interest {
   private static final long GAP_MIN_MILLIS = 8_000;
   private static final long GAP_UNDER_TALK_MILLIS = 60_000;
   private static final long GAP_MAX_MILLIS = 600_000;
+  private static final long WARY_MILLIS = LossAlerts.GAP_MILLIS + 10_000;
   private static final long RETRY_MILLIS = 500;
   private static final int MISSES_MAX = 4;
   private static final long PROMPTED_GAP_MILLIS = 3_000;
@@ -72,6 +73,11 @@ final class Interest {
   private long dueAt = Timers.LONG_AGO;
   private long gapMillis = 2 * GAP_MIN_MILLIS;
   private long busyGapMillis;
+  private long hastenedAt = Timers.LONG_AGO;
+
+  /** How many events of the topic this node would hold if all that were named to it had come. */
+  private int expected;
+
   private boolean inDoubt;
   private boolean prompted;
   private boolean compared;
@@ -135,6 +141,7 @@ final class Interest {
 
   /** A neighbour is new, or has gained something that this node has not, so the quiet is over. */
   void hasten() {
+    hastenedAt = context.timers.now();
     dueAt = Math.min(dueAt, endedAt + busyGapMillis);
   }
 
@@ -323,7 +330,7 @@ final class Interest {
             && (last.isVouchedFor() || (!isShort && isGoodEnough(last)))
             && missingCount() < Pull.BEHIND_FROM
             && ((!isStrandedKnown && last.fetchJob.missed() == 0) || misses >= MISSES_MAX);
-    boolean isKeepersWord = last.isVouchedFor() && (!isShort || leadsToServer());
+    boolean isKeepersWord = last.isVouchedFor() && (!isShort || routes.leadsToServer());
     if (isSettled && isKeepersWord) mostClaimed = 0;
     // A page may be about to open a gap, against which a stranger's word has not been checked.
     if (isSettled && room != null && (hasGap() || last.isVouchedFor()))
@@ -349,10 +356,10 @@ final class Interest {
                 && context.startedEmpty
                 && (unvouched > 0 || rounds < ROUNDS_PER_SECOND_OPINION));
 
-    long most =
-        context.held.size() == heldAtLastRound && !hasGap() && !hasOffered
-            ? GAP_MAX_MILLIS
-            : GAP_UNDER_TALK_MILLIS;
+    if (last.fetchJob.missed() > 0 && last instanceof RoomSweep)
+      expected = context.rooms.countSoFar(topic) + last.fetchJob.missed();
+    else if (isSettled && (last.isVouchedFor() || unvouched >= 2 * MISSES_MAX)) expected = 0;
+    long most = mayRest() ? GAP_MAX_MILLIS : GAP_UNDER_TALK_MILLIS;
     heldAtLastRound = context.held.size();
     gapMillis = last.fetchJob.gained() > 0 || (hasOffered && isFirstOffer) ? GAP_MIN_MILLIS : Math.min(2 * gapMillis, most);
     Lane lane = last.source.lane;
@@ -368,6 +375,21 @@ final class Interest {
     if (!isSettled)
       gap = Math.min(gap, RETRY_MILLIS << Math.min(misses, Math.min(MISSES_MAX + misses / 4, 12)));
     dueAt = endedAt + context.about((double) (prompted ? Math.min(gap, PROMPTED_GAP_MILLIS) : gap));
+  }
+
+  /** Rounds grow rare only while nothing is said, and nothing is left open. */
+  private boolean mayRest() {
+    return context.held.size() == heldAtLastRound
+        && context.timers.since(hastenedAt) > WARY_MILLIS
+        && !hasGap()
+        && !hasMissed()
+        && !hasOffered
+        && (unvouched == 0 || !routes.leadsToServer());
+  }
+
+  /** Whether events were named to it that have not come, and no keeper has disowned them. */
+  boolean hasMissed() {
+    return exceedsOwn(expected);
   }
 
   /**
@@ -388,11 +410,6 @@ final class Interest {
     // A stranger cannot know what it lacks, so it closes a gap only after minutes of searching.
     // Quick broadcasts mend whole stores, so a stranger there is believed sooner.
     if (hasGap() && misses < (last.source.lane.isBroadcast() ? 2 : 2 * MISSES_MAX)) return false;
-    return sweep.hasFoundNoLess() && (misses >= MISSES_MAX || !leadsToServer());
-  }
-
-  private boolean leadsToServer() {
-    return routes.roots().stream().anyMatch(root -> root.rank() == Root.Rank.GATEWAY)
-        || routes.isInServersTree();
+    return sweep.hasFoundNoLess() && (misses >= MISSES_MAX || !routes.leadsToServer());
   }
 }

@@ -49,12 +49,16 @@ public final class Pull {
   private static final long IDLE_TICK_MILLIS = 1_000;
   private static final long TIDY_MILLIS = 120_000;
 
+  /** A new parent recalls what a shorter break has cost. */
+  private static final long CUT_OFF_MILLIS = 10_000;
+
   private final SyncContext context;
   private final PullContext pullContext;
   private final Routes routes;
   private final PendingQueries pendingQueries;
   private final Transfers transfers;
   private final Responder responder;
+  private final LossAlerts alerts;
   private final Round.Means means;
   private final Timers.Alarm tick;
   private final Timers.Alarm tidy;
@@ -86,13 +90,16 @@ public final class Pull {
   private boolean roomsChanged = true;
   private long lookedAt = Timers.LONG_AGO;
   private long behindAt = Timers.LONG_AGO;
+  private long lostAt = Timers.LONG_AGO;
+  private long attachedAt = Timers.LONG_AGO;
 
   public Pull(SyncContext context, PullContext pullContext, Routes routes) {
     this.context = context;
     this.pullContext = pullContext;
     this.routes = routes;
     this.pendingQueries = new PendingQueries(context);
-    this.transfers = new Transfers(context, pullContext);
+    this.transfers = new Transfers(context, pullContext, this::noteLoss);
+    this.alerts = new LossAlerts(context, routes);
     this.responder = new Responder(context, routes, new Own(), pendingQueries, transfers);
     this.pages = new AwaitedPages(context);
     this.means = new Round.Means(context, pullContext, routes, pendingQueries, transfers, pages);
@@ -110,11 +117,33 @@ public final class Pull {
   }
 
   public void heard(Item.Pulling item, Neighbour from) {
-    if (item instanceof Item.Query query) responder.heard(query, from);
+    if (item instanceof Item.Query query) heardQuery(query, from);
     else if (item instanceof Item.Reply reply) pendingQueries.heard(reply, from);
     else if (item instanceof Item.Get get) transfers.heard(get, from);
     else if (item instanceof Item.Lack lack) transfers.heard(lack, from);
     tick.within(item instanceof Item.Reply ? 0 : BUSY_TICK_MILLIS);
+  }
+
+  private void heardQuery(Item.Query query, Neighbour from) {
+    if (!query.question().equals(Question.LOSS_ALERT)) {
+      responder.heard(query, from);
+    } else if (!context.isServer) {
+      interests.forEach(Interest::hasten);
+      if (from == routes.upstream() || from.lane.isBroadcast()) alerts.passOn(query);
+    }
+  }
+
+  /** Talk may have passed this node by, in its own rooms or in those of the nodes behind it. */
+  public void suspectLoss() {
+    if (context.isServer || !pullContext.isPartial()) return;
+    interests.forEach(Interest::hasten);
+    alerts.raise(false);
+  }
+
+  /** An event was named as due to this node, and has not come. Its room is unknown. */
+  private void noteLoss() {
+    lostAt = context.timers.now();
+    suspectLoss();
   }
 
   public StoreSweep sweepStore(Neighbour source, StoreSweep.Plan plan, StoreSweep.Owner owner) {
@@ -133,7 +162,10 @@ public final class Pull {
     if (context.startedEmpty && lead >= FAR_BEHIND_FROM) from.lane.noteStartedFarBehind();
     if (!pullContext.isPartial()) return;
     Long before = leads.put(from.device, lead);
-    if (before == null || before < lead) interests.forEach(Interest::hasten);
+    if (before != null && before == lead) return;
+    // What this node has pulled meanwhile may hide what it has missed, so a smaller lead counts too.
+    if (before != null && (from == routes.upstream() || from.saysServer())) suspectLoss();
+    else if (before == null || before < lead) interests.forEach(Interest::hasten);
   }
 
   /** For every turn of the node, which may have become partial, or have a user waiting. */
@@ -163,6 +195,7 @@ public final class Pull {
           || context.refusedIds.contains(hint)
           || pullContext.isAtHand(hint)) continue;
       if (context.canStore() && transfers.hasRoomFor(from)) transfers.want(hint, from, false, true);
+      else noteLoss();
     }
     tick.within(BUSY_TICK_MILLIS);
   }
@@ -267,6 +300,13 @@ public final class Pull {
         && (!transfers.isIdle() || interests.stream().anyMatch(Interest::isBehind));
   }
 
+  /** Whether it has asked in vain for something, however little, and no comparison has mended it. */
+  public boolean hasUnmetWants() {
+    return !context.isServer
+        && pullContext.isPartial()
+        && (!isSettledSince(lostAt) || interests.stream().anyMatch(Interest::hasMissed));
+  }
+
   /** When others last spoke of them, if it {@link #isBehind}. */
   public OptionalLong gapsSpokenOfAt() {
     if (!isBehind()) return OptionalLong.empty();
@@ -360,15 +400,8 @@ public final class Pull {
     if (roomsChanged) noteRooms();
     if (pullContext.isPartial()) {
       context.openInbox();
-      Neighbour now = routes.upstream();
-      // What went by between two parents was pushed to this node by neither.
-      List<Root> rootsNow = routes.roots();
-      boolean hasMoved =
-          now != null && !now.lane.isBroadcast() && (now != upstream || !rootsNow.equals(roots));
-      upstream = now;
-      roots = rootsNow;
       interests.forEach(Interest::doubt);
-      if (hasMoved) interests.forEach(Interest::startOver);
+      followUpstream();
     }
     pages.advance(
         means,
@@ -393,6 +426,23 @@ public final class Pull {
         });
     behindAt =
         interests.stream().anyMatch(Interest::isBehind) ? context.timers.now() : Timers.LONG_AGO;
+  }
+
+  /** What went by between two parents was pushed by neither, to this node or to those behind it. */
+  private void followUpstream() {
+    Neighbour now = routes.upstream();
+    List<Root> rootsNow = routes.roots();
+    if (now != null) {
+      if (!now.lane.isBroadcast() && (now != upstream || !rootsNow.equals(roots)))
+        interests.forEach(Interest::startOver);
+      if (now != upstream) {
+        interests.forEach(Interest::hasten);
+        alerts.raise(now.lane.isStream() || context.timers.since(attachedAt) > CUT_OFF_MILLIS);
+      }
+      attachedAt = context.timers.now();
+    }
+    upstream = now;
+    roots = rootsNow;
   }
 
   /** A room's newest page is not needed where nothing is missing, and its own sweep fetches it. */
@@ -430,8 +480,8 @@ public final class Pull {
     public boolean keepsWhole(int topic) {
       if (topic == Question.STORE) return context.isServer || !pullContext.hasMissed();
       Interest interest = topics.get(topic);
-      return context.isServer
-          || (interest != null ? interest.isWhole() : memberSync.keepsWhole(topic));
+      if (context.isServer) return !pullContext.isBehindHome();
+      return interest != null ? interest.isWhole() : memberSync.keepsWhole(topic);
     }
 
     @Override

@@ -18,6 +18,9 @@ public interface PullContext {
   /** Whether it is bringing a backlog. */
   boolean isSweepingBacklog();
 
+  /** Whether the home server is in reach, and has shown that it holds more. */
+  boolean isBehindHome();
+
   /** Whether the event has come, and waits to be stored. */
   boolean isAtHand(int hint);
 

@@ -179,9 +179,10 @@ final class Responder {
     // Over a rush, only a server's page moves a window.
     boolean isForServer =
         query.question() instanceof Question.PageOf of && of.page() instanceof PageQuery.Before;
-    Neighbour up = isKeeper && !isForServer ? null : routes.upstream();
+    boolean answersItself = isKeeper || context.isServer;
+    Neighbour up = answersItself && !isForServer ? null : routes.upstream();
     if (up != null && isWorthAsking(up, query, asker)) return List.of(up);
-    if (isKeeper) return List.of();
+    if (answersItself) return List.of();
     if (HeldRooms.isOfTheVenue(topic)) return List.of();
     List<Neighbour> below = subscribers(topic);
     below.removeIf(each -> !isWorthAsking(each, query, asker));
@@ -255,6 +256,7 @@ final class Responder {
     int topic = passage.question.topic();
     if (!search.hasMetDeadEnd()
         || HeldRooms.isOfTheVenue(topic)
+        || context.isServer
         || passage.to.size() > 1
         || passage.to.get(0) != routes.upstream()
         || keeper.keepsWhole(topic)) return null;

@@ -1,5 +1,6 @@
 package harbor.sync.pull;
 
+import harbor.sync.lane.Lane;
 import harbor.sync.frame.Root;
 import harbor.sync.lane.Neighbour;
 import java.util.List;
@@ -16,6 +17,9 @@ public interface Routes {
   /** The children behind which someone wants a room. */
   List<Neighbour> subscribers(int room);
 
+  /** The lanes on which others get their talk from this node. */
+  List<Lane> downstream();
+
   /** Whoever else can be asked. */
   List<Neighbour> peers();
 
@@ -27,4 +31,9 @@ public interface Routes {
 
   /** Whether one tree spans the crowd around this node, and leads to a server. */
   boolean isInServersTree();
+
+  /** Whether a tree of this node's hangs from a gateway, or it {@link #isInServersTree}. */
+  default boolean leadsToServer() {
+    return roots().stream().anyMatch(root -> root.rank() == Root.Rank.GATEWAY) || isInServersTree();
+  }
 }

@@ -71,8 +71,13 @@ final class Transfers {
   private final StandIns standIns = new StandIns();
   private final Map<Integer, Boolean> pulled = new BoundedMap<>(PULLED_MAX);
   private final Timers.Alarm ask;
+  private final Runnable onLoss;
 
-  Transfers(SyncContext context, PullContext pullContext) {
+  /**
+   * @param onLoss is told when an event that was named as news, for this node too, is given up
+   */
+  Transfers(SyncContext context, PullContext pullContext, Runnable onLoss) {
+    this.onLoss = onLoss;
     this.context = context;
     this.pullContext = pullContext;
     this.reputation = new Reputation(context.timers);
@@ -345,6 +350,7 @@ final class Transfers {
         continue;
       }
       close(hint, order);
+      if (order.isOwn && order.spreads) onLoss.run();
       reputation.noteUseless(order.origin);
       sources.remove(hint, order.requestPipeline.source);
       for (Neighbour asker : order.askers.keySet())
