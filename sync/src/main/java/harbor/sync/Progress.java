@@ -48,9 +48,9 @@ public final class Progress {
     return antiEntropy.gapsSpokenOfAt().isPresent() || pull.isBehind();
   }
 
-  /** Whether it may lack a few events of its own rooms, and has someone to ask for them. */
+  /** Whether a sanction waits for its past, or the node is asking again for a few lost events. */
   public boolean hasUnmetWants() {
-    return neighbourCounter.hasAnyone() && pull.hasUnmetWants();
+    return pull.hasWaitingSanctions() || (neighbourCounter.hasAnyone() && pull.hasUnmetWants());
   }
 
   /** When others last spoke of them, if it {@link #knowsOfGaps}. */

@@ -78,10 +78,7 @@ final class AwaitedPages {
     if (running.containsKey(page) || rested < RETRY_MILLIS << Math.min(before / 2, DOUBLINGS_MAX))
       return;
     int tries = failures + before;
-    Neighbour source = means.routes().upstream();
-    List<Neighbour> peers = means.routes().peers();
-    if ((source == null || tries % 2 == 1) && !peers.isEmpty())
-      source = means.transfers().reputation.anyOfTheBest(peers, context.random);
+    Neighbour source = means.sourceForTry(tries);
     if (source != null) fetch(means, page, source, 1 + Math.min(tries, 2));
   }
 }

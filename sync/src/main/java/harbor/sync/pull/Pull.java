@@ -63,6 +63,7 @@ public final class Pull {
   private final Timers.Alarm tick;
   private final Timers.Alarm tidy;
   private final MemberSync memberSync;
+  private final WaitingSanctions sanctions;
   private final SearchRelay searchRelay;
   private final OwnSearches searches;
 
@@ -106,6 +107,7 @@ public final class Pull {
     this.tick = context.timers.alarm(this::tick);
     this.tidy = context.timers.alarm(this::tidy);
     this.memberSync = new MemberSync(means, () -> tick.within(BUSY_TICK_MILLIS));
+    this.sanctions = new WaitingSanctions(means);
     this.searchRelay = new SearchRelay(means);
     this.searches = new OwnSearches(means, searchRelay);
     this.mine = new Interest(means, HeldRooms.PEOPLE, null, this::askForMine);
@@ -221,6 +223,7 @@ public final class Pull {
     if (!storeSweeps.isEmpty() && transfers.isIdle()) advanceStoreSweeps();
     if (context.isServer) return;
     Event event = arrival.event();
+    sanctions.note(event);
     if (concernsOwnUser(event)) {
       noteRoomsChanged();
       // An invitation comes alone, and shows nothing without its room's first events.
@@ -238,6 +241,7 @@ public final class Pull {
   /** For every event that has been placed, which may be long after it was stored. */
   public void placed(Placed placed) {
     context.rooms.names.placed(placed);
+    sanctions.placed(placed.id());
     if (context.isServer || !concernsOwnUser(placed.event())) return;
     context.noteOwnRoomsChanged();
     noteRoomsChanged();
@@ -305,6 +309,11 @@ public final class Pull {
     return !context.isServer
         && pullContext.isPartial()
         && (!isSettledSince(lostAt) || interests.stream().anyMatch(Interest::hasMissed));
+  }
+
+  /** Whether it holds a sanction of the venue that cannot bind until more of its past has come. */
+  public boolean hasWaitingSanctions() {
+    return sanctions.exist() && pullContext.isPartial();
   }
 
   /** When others last spoke of them, if it {@link #isBehind}. */
@@ -380,6 +389,7 @@ public final class Pull {
             || !responder.isIdle()
             || !pages.isIdle()
             || searches.isBusy()
+            || (sanctions.isRunning() && pullContext.isPartial())
             || !storeSweeps.isEmpty();
     boolean isWatchful = !context.isServer && (pullContext.isPartial() || isBehind());
     for (Interest interest : interests) {
@@ -402,6 +412,7 @@ public final class Pull {
       context.openInbox();
       interests.forEach(Interest::doubt);
       followUpstream();
+      sanctions.advance();
     }
     pages.advance(
         means,
@@ -436,6 +447,7 @@ public final class Pull {
       if (!now.lane.isBroadcast() && (now != upstream || !rootsNow.equals(roots)))
         interests.forEach(Interest::startOver);
       if (now != upstream) {
+        sanctions.startOver();
         interests.forEach(Interest::hasten);
         alerts.raise(now.lane.isStream() || context.timers.since(attachedAt) > CUT_OFF_MILLIS);
       }

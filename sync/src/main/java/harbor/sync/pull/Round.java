@@ -1,5 +1,6 @@
 package harbor.sync.pull;
 
+import org.jspecify.annotations.Nullable;
 import harbor.room.event.Enrolment;
 import harbor.room.event.RoomEvent;
 import harbor.room.event.Event;
@@ -23,7 +24,16 @@ abstract class Round {
       Routes routes,
       PendingQueries queries,
       Transfers transfers,
-      AwaitedPages pages) {}
+      AwaitedPages pages) {
+    /** Upstream, but for every second try, which goes to another peer. */
+    @Nullable Neighbour sourceForTry(int tries) {
+      Neighbour up = routes.upstream();
+      List<Neighbour> peers = routes.peers();
+      return (up == null || tries % 2 == 1) && !peers.isEmpty()
+          ? transfers.reputation.anyOfTheBest(peers, local.random)
+          : up;
+    }
+  }
 
   final SyncContext context;
   final Neighbour source;
