@@ -1,8 +1,8 @@
 package harbor.sync;
 
-import harbor.sync.held.HeldRooms;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Root;
+import harbor.sync.held.HeldRooms;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;

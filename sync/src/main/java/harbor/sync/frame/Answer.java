@@ -126,6 +126,10 @@ public record Answer(
   }
 
   private static boolean isBare(Form form) {
-    return form == Form.SAME || form == Form.UNKNOWN || form == Form.TWINS || form == Form.BUSY || form == Form.NO_ROOM;
+    return form == Form.SAME
+        || form == Form.UNKNOWN
+        || form == Form.TWINS
+        || form == Form.BUSY
+        || form == Form.NO_ROOM;
   }
 }

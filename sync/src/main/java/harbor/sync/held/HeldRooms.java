@@ -1,11 +1,13 @@
 package harbor.sync.held;
 
+import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
+import harbor.room.identity.Role;
 import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
 import harbor.sync.time.Timers;
@@ -27,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HeldRooms {
   /**
-   * Stands for the venue's own events. As a topic, only its sanctions and the markers of proofs.
+   * Stands for the venue's own events. As a topic, only its sanctions, its organisers' enrolments
+   * and the markers of proofs.
    */
   public static final int VENUE = EventId.VENUE.hint();
 
@@ -86,7 +89,8 @@ public final class HeldRooms {
   /** The topic in which the event is compared. It alone decides this too. */
   public static int topicOf(Event event) {
     return switch (event.kind()) {
-      case CREATE, ENROLMENT, PROFILE -> PEOPLE;
+      case CREATE, PROFILE -> PEOPLE;
+      case ENROLMENT -> ((Enrolment) event).badge().role() == Role.ORGANISER ? VENUE : PEOPLE;
       default -> roomOf(event);
     };
   }

@@ -3,7 +3,6 @@ package harbor.sync.pull;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.sync.frame.Item;
-import harbor.sync.frame.Root;
 import harbor.sync.held.RoomHints;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
@@ -361,7 +360,10 @@ final class Interest {
     else if (isSettled && (last.isVouchedFor() || unvouched >= 2 * MISSES_MAX)) expected = 0;
     long most = mayRest() ? GAP_MAX_MILLIS : GAP_UNDER_TALK_MILLIS;
     heldAtLastRound = context.held.size();
-    gapMillis = last.fetchJob.gained() > 0 || (hasOffered && isFirstOffer) ? GAP_MIN_MILLIS : Math.min(2 * gapMillis, most);
+    gapMillis =
+        last.fetchJob.gained() > 0 || (hasOffered && isFirstOffer)
+            ? GAP_MIN_MILLIS
+            : Math.min(2 * gapMillis, most);
     Lane lane = last.source.lane;
     // All who hear a broadcast share one budget, and the venue's topics seldom change.
     int times =

@@ -1,7 +1,5 @@
 package harbor.sync.pull;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import harbor.room.event.Body;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -25,10 +23,12 @@ import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -165,7 +165,8 @@ public final class Pull {
     if (!pullContext.isPartial()) return;
     Long before = leads.put(from.device, lead);
     if (before != null && before == lead) return;
-    // What this node has pulled meanwhile may hide what it has missed, so a smaller lead counts too.
+    // What this node has pulled meanwhile may hide what it has missed, so a smaller lead counts
+    // too.
     if (before != null && (from == routes.upstream() || from.saysServer())) suspectLoss();
     else if (before == null || before < lead) interests.forEach(Interest::hasten);
   }
@@ -304,7 +305,9 @@ public final class Pull {
         && (!transfers.isIdle() || interests.stream().anyMatch(Interest::isBehind));
   }
 
-  /** Whether it has asked in vain for something, however little, and no comparison has mended it. */
+  /**
+   * Whether it has asked in vain for something, however little, and no comparison has mended it.
+   */
   public boolean hasUnmetWants() {
     return !context.isServer
         && pullContext.isPartial()

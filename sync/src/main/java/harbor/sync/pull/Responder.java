@@ -1,12 +1,12 @@
 package harbor.sync.pull;
 
-import harbor.sync.held.NameTopics;
 import harbor.room.window.PageQuery;
 import harbor.sync.frame.Answer;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
 import harbor.sync.held.HeldRooms;
+import harbor.sync.held.NameTopics;
 import harbor.sync.held.RoomHints;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
@@ -296,7 +296,8 @@ final class Responder {
     if (found != null && isWhole) holders.put(topic, found.side());
     else for (Neighbour asked : search.asked) holders.remove(topic, asked);
     if (found == null
-        || (!found.isFinal() && (keeper.keepsWhole(topic) || holdsMore(passage.question, found.worth())))) {
+        || (!found.isFinal()
+            && (keeper.keepsWhole(topic) || holdsMore(passage.question, found.worth())))) {
       search.askers.forEach(this::answerHere);
       return;
     }

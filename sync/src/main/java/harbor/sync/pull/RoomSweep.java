@@ -1,8 +1,5 @@
 package harbor.sync.pull;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.List;
 import harbor.room.event.EventId;
 import harbor.room.window.PageQuery;
 import harbor.sync.frame.Answer;
@@ -11,6 +8,9 @@ import harbor.sync.frame.Range;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.RoomHints;
 import harbor.sync.lane.Neighbour;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +97,10 @@ final class RoomSweep extends Sweep {
   private void checkWhatCame() {
     RoomHints mine = context.rooms.of(topic);
     named.removeIf(hint -> !context.held.hasHint(hint) || context.refusedIds.contains(hint));
-    if (mine != null && !hasFailed() && !named.isEmpty() && (room != null || topic == HeldRooms.VENUE))
+    if (mine != null
+        && !hasFailed()
+        && !named.isEmpty()
+        && (room != null || topic == HeldRooms.VENUE))
       fetchJob.noteMistaken(named.size() - mine.among(Range.ALL, List.copyOf(named)).size());
   }
 

@@ -1,17 +1,17 @@
 package harbor.sync.pull;
 
-import org.jspecify.annotations.Nullable;
 import harbor.room.event.Enrolment;
-import harbor.room.event.RoomEvent;
 import harbor.room.event.Event;
-import java.util.Queue;
-import java.util.ArrayList;
-import java.util.List;
+import harbor.room.event.RoomEvent;
 import harbor.sync.frame.Answer;
 import harbor.sync.frame.Question;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One try at getting something from one neighbour: the questions, and the events that they name.

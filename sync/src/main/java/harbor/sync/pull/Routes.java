@@ -1,7 +1,7 @@
 package harbor.sync.pull;
 
-import harbor.sync.lane.Lane;
 import harbor.sync.frame.Root;
+import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package harbor.sync.pull;
 
-import java.util.Set;
 import harbor.sync.frame.Answer;
 import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -176,7 +176,9 @@ final class Transfers {
       boolean wasWrong =
           canForward
               && (standIns.takeRejection(hint, asker)
-                  || (lane.isStillDelivering(hint) && lane.hintLog.wasServed(hint)));
+                  || (lane.isStillDelivering(hint)
+                      && lane.hintLog.wasServed(hint)
+                      && !context.held.isShared(hint)));
       if (!wasWrong
           && lane.queuedBytes(Priority.BULK) > 0
           && !get.urgent()

@@ -13,7 +13,9 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** A comparison of what concerns this node's user: enrolments, name, memberships and invitations. */
+/**
+ * A comparison of what concerns this node's user: enrolments, name, memberships and invitations.
+ */
 final class UserRound extends Round {
   /**
    * @param lackedByServer is told of each room in which a server lacks one of those events

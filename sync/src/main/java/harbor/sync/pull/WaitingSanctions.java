@@ -92,7 +92,9 @@ final class WaitingSanctions {
   }
 
   private boolean isSettled(EventId id) {
-    return context.holdings.isPlaced(id) || context.holdings.isVoid(id) || !context.holdings.holds(id);
+    return context.holdings.isPlaced(id)
+        || context.holdings.isVoid(id)
+        || !context.holdings.holds(id);
   }
 
   /** Anyone can sign one, and must not thereby have every phone fetch a past of their choice. */

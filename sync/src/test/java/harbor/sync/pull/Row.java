@@ -67,6 +67,11 @@ final class Row {
       ends.get(i).rig.hear(ends.get(i).tap, ends.get(i ^ 1).device, new Item.Pulse(0));
   }
 
+  /** The first node hears this from the second. */
+  void tellFirst(Item item) {
+    ends.get(0).rig.hear(ends.get(0).tap, ends.get(1).device, item);
+  }
+
   void pass(long millis) {
     for (long passed = 0; passed < millis; passed += STEP_MILLIS) {
       for (int i = 0; i < ends.size(); i++) carry(ends.get(i), ends.get(i ^ 1));

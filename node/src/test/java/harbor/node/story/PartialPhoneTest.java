@@ -1,0 +1,178 @@
+package harbor.node.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.room.Action;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.event.PowerLevels;
+import harbor.room.event.Revocation.Reason;
+import harbor.room.identity.Role;
+import harbor.sync.frame.Item;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** So much has been said elsewhere that phones hold only their own rooms. */
+class PartialPhoneTest {
+  private static final List<Event> ELSEWHERE = talkElsewhere();
+
+  private final Conference venue = new Conference(1);
+  private final Peer home = venue.home();
+  private final Peer ana = venue.member("ana");
+
+  @BeforeEach
+  void makeTheVenueBusy() {
+    ELSEWHERE.forEach(home::publish);
+    venue.pass(600_000);
+  }
+
+  /**
+   * The same seed gives the same venue. The talker's badge is beyond those that the tests print.
+   */
+  private static List<Event> talkElsewhere() {
+    Conference same = new Conference(1);
+    for (int i = 0; i < 20; i++) same.print("nobody", Role.ATTENDEE);
+    Peer talker = same.bystander("talker");
+    Event room = talker.actIn(EventId.VENUE, new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL));
+    List<Event> events = new ArrayList<>(List.of(talker.device.enrolment(), room));
+    for (int i = 0; i < 4_600; i++) events.add(say(talker, room.id()));
+    return events;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredServerGetsBackARoomThatOnlyAPhoneHolds(boolean throughAStranger) {
+    Runnable restore = home.snapshot();
+    Peer online = throughAStranger ? venue.bystander("stranger") : ana;
+    goOnline(ana);
+    EventId lunch = newRoom(ana);
+    List<Event> said = new ArrayList<>();
+    for (int i = 0; i < 60; i++) said.add(say(ana, lunch));
+    said.add(ana.actIn(EventId.VENUE, new Action.Rename("Ana Lopez")));
+    venue.pass(600_000);
+    assertThat(said).allMatch(home::holds);
+
+    if (throughAStranger) {
+      ana.switchOff();
+      Peer offline = new Peer(venue, ana.device);
+      offline.restartWith(ana.disk.copy());
+      goOnline(online);
+      venue.air.hall(offline, online);
+    }
+    restore.run();
+    venue.internet.stall();
+
+    venue.within(300_000, () -> said.stream().allMatch(each -> isPlaced(home, each)));
+  }
+
+  @Test
+  void aRestoredServerGetsBackARoomThatThePhonesUserHasLeft() {
+    Runnable restore = home.snapshot();
+    goOnline(ana);
+    EventId lunch = newRoom(ana);
+    Event said = say(ana, lunch);
+    ana.actIn(lunch, new Action.Leave(""));
+    venue.pass(2 * 3_600_000);
+
+    restore.run();
+    venue.internet.stall();
+
+    venue.within(300_000, () -> isPlaced(home, said));
+  }
+
+  @Test
+  void anErasureBindsOnAPhoneThatLacksItsSubjectsOtherRooms() {
+    Erasure erasure = new Erasure();
+
+    erasure.order();
+
+    venue.within(15_000, () -> !ana.shows(erasure.message));
+  }
+
+  @Test
+  void aPhoneThatCouldNotGetASanctionsPastAsksAgainAfterARestart() {
+    Erasure erasure = new Erasure();
+    venue.internet.jam(item -> item instanceof Item.Get || item instanceof Item.Want);
+    Event order = erasure.order();
+    ana.publish(order);
+    venue.pass(180_000);
+    ana.restart();
+    venue.pass(30_000);
+    assertThat(ana.shows(erasure.message)).isTrue();
+
+    venue.internet.jam(item -> false);
+
+    venue.within(120_000, () -> !ana.shows(erasure.message));
+    venue.within(180_000, () -> !ana.replica().status().catchingUp());
+  }
+
+  @Test
+  void aPhoneThatOnlyListensLearnsThatItsRelayWasCutOff() {
+    Peer ben = venue.member("ben");
+    Peer stranger = venue.bystander("stranger");
+    goOnline(ben);
+    goOnline(stranger);
+    venue.air.hall(ana, stranger);
+    venue.pass(3_600_000);
+
+    for (int outage = 0; outage < 3; outage++) {
+      stranger.switchOff();
+      Event said = ben.post("meet at six");
+      venue.pass(10_000);
+      stranger.restart();
+      venue.within(90_000, () -> ana.shows(said));
+      venue.pass(3_600_000);
+    }
+  }
+
+  /** Eve has written in Ana's room, and has acted in twelve others. */
+  private final class Erasure {
+    final Peer eve = venue.member("eve");
+    final Peer olga = new Peer(venue, venue.organiser);
+    final Event message = eve.post("hello");
+
+    Erasure() {
+      for (int i = 0; i < 12; i++) {
+        EventId room = newRoom(eve);
+        for (int topic = 0; topic < 3; topic++)
+          eve.actIn(room, new Action.Configure("topic", "number " + topic));
+      }
+      venue.meet(eve, olga);
+      goOnline(eve);
+      venue.pass(600_000);
+      goOnline(ana);
+      venue.pass(600_000);
+      assertThat(ana.shows(message)).isTrue();
+    }
+
+    Event order() {
+      Event order = olga.actIn(EventId.VENUE, new Action.Retire(eve.device.user(), Reason.ERASED));
+      home.publish(order);
+      assertThat(isPlaced(home, order)).isTrue();
+      return order;
+    }
+  }
+
+  private void goOnline(Peer phone) {
+    venue.internet.connect(phone);
+    venue.pass(60_000);
+    assertThat(phone.held()).hasSizeLessThan(1_000);
+  }
+
+  private static EventId newRoom(Peer creator) {
+    return creator.actIn(EventId.VENUE, new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL)).id();
+  }
+
+  private static Event say(Peer author, EventId room) {
+    return author.actIn(room, new Action.Post("hello", null));
+  }
+
+  private static boolean isPlaced(Peer node, Event event) {
+    return node.replica().history().placed(event.id()) != null;
+  }
+}
