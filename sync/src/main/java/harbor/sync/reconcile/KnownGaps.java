@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,9 @@ final class KnownGaps {
   private final Map<Integer, Naming> namings = new BoundedMap<>(256);
   private final Map<Neighbour, Count> counts = new BoundedMap<>(16);
 
+  /** Counts that their speakers have replaced. A wider one can be met while these are not. */
+  private final Map<Count, Neighbour> replaced = new BoundedMap<>(16);
+
   KnownGaps(SyncContext context) {
     this.context = context;
   }
@@ -51,6 +55,8 @@ final class KnownGaps {
         && !isOld(last.upheldAt)
         && lacking(digests) <= lacking(last.digests)
         && total(digests) < total(last.digests)) return;
+    if (last != null && lacking(last.digests) > 0 && !hasSameRanges(last.digests, digests))
+      replaced.put(last, speaker);
     counts.remove(speaker);
     if (lacking(digests) > 0)
       counts.put(speaker, new Count(digests, context.timers.now(), context.timers.now()));
@@ -68,6 +74,9 @@ final class KnownGaps {
     namings
         .values()
         .removeIf(each -> speaker.device.equals(each.onlyBy) && each.atMillis <= untilMillis);
+    replaced
+        .entrySet()
+        .removeIf(each -> each.getValue() == speaker && each.getKey().atMillis <= untilMillis);
     counts.computeIfPresent(speaker, (key, last) -> last.atMillis <= untilMillis ? null : last);
   }
 
@@ -80,12 +89,21 @@ final class KnownGaps {
   }
 
   boolean exists() {
-    if (counts.isEmpty() && namings.isEmpty()) return false;
-    counts.values().removeIf(count -> isOld(count.upheldAt) || lacking(count.digests) == 0);
+    if (isEmpty()) return false;
+    counts.values().removeIf(this::isSpent);
+    replaced.keySet().removeIf(this::isSpent);
     namings
         .entrySet()
         .removeIf(each -> isOld(each.getValue().atMillis) || context.held.hasHint(each.getKey()));
-    return !namings.isEmpty() || !counts.isEmpty();
+    return !isEmpty();
+  }
+
+  private boolean isEmpty() {
+    return namings.isEmpty() && counts.isEmpty() && replaced.isEmpty();
+  }
+
+  private boolean isSpent(Count count) {
+    return isOld(count.upheldAt) || lacking(count.digests) == 0;
   }
 
   /** The most by which a neighbour's count exceeds what is held. */
@@ -101,7 +119,8 @@ final class KnownGaps {
     if (!exists()) return OptionalLong.empty();
     return LongStream.concat(
             namings.values().stream().mapToLong(Naming::atMillis),
-            counts.values().stream().mapToLong(Count::atMillis))
+            Stream.concat(counts.values().stream(), replaced.keySet().stream())
+                .mapToLong(Count::atMillis))
         .max();
   }
 
@@ -110,6 +129,13 @@ final class KnownGaps {
     for (Item.Digest digest : digests)
       lacking += Math.max(0, digest.count() - context.held.count(digest.range()));
     return lacking;
+  }
+
+  private static boolean hasSameRanges(List<Item.Digest> some, List<Item.Digest> others) {
+    return some.stream()
+        .map(Item.Digest::range)
+        .toList()
+        .equals(others.stream().map(Item.Digest::range).toList());
   }
 
   private static long total(List<Item.Digest> digests) {
