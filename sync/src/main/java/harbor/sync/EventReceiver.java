@@ -315,7 +315,7 @@ final class EventReceiver implements FecReceiver.Recipient {
 
     @Override
     public boolean isBehindHome() {
-      return antiEntropy.homeLag().isBehind() && antiEntropy.homeLag().hearsHome();
+      return antiEntropy.homeLag().isBehind() && antiEntropy.missingCount() >= Pull.BEHIND_FROM;
     }
 
     @Override

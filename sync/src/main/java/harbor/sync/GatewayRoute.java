@@ -96,7 +96,7 @@ final class GatewayRoute implements Routes {
     Neighbour up = upstream();
     for (Link.Medium medium : FASTEST_FIRST) {
       LaneHandler air = ports.broadcastOn(medium);
-      if (air == null || air.isIgnored() || !air.lane.hasListeners()) continue;
+      if (air == null || air.isIgnored()) continue;
       if (air.lane.isSpeaker() || (up != null && up.lane.isStream())) lanes.add(air.lane);
     }
     return lanes;

@@ -22,7 +22,6 @@ final class Interest {
   private static final long GAP_MIN_MILLIS = 8_000;
   private static final long GAP_UNDER_TALK_MILLIS = 60_000;
   private static final long GAP_MAX_MILLIS = 600_000;
-  private static final long WARY_MILLIS = LossAlerts.GAP_MILLIS + 10_000;
   private static final long RETRY_MILLIS = 500;
   private static final int MISSES_MAX = 4;
   private static final long PROMPTED_GAP_MILLIS = 3_000;
@@ -377,16 +376,17 @@ final class Interest {
     if (!isSettled)
       gap = Math.min(gap, RETRY_MILLIS << Math.min(misses, Math.min(MISSES_MAX + misses / 4, 12)));
     dueAt = endedAt + context.about((double) (prompted ? Math.min(gap, PROMPTED_GAP_MILLIS) : gap));
+    // Its answers may be older than the cause.
+    if (hastenedAt > startedAt) hasten();
   }
 
   /** Rounds grow rare only while nothing is said, and nothing is left open. */
   private boolean mayRest() {
     return context.held.size() == heldAtLastRound
-        && context.timers.since(hastenedAt) > WARY_MILLIS
         && !hasGap()
         && !hasMissed()
         && !hasOffered
-        && (unvouched == 0 || !routes.leadsToServer());
+        && (unvouched == 0 || unvouched > MISSES_MAX || !routes.leadsToServer());
   }
 
   /** Whether events were named to it that have not come, and no keeper has disowned them. */

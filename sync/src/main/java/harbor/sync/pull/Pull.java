@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Pull {
   /** Fewer are most likely talk that is on its way. */
-  static final int BEHIND_FROM = 8;
+  public static final int BEHIND_FROM = 8;
 
   /** So many take over half a minute of a Bluetooth link, so their order matters. */
   public static final int FAR_BEHIND_FROM = 3_000;
@@ -139,7 +139,7 @@ public final class Pull {
   public void suspectLoss() {
     if (context.isServer || !pullContext.isPartial()) return;
     interests.forEach(Interest::hasten);
-    alerts.raise(false);
+    alerts.raise();
   }
 
   /** An event was named as due to this node, and has not come. Its room is unknown. */
@@ -167,7 +167,7 @@ public final class Pull {
     if (before != null && before == lead) return;
     // What this node has pulled meanwhile may hide what it has missed, so a smaller lead counts
     // too.
-    if (before != null && (from == routes.upstream() || from.saysServer())) suspectLoss();
+    if (from == routes.upstream() || from.saysServer()) suspectLoss();
     else if (before == null || before < lead) interests.forEach(Interest::hasten);
   }
 
@@ -451,8 +451,7 @@ public final class Pull {
         interests.forEach(Interest::startOver);
       if (now != upstream) {
         sanctions.startOver();
-        interests.forEach(Interest::hasten);
-        alerts.raise(now.lane.isStream() || context.timers.since(attachedAt) > CUT_OFF_MILLIS);
+        if (now.lane.isStream() || context.timers.since(attachedAt) > CUT_OFF_MILLIS) suspectLoss();
       }
       attachedAt = context.timers.now();
     }

@@ -18,7 +18,7 @@ public interface PullContext {
   /** Whether it is bringing a backlog. */
   boolean isSweepingBacklog();
 
-  /** Whether the home server is in reach, and has shown that it holds more. */
+  /** Whether the home server has shown that it holds more than is likely to be on its way. */
   boolean isBehindHome();
 
   /** Whether the event has come, and waits to be stored. */
