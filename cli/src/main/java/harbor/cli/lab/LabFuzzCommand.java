@@ -71,6 +71,14 @@ final class LabFuzzCommand implements Callable<Integer> {
       description = "Draw venues with long histories, many small rooms, latecomers and sleepers.")
   boolean thirdDay;
 
+  // Finds single messages that never come, which later talk would hide. It is off so that a seed
+  // keeps naming the same venue. Turn it on after any change to the pull. See
+  // journal/fuzzing-strangers.md.
+  @Option(
+      names = "--strangers",
+      description = "Draw quiet halls whose members reach each other only through strangers.")
+  boolean strangers;
+
   @Option(names = "--threads", paramLabel = "N", description = "By default one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
 
@@ -95,7 +103,10 @@ final class LabFuzzCommand implements Callable<Integer> {
     if (endless && !extras.isEmpty()) throw new Failure("--endless takes no extras");
     if (thirdDay && (endless || !extras.isEmpty()))
       throw new Failure("--third-day takes neither extras nor --endless");
-    if (thirdDay) Campaign.runThirdDay(first, last, threads, this::report);
+    if (strangers && (thirdDay || endless || !extras.isEmpty()))
+      throw new Failure("--strangers takes no extras, and no other kind of venue");
+    if (strangers) Campaign.runStrangers(first, last, threads, this::report);
+    else if (thirdDay) Campaign.runThirdDay(first, last, threads, this::report);
     else if (endless) Campaign.runEndless(first, last, threads, this::report);
     else Campaign.run(first, last, extras, threads, this::report);
     out().println(failed + " of " + (last - first + 1) + " seeds failed");

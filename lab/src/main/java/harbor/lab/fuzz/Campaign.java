@@ -50,6 +50,12 @@ public final class Campaign {
     run(firstSeed, lastSeed, ThirdDay::scenario, " --third-day", threads, failures);
   }
 
+  /** As {@link #run}, with the scenarios of {@link Strangers}. */
+  public static void runStrangers(
+      long firstSeed, long lastSeed, int threads, Consumer<Failure> failures) {
+    run(firstSeed, lastSeed, Strangers::scenario, " --strangers", threads, failures);
+  }
+
   private static void run(
       long firstSeed,
       long lastSeed,

@@ -18,6 +18,12 @@ final class Draft {
   private final List<ObjectNode> rooms = new ArrayList<>();
   private final List<ObjectNode> steps = new ArrayList<>();
   private final List<ObjectNode> expectations = new ArrayList<>();
+  private final StringBuilder settings = new StringBuilder();
+
+  /** Gives the scenario itself a further key. */
+  void set(String key, long value) {
+    settings.append(" \"%s\": %d,".formatted(key, value));
+  }
 
   void node(String id, Object... fields) {
     nodes.add(with(with("id", id), fields));
@@ -73,7 +79,7 @@ final class Draft {
     // The checks take a chat step at the very moment of a start to come after it.
     steps.sort(Comparator.comparingDouble(Draft::timeOf).thenComparing(step -> step.has("node")));
     return """
-        {"name": "fuzz-%s", "seed": %s, "duration_s": %s,
+        {"name": "fuzz-%s", "seed": %s, "duration_s": %s,%s
         "nodes": %s,
         "cells": %s,
         "rooms": %s,
@@ -84,6 +90,7 @@ final class Draft {
             seed,
             seed,
             durationSeconds,
+            settings,
             lines(nodes),
             lines(cells),
             lines(rooms),

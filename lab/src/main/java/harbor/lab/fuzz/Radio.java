@@ -35,12 +35,13 @@ enum Radio {
     return new Figures(isWifi() ? 1_000 : 100, roundTripMillis, 0.1, 0);
   }
 
-  void cell(Draft draft, String id, List<String> nodes) {
+  ObjectNode cell(Draft draft, String id, List<String> nodes) {
     ObjectNode cell = draft.cell(id, "kind", kind, "mode", mode, "nodes", nodes);
     Draft.with(cell, figures().fields());
     cell.put("mtu", isWifi() ? 1_400 : 244);
     cell.put("channel_kbit", isWifi() ? 6_000 : 1_000);
     if (isFloor()) cell.put("range_m", 15).put("fringe_m", 20);
     if (this == SLOW_FLOOR) cell.put("broadcast_kbit", 18);
+    return cell;
   }
 }
