@@ -12,8 +12,10 @@ import harbor.room.identity.UserId;
 import harbor.room.state.Member;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,12 @@ public final class Followers {
 
   private final StoredHistory storage;
   private List<EventId> ownersRooms = List.of();
+
+  /** See {@link Departures}. */
+  Supplier<Set<EventId>> departed = Set::of;
+
+  /** See {@link UnfetchedRooms}. */
+  Set<EventId> unfetched = Set.of();
 
   Followers(StoredHistory storage) {
     this.storage = storage;
@@ -46,10 +54,15 @@ public final class Followers {
 
   /** Of any other room a phone has only what it happened to hear, and cannot know what it lacks. */
   public boolean isKeptHere(EventId room) {
-    UserId owner = storage.owner();
-    return storage.isHost
-        || storage.history().roomsConcerning(owner).contains(room)
-        || followedBy(owner).contains(room);
+    return storage.isHost || (keptHere().contains(room) && !unfetched.contains(room));
+  }
+
+  /** The rooms that this node fetches for its own user. */
+  Set<EventId> keptHere() {
+    Set<EventId> rooms = new LinkedHashSet<>(storage.history().roomsConcerning(storage.owner()));
+    rooms.removeAll(departed.get());
+    rooms.addAll(followedBy(storage.owner()));
+    return rooms;
   }
 
   /** As the user's own clients are told it: a follower has been joined since the creation. */

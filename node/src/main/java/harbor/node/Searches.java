@@ -9,6 +9,7 @@ import harbor.room.History;
 import harbor.room.Room;
 import harbor.room.TextFolding;
 import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import harbor.room.identity.UserId;
 import harbor.sync.frame.Question.Search;
 import harbor.sync.frame.SearchHit;
@@ -17,8 +18,10 @@ import harbor.sync.time.BoundedMap;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +62,13 @@ public final class Searches implements Catalogue {
     long wantedAt;
     long answeredAt;
 
-    Quest(Search first) {
+    /**
+     * The hints of the rooms that fit by what this phone holds, and that a server has not named.
+     */
+    final Set<Integer> unconfirmed;
+
+    Quest(Search first, @Nullable Quest stale) {
+      unconfirmed = stale == null ? new HashSet<>() : stale.unconfirmed;
       next = first;
     }
 
@@ -92,6 +101,20 @@ public final class Searches implements Catalogue {
     return seek(Search.Subject.ROOMS, term, count);
   }
 
+  /** Those that fit. A phone is not told when a room that it only lists is closed or renamed. */
+  public List<Directory.Match> rooms(String term) {
+    List<Directory.Match> held = storage.history().publicRooms().find(term);
+    Quest quest = quests.get(new Search(Search.Subject.ROOMS, shortened(term), 0, 0));
+    if (quest == null || quest.unconfirmed.isEmpty()) return held;
+    List<Directory.Match> matches = new ArrayList<>(held);
+    Set<EventId> kept = storage.followers.keptHere();
+    matches.removeIf(
+        each ->
+            quest.unconfirmed.contains(each.room().id().hint())
+                && !kept.contains(each.room().id()));
+    return matches;
+  }
+
   /** As {@link #seekRooms}. */
   public Progress seekPeople(String term) {
     return TextFolding.words(term).isEmpty()
@@ -103,7 +126,7 @@ public final class Searches implements Catalogue {
     if (storage.isHost) return Progress.WHOLE;
     Search first = new Search(subject, shortened(term), 0, 0);
     Quest quest = quests.remove(first);
-    if (quest == null || isStale(quest)) quest = new Quest(first);
+    if (quest == null || isStale(quest)) quest = new Quest(first, quest);
     // Whoever types has no more use for the word's beginning.
     quests
         .entrySet()
@@ -159,6 +182,7 @@ public final class Searches implements Catalogue {
       for (SearchHit each : findings) toldCounts.put(each.key(), each.members());
     Quest quest = quests.get(new Search(search.subject(), search.term(), 0, 0));
     if (quest == null || !search.equals(quest.next)) return;
+    if (whole && search.subject() == Search.Subject.ROOMS) confirm(search, findings, quest);
     quest.found += findings.size();
     quest.whole &= whole;
     quest.answeredAt = clock.steadyMillis();
@@ -166,6 +190,13 @@ public final class Searches implements Catalogue {
         findings.size() < SearchHit.PER_ANSWER_MAX
             ? null
             : search.after(findings.get(findings.size() - 1));
+  }
+
+  private void confirm(Search search, List<SearchHit> byServer, Quest quest) {
+    if (quest.found == 0)
+      for (Directory.Match each : storage.history().publicRooms().find(search.term()))
+        quest.unconfirmed.add(each.room().id().hint());
+    for (SearchHit each : byServer) quest.unconfirmed.remove(each.key());
   }
 
   @Override

@@ -67,7 +67,22 @@ final class GatewayRoute implements Routes {
       Neighbour hub = hubOn(medium);
       if (hub != null) return hub;
     }
-    return null;
+    return slowWayToServer();
+  }
+
+  /** Among a few, connections make several trees, and only slow broadcasts may join them. */
+  private @Nullable Neighbour slowWayToServer() {
+    LaneHandler air = ports.broadcastOn(Link.Medium.BLUETOOTH);
+    Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
+    if (air == null
+        || air.isIgnored()
+        || connections == null
+        || connections.link.isInDenseCrowd()
+        || context.timers.since(context.startedAt) < DIALLING_MILLIS) return null;
+    Neighbour hub = hubOf(air);
+    boolean isServed =
+        Item.Partition.isOfNetwork(ports.partitionOn(Link.Medium.BLUETOOTH).orElse(0));
+    return hub != null && (isServed || hub.saysServer()) ? hub : null;
   }
 
   @Override
@@ -156,7 +171,10 @@ final class GatewayRoute implements Routes {
 
   private @Nullable Neighbour hubOn(Link.Medium medium) {
     LaneHandler air = ports.broadcastOn(medium);
-    if (air == null || !isUsable(air)) return null;
+    return air == null || !isUsable(air) ? null : hubOf(air);
+  }
+
+  private @Nullable Neighbour hubOf(LaneHandler air) {
     if (!air.isResponsible()) return air.hub();
     Beacon best = nearest.get(air.lane);
     return best == null || context.timers.since(best.atMillis) > HUB_MEMORY_MILLIS

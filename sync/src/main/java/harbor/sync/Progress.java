@@ -1,5 +1,6 @@
 package harbor.sync;
 
+import harbor.room.event.EventId;
 import harbor.sync.fetch.Fetcher;
 import harbor.sync.held.HeldSet;
 import harbor.sync.pull.Pull;
@@ -80,6 +81,13 @@ public final class Progress {
   /** Whether it has been proved, since the start, to hold all that its neighbours do. */
   public boolean isLevel() {
     return antiEntropy.isLevel() && !isPullUnproved();
+  }
+
+  /**
+   * Whether a keeper of the room, or a match of whole stores, has vouched for it since the start.
+   */
+  public boolean hasProved(EventId room) {
+    return pull.wasVouchedFor(room.hint()) || (!isPartial() && isLevel());
   }
 
   public HomeLag homeLag() {

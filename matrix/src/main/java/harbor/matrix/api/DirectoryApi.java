@@ -14,6 +14,7 @@ import harbor.matrix.http.MatrixError;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
+import harbor.node.Searches;
 import harbor.room.Directory;
 import harbor.room.Room;
 import harbor.room.event.Body;
@@ -23,7 +24,8 @@ import harbor.room.state.Membership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Lists of rooms. */
@@ -101,35 +103,37 @@ final class DirectoryApi {
     int size = limit < 1 ? PAGE_MAX : Math.min(limit, PAGE_MAX);
     boolean waits = !"false".equals(exchange.call().query("chat.harbor.wait"));
     return onceSearched(
-        () -> exchange.read(replica -> find(replica, term, start, size), DirectoryApi::json),
-        waits ? WAIT_MILLIS_MAX : 0);
+        exchange, replica -> find(replica, term, start, size), waits ? WAIT_MILLIS_MAX : 0);
   }
 
   /** A stock client asks once, so on a phone it waits for what other nodes have. */
   private CompletableFuture<JsonNode> onceSearched(
-      Supplier<CompletableFuture<JsonNode>> read, long millisLeft) {
-    return read.get()
+      Exchange exchange, Function<Replica, Found> search, long millisLeft) {
+    AtomicBoolean isSearching = new AtomicBoolean();
+    return exchange
+        .read(
+            search,
+            found -> {
+              isSearching.set(found.progress().isSearching());
+              return json(found);
+            })
         .thenCompose(
             json -> {
-              if (millisLeft <= 0 || !json.has(SearchProgress.SEARCHING))
-                return completedFuture(json);
+              if (millisLeft <= 0 || !isSearching.get()) return completedFuture(json);
               CompletableFuture<Boolean> later = new CompletableFuture<>();
               timer.after(LOOK_MILLIS, () -> later.complete(true));
-              return later.thenCompose(due -> onceSearched(read, millisLeft - LOOK_MILLIS));
+              return later.thenCompose(
+                  due -> onceSearched(exchange, search, millisLeft - LOOK_MILLIS));
             });
   }
 
   private static Found find(Replica replica, String term, int start, int size) {
-    List<Directory.Match> matches = replica.history().publicRooms().find(term);
+    Searches.Progress progress = replica.searches().seekRooms(term, start + size + 1);
+    List<Directory.Match> matches = replica.searches().rooms(term);
     List<Listing> listings = new ArrayList<>();
     for (int i = start; i < Math.min(start + size, matches.size()); i++)
       listings.add(listingOf(matches.get(i).room(), replica));
-    return new Found(
-        listings,
-        start,
-        size,
-        matches.size(),
-        SearchProgress.of(replica.searches().seekRooms(term, start + size + 1), replica));
+    return new Found(listings, start, size, matches.size(), SearchProgress.of(progress, replica));
   }
 
   private static Listing listingOf(Room room, Replica replica) {

@@ -78,6 +78,7 @@ final class Interest {
 
   private boolean inDoubt;
   private boolean prompted;
+  private boolean wasPressing;
   private boolean compared;
   private boolean wasVouchedFor;
   private boolean hasVouchedInError;
@@ -207,6 +208,10 @@ final class Interest {
     return wasVouchedFor && unvouched == 0 && !hasOffered;
   }
 
+  boolean wasVouchedFor() {
+    return wasVouchedFor;
+  }
+
   boolean isWhole() {
     // Two who have just joined would otherwise vouch for each other, and never ask the server.
     boolean mayLearnBetter = compared && !wasVouchedFor && routes.isInServersTree();
@@ -274,9 +279,8 @@ final class Interest {
             ? lane.isBusy() || lane.isCongested() || lane.rush.wasSeenWithin(Rush.WAKE_MILLIS)
             : lane.channel.isCongested())) return;
     if (lane.rush.isBringingAll()) return;
-    round =
-        starter.start(
-            source, reachOver(lane), !compared || prompted || (misses > 0 && misses < MISSES_MAX));
+    wasPressing = !compared || prompted || (misses > 0 && misses < MISSES_MAX);
+    round = starter.start(source, reachOver(lane), wasPressing);
     round.followsLostOrphans = hasLostOrphans;
     round.followsOffer = hasOffered;
     startedAt = context.timers.now();
@@ -290,7 +294,7 @@ final class Interest {
    */
   private int reachOver(Lane lane) {
     boolean isRoomy = RequestWindow.isRoomy(lane);
-    if (unvouched == 0) return !compared && isRoomy ? 1 : 0;
+    if (unvouched == 0) return (!compared || hastenedAt > startedAt) && isRoomy ? 1 : 0;
     if (misses == 0 && !isRoomy) return 0;
     int ring = Integer.SIZE - Integer.numberOfLeadingZeros(unvouched);
     return isRoomy || Integer.bitCount(unvouched) == 1 ? Math.min(ring, Item.Query.REACH_MAX) : 0;
@@ -339,7 +343,8 @@ final class Interest {
     else if (witness == last.source) witness = null;
     unvouched =
         isSettled && last.isVouchedFor() ? 0 : !isSettled && misses == 0 ? 1 : unvouched + 1;
-    hasVouchedInError |= compared && last.fetchJob.gained() >= Pull.BEHIND_FROM;
+    // Other rounds pass a small repair on as news.
+    hasVouchedInError |= compared && last.fetchJob.gained() >= (wasPressing ? 1 : Pull.BEHIND_FROM);
     wasVouchedFor |= isSettled && last.isVouchedFor();
     hasLostOrphans = last.fetchJob.mayHaveLostOrphans() || (hasLostOrphans && !isSettled);
     boolean isFirstOffer = !hasOffered;

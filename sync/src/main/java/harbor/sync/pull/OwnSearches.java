@@ -82,7 +82,12 @@ final class OwnSearches {
         .found(
             search,
             result == null ? List.of() : result.findings(),
-            result != null && result.whole());
+            result != null && result.whole() && result.findings().stream().allMatch(this::hasCome));
     return true;
+  }
+
+  private boolean hasCome(SearchHit found) {
+    return found.hints().stream()
+        .allMatch(hint -> context.held.hasHint(hint) || context.refusedIds.contains(hint));
   }
 }

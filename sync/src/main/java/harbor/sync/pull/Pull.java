@@ -130,6 +130,8 @@ public final class Pull {
     if (!query.question().equals(Question.LOSS_ALERT)) {
       responder.heard(query, from);
     } else if (!context.isServer) {
+      // Phones that hold the same as each other may not know that they lack anything.
+      interests.forEach(Interest::doubt);
       interests.forEach(Interest::hasten);
       if (from == routes.upstream() || from.lane.isBroadcast()) alerts.passOn(query);
     }
@@ -276,6 +278,12 @@ public final class Pull {
   /** Whether each of its rooms has been compared since then, and found or made whole. */
   public boolean isSettledSince(long millis) {
     return interests.stream().allMatch(interest -> interest.isSettledSince(millis));
+  }
+
+  /** Whether a sweep of a room that it wants has ever been settled by a keeper. */
+  public boolean wasVouchedFor(int room) {
+    Interest interest = topics.get(room);
+    return interest != null && interest.wasVouchedFor();
   }
 
   public int orderCount() {

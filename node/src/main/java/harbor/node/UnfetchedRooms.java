@@ -1,0 +1,79 @@
+package harbor.node;
+
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.graph.Placed;
+import harbor.sync.Progress;
+import harbor.sync.time.Timers;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * The rooms that a partial phone has begun to keep, and has yet to compare with a keeper. Until
+ * then such a room must not pass for an empty one, even offline and after a restart.
+ */
+final class UnfetchedRooms implements BackgroundWriter {
+  private static final String PARTIAL = "partial";
+
+  private final StoredHistory storage;
+  private final Progress progress;
+  private final NotedIds note;
+  private Set<EventId> kept = Set.of();
+
+  /** After a start, sync knows that only once it has met someone. */
+  private boolean wasPartial;
+
+  UnfetchedRooms(StoredHistory storage, Progress progress) {
+    this.storage = storage;
+    this.progress = progress;
+    this.note = new NotedIds(storage.store, "unfetched");
+    reload();
+  }
+
+  @Override
+  public void reload() {
+    storage.followers.unfetched = note.reload();
+    kept = storage.followers.keptHere();
+    wasPartial = storage.store.note(PARTIAL) != null;
+  }
+
+  @Override
+  public void write(boolean maySign) {
+    Group group = storage.group();
+    Set<EventId> unfetched = storage.followers.unfetched;
+    kept.removeAll(storage.followers.departed.get());
+    if (!group.placed.isEmpty() || !group.followers.isEmpty()) {
+      notePartial();
+      Set<EventId> begun = takeNewRooms(group);
+      if (wasPartial) unfetched.addAll(begun);
+    }
+    unfetched.removeIf(progress::hasProved);
+    note.write(unfetched);
+  }
+
+  private void notePartial() {
+    boolean isPartial = progress.isPartial() || (wasPartial && !progress.isLevel());
+    if (isPartial != wasPartial) storage.store.putNote(PARTIAL, isPartial ? "true" : null);
+    wasPartial = isPartial;
+  }
+
+  private Set<EventId> takeNewRooms(Group group) {
+    Set<EventId> rooms = new HashSet<>();
+    for (Placed each : group.placed)
+      if (storage.owner().equals(each.subject())) rooms.add(each.room());
+    if (rooms.isEmpty() && group.followers.isEmpty()) return rooms;
+    Set<EventId> before = kept;
+    kept = storage.followers.keptHere();
+    rooms.addAll(kept);
+    rooms.removeAll(before);
+    rooms.remove(EventId.VENUE);
+    for (Placed each : group.placed)
+      if (each.kind() == Kind.CREATE && storage.own(each.id()) != null) rooms.remove(each.id());
+    return rooms;
+  }
+
+  @Override
+  public long dueAt() {
+    return Timers.NEVER;
+  }
+}
