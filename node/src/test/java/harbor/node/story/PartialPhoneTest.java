@@ -1,5 +1,6 @@
 package harbor.node.story;
 
+import harbor.room.event.Device;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.Action;
@@ -58,9 +59,7 @@ class PartialPhoneTest {
     assertThat(said).allMatch(home::holds);
 
     if (throughAStranger) {
-      ana.switchOff();
-      Peer offline = new Peer(venue, ana.device);
-      offline.restartWith(ana.disk.copy());
+      Peer offline = withoutItsLine(ana);
       goOnline(online);
       venue.air.hall(offline, online);
     }
@@ -104,6 +103,7 @@ class PartialPhoneTest {
     ana.restart();
     venue.pass(30_000);
     assertThat(ana.shows(erasure.message)).isTrue();
+    assertThat(ana.replica().status().catchingUp()).isTrue();
 
     venue.internet.jam(item -> false);
 
@@ -128,6 +128,69 @@ class PartialPhoneTest {
       venue.within(90_000, () -> ana.shows(said));
       venue.pass(3_600_000);
     }
+  }
+
+  @Test
+  void aRoomThatWasLeftLongAgoIsNoLongerKeptUnlessItIsFollowed() {
+    EventId hall = venue.creation.id();
+    Peer ben = venue.member("ben");
+    ana.act(new Action.Leave(""));
+    venue.pass(2 * 3_600_000);
+    Event said = ben.post("she has gone");
+    goOnline(ben);
+    venue.pass(600_000);
+    goOnline(ana);
+    assertThat(ana.replica().followers().isKeptHere(hall)).isFalse();
+
+    ana.tell(replica -> replica.follow(ana.device.user(), hall, true, refusal -> {}));
+
+    venue.within(30_000, () -> ana.shows(said) && ana.replica().followers().isKeptHere(hall));
+  }
+
+  @Test
+  void aRoomThatIsJoinedOfflinePassesForWholeOnlyOnceItHasBeenFetched() {
+    EventId lunch = newRoom(home);
+    Event said = say(home, lunch);
+    venue.pass(600_000);
+    goOnline(ana);
+    assertThat(listedBy(ana)).contains(lunch);
+    Peer offline = withoutItsLine(ana);
+    venue.pass(60_000);
+
+    offline.actIn(lunch, new Action.Join());
+    offline.restart();
+    venue.pass(60_000);
+    assertThat(offline.replica().followers().isKeptHere(lunch)).isFalse();
+    assertThat(offline.replica().followers().isKeptHere(venue.creation.id())).isTrue();
+
+    goOnline(offline);
+    assertThat(offline.holds(said)).isTrue();
+    assertThat(withoutItsLine(offline).replica().followers().isKeptHere(lunch)).isTrue();
+  }
+
+  @Test
+  void aRoomThatAServerNoLongerListsLeavesThePhonesDirectory() {
+    EventId lunch = newRoom(home);
+    goOnline(ana);
+    assertThat(listedBy(ana)).contains(lunch);
+    ana.switchOff();
+    home.actIn(lunch, new Action.SetJoinRule(JoinRule.INVITE));
+    venue.pass(600_000);
+
+    ana.restart();
+
+    assertThat(listedBy(ana)).contains(venue.creation.id()).doesNotContain(lunch);
+  }
+
+  @Test
+  void aLatePhoneKnowsTheOrganisers() {
+    Device olga = venue.enrol("Olga Lindqvist", Role.ORGANISER);
+    home.publish(olga.enrolment());
+    venue.pass(600_000);
+
+    goOnline(ana);
+
+    assertThat(ana.replica().history().displayName(olga.user())).isEqualTo("Olga Lindqvist");
   }
 
   /** Eve has written in Ana's room, and has acted in twelve others. */
@@ -162,6 +225,19 @@ class PartialPhoneTest {
     venue.internet.connect(phone);
     venue.pass(60_000);
     assertThat(phone.held()).hasSizeLessThan(1_000);
+  }
+
+  private Peer withoutItsLine(Peer phone) {
+    phone.switchOff();
+    Peer offline = new Peer(venue, phone.device);
+    offline.restartWith(phone.disk.copy());
+    return offline;
+  }
+
+  private List<EventId> listedBy(Peer phone) {
+    phone.tell(replica -> replica.searches().seekRooms("", 20));
+    venue.pass(15_000);
+    return phone.replica().searches().rooms("").stream().map(each -> each.room().id()).toList();
   }
 
   private static EventId newRoom(Peer creator) {
