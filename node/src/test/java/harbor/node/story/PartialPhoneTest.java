@@ -1,9 +1,9 @@
 package harbor.node.story;
 
-import harbor.room.event.Device;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.Action;
+import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;

@@ -78,7 +78,6 @@ final class Interest {
 
   private boolean inDoubt;
   private boolean prompted;
-  private boolean wasPressing;
   private boolean compared;
   private boolean wasVouchedFor;
   private boolean hasVouchedInError;
@@ -279,8 +278,8 @@ final class Interest {
             ? lane.isBusy() || lane.isCongested() || lane.rush.wasSeenWithin(Rush.WAKE_MILLIS)
             : lane.channel.isCongested())) return;
     if (lane.rush.isBringingAll()) return;
-    wasPressing = !compared || prompted || (misses > 0 && misses < MISSES_MAX);
-    round = starter.start(source, reachOver(lane), wasPressing);
+    boolean pressing = !compared || prompted || (misses > 0 && misses < MISSES_MAX);
+    round = starter.start(source, reachOver(lane), pressing);
     round.followsLostOrphans = hasLostOrphans;
     round.followsOffer = hasOffered;
     startedAt = context.timers.now();
@@ -343,8 +342,7 @@ final class Interest {
     else if (witness == last.source) witness = null;
     unvouched =
         isSettled && last.isVouchedFor() ? 0 : !isSettled && misses == 0 ? 1 : unvouched + 1;
-    // Other rounds pass a small repair on as news.
-    hasVouchedInError |= compared && last.fetchJob.gained() >= (wasPressing ? 1 : Pull.BEHIND_FROM);
+    hasVouchedInError |= compared && last.fetchJob.gained() >= Pull.BEHIND_FROM;
     wasVouchedFor |= isSettled && last.isVouchedFor();
     hasLostOrphans = last.fetchJob.mayHaveLostOrphans() || (hasLostOrphans && !isSettled);
     boolean isFirstOffer = !hasOffered;
