@@ -1,4 +1,6 @@
-import { FileMark, FileView } from "../files/FileView";
+import { FileMark, useWhereabouts } from "../files/FileMark";
+import { deliveryWith } from "../files/Files";
+import { FileView } from "../files/FileView";
 import { PollView } from "../stage/Poll";
 import { pollIn } from "../stage/polls";
 import { isReadable, type Message } from "../model/messages";
@@ -34,8 +36,10 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
   const name = room.state.nameOf(sender);
   // Others read what the user reads only once its edit or deletion has come as far.
   const change = deletion ?? edit;
-  const delivery =
+  const ofEvents =
     own && !message.withdrawn ? session.deliveries.of(id, change?.event_id ?? id) : undefined;
+  const whereabouts = useWhereabouts(session.files, own ? file : undefined, id);
+  const delivery = file ? deliveryWith(ofEvents, whereabouts) : ofEvents;
   const readable = isReadable(message);
   const hasMenu = hasActions(room, message);
   const openMenu = (anchor: EventTarget | null) => hasMenu && onMenu(id, anchor as Element);
@@ -94,7 +98,7 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
             </button>
           )}
           {file && <FileView key={file.hash} session={session} file={file} text={message.text} />}
-          {file && own && <FileMark session={session} file={file} eventId={id} />}
+          {whereabouts && <FileMark session={session} where={whereabouts} />}
           {poll && <PollView room={room} message={message} poll={poll} />}
           <div class="words">
             {!poll && file?.name !== "" && <Content room={room} message={message} />}

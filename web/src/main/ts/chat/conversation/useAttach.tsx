@@ -20,7 +20,7 @@ export function useAttach(room: Room, chosen: Signal<File[]>, onSent: () => void
     chosen.value = [...chosen.value, ...(input.files ?? [])];
     input.value = "";
   };
-  const [first, ...others] = chosen.value;
+  const [first] = chosen.value;
   const button = (
     <button
       type="button"
@@ -70,7 +70,7 @@ export function useAttach(room: Room, chosen: Signal<File[]>, onSent: () => void
           room={room}
           chosen={first}
           onSent={onSent}
-          onClose={() => (chosen.value = others)}
+          onClose={() => (chosen.value = chosen.value.filter((each) => each !== first))}
         />
       )}
       {isPolling && <NewPoll room={room} onSent={onSent} onClose={() => setPolling(false)} />}

@@ -1,9 +1,6 @@
 import { decode, isBlurhashValid } from "blurhash";
-import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { android } from "../../common/android";
-import { whereItIs } from "../conversation/DeliveryMark";
-import type { Delivery } from "../model/events";
-import { keepTrying } from "../model/requests";
 import type { Session } from "../model/Session";
 import { Dialog } from "../ui/Dialog";
 import { Icon } from "../ui/Icon";
@@ -44,7 +41,7 @@ export function FileView({ session, file, text }: Props) {
       Save ({sizeOf(file)})
     </a>
   );
-  if (!isPicture(file) || isBroken) {
+  if (!isPicture(file) || isBroken || fetched.isUnfit) {
     return (
       <div class="file-card">
         <Icon name="clip" />
@@ -84,6 +81,7 @@ export function FileView({ session, file, text }: Props) {
 
 function noteOn(file: Attachment, state: Fetched, wanted: boolean, tapped: boolean): string {
   if (state.isDamaged) return "Damaged, and cannot be opened";
+  if (state.refusal) return state.refusal;
   if (state.received)
     return `${Math.floor((100 * state.received) / file.size)}% of ${sizeOf(file)}`;
   if (wanted && state.received === undefined) return "Loading";
@@ -99,28 +97,4 @@ function Blur({ hash }: { hash: string }) {
     canvas.current!.getContext("2d")!.putImageData(pixels, 0, 0);
   }, [hash]);
   return <canvas ref={canvas} width={BLUR_SIDE} height={BLUR_SIDE} />;
-}
-
-/** Under the user's own file: how far that has come, which may be less far than its message. */
-export function FileMark(props: { session: Session; file: Attachment; eventId: string }) {
-  const { session, file, eventId } = props;
-  const unsent = session.files.unsent.value.get(file.hash);
-  const [told, setTold] = useState<Delivery>();
-  useEffect(
-    () => (unsent ? undefined : keepTrying(() => session.files.deliveryOf(eventId).then(setTold))),
-    [!unsent],
-  );
-  const where = unsent ?? told;
-  if (!where) return null;
-  const hasLeft = where === "left_this_device" || where === "reached_home";
-  return (
-    <p class={hasLeft ? "file-mark" : "file-mark stuck"}>
-      <Icon name={hasLeft ? "check" : "warning"} size={15} />
-      {typeof where === "object"
-        ? `File: only in this browser. ${where.refusal}`
-        : where === "only_in_this_browser"
-          ? "File: only in this browser"
-          : `File: ${whereItIs(where, session).toLowerCase()}`}
-    </p>
-  );
 }

@@ -4,14 +4,16 @@ import { signal } from "@preact/signals";
 import { HARBOR } from "../../common/api";
 import type { Delivery } from "../model/events";
 import { isFinal, notStored, pause, pauseAfter, type Request } from "../model/requests";
-import type { Table } from "../model/Table";
+import { isUnavailable, type Table } from "../model/Table";
 import { hashOf } from "../roaming/drafts";
 import { type Attachment, blobName } from "./attachment";
 
 /** The quota is asked for first, but a host that is away must not keep the user from writing. */
 const QUOTA_PATIENCE_MILLIS = 2_000;
-/** Another tab may be about to write the message of a file that is younger. */
-const ORPHAN_MILLIS = 60_000;
+/** A file whose message is unknown is kept so long. One that was signed may yet be accepted. */
+const ORPHAN_MILLIS = 24 * 3_600_000;
+/** A full disk may be cleared, and the next host may have room. */
+const REFUSAL_LASTS_MILLIS = 15_000;
 
 export interface Unsent {
   hash: string;
@@ -24,6 +26,16 @@ export interface Unsent {
 /** Where a file is that this browser still answers for. A text is why its host will not take it. */
 export type Whereabouts = Delivery | "only_in_this_browser" | { refusal: string };
 
+/** A message's mark must be true of its file too. There is none while no node is known to have that. */
+export function deliveryWith(
+  message: Delivery | undefined,
+  file: Whereabouts | undefined,
+): Delivery | undefined {
+  if (!message || !file || typeof file === "object" || file === "only_in_this_browser")
+    return undefined;
+  return file === "reached_home" || message === "only_on_this_device" ? message : file;
+}
+
 /**
  * The user's way to files. One that is sent stays on this browser's disk, and is given to whichever
  * host lacks it, until a second node has it.
@@ -31,6 +43,8 @@ export type Whereabouts = Delivery | "only_in_this_browser" | { refusal: string 
 export class Files {
   /** By hash. */
   readonly unsent = signal<ReadonlyMap<string, Whereabouts>>(new Map());
+  private readonly refusedAt = new Map<string, number>();
+  private readonly uploads = new Map<string, Promise<Delivery>>();
   private round = 0;
 
   /** @param isOutgoing whether the outbox has a message with this file */
@@ -42,7 +56,7 @@ export class Files {
 
   /** To be done before its message is written. Fails if it can be neither kept nor taken. */
   async keep({ hash, size }: Attachment, encrypted: Uint8Array) {
-    const quota = this.request("POST", `${HARBOR}/files/quota`, { size });
+    const quota = this.askForRoom(size);
     await Promise.race([quota, pause(QUOTA_PATIENCE_MILLIS)]).catch((failure) => {
       if (isFinal(failure)) throw failure;
     });
@@ -57,6 +71,12 @@ export class Files {
     void this.deliver();
   }
 
+  /** The history shows the user's message with this file, whatever became of its entry in the outbox. */
+  async seenIn(file: Attachment, eventId: string) {
+    const [kept] = await this.table.all(file.hash);
+    if (kept && !kept.eventId) await this.sentIn(file, eventId);
+  }
+
   /** For a file whose message is deleted. */
   async forget(eventId: string) {
     for (const each of await this.table.all()) if (each.eventId === eventId) await this.drop(each);
@@ -66,7 +86,16 @@ export class Files {
   /** Goes on until all have left, or it is begun anew. */
   async deliver() {
     const round = ++this.round;
-    let left = await this.table.all().catch(() => []);
+    let left: Unsent[] = [];
+    for (let failures = 0; round === this.round; failures++) {
+      try {
+        left = await this.table.all();
+        break;
+      } catch (failure) {
+        if (isUnavailable(failure)) return;
+        await pauseAfter(failure, failures);
+      }
+    }
     for (const { hash } of left)
       this.note(hash, this.unsent.value.get(hash) ?? "only_in_this_browser");
     for (let tries = 0; left.length > 0 && round === this.round; tries++) {
@@ -104,15 +133,16 @@ export class Files {
 
   /** Returns whether nothing more can be done for it in this round. */
   private async advance(file: Unsent): Promise<boolean> {
-    const { hash, encrypted, eventId, keptAt } = file;
+    const { hash, eventId, keptAt } = file;
     if (!eventId) {
       if (!this.isOutgoing(hash) && Date.now() - keptAt > ORPHAN_MILLIS)
         await this.dropOrphan(hash);
       return true;
     }
+    if (Math.abs(Date.now() - (this.refusedAt.get(hash) ?? Infinity)) < REFUSAL_LASTS_MILLIS)
+      return false;
     try {
-      const upload = () => this.request<{ delivery: Delivery }>("PUT", pathOf(eventId), encrypted);
-      const delivery = (await this.deliveryOf(eventId)) ?? (await upload()).delivery;
+      const delivery = (await this.deliveryOf(eventId)) ?? (await this.upload(file, eventId));
       if (delivery === "only_on_this_device") this.note(hash, delivery);
       else if (delivery) await this.drop(file);
       return !this.unsent.value.has(hash);
@@ -120,8 +150,28 @@ export class Files {
       // A host that lacks the message will be given it.
       if (!isFinal(failure) || failure.status === 404) return false;
       this.note(hash, { refusal: failure.message });
-      return true;
+      this.refusedAt.set(hash, Date.now());
+      return false;
     }
+  }
+
+  /** Rounds may overlap, and share an upload that is under way. */
+  private upload({ hash, encrypted }: Unsent, eventId: string): Promise<Delivery> {
+    const begin = async () => {
+      if (this.refusedAt.has(hash)) await this.askForRoom(encrypted.length);
+      return (await this.request<{ delivery: Delivery }>("PUT", pathOf(eventId), encrypted))
+        .delivery;
+    };
+    if (!this.uploads.has(hash))
+      this.uploads.set(
+        hash,
+        begin().finally(() => this.uploads.delete(hash)),
+      );
+    return this.uploads.get(hash)!;
+  }
+
+  private askForRoom(size: number) {
+    return this.request("POST", `${HARBOR}/files/quota`, { size });
   }
 
   /** Its message may have left the outbox since the table was read. */
@@ -129,7 +179,8 @@ export class Files {
     for (const each of await this.table.all(hash)) if (!each.eventId) await this.drop(each);
   }
 
-  private async drop({ hash }: Unsent) {
+  /** For a file that has left, or is not to be sent after all. */
+  async drop({ hash }: { hash: string }) {
     await this.table.remove(hash);
     this.note(hash, undefined);
   }

@@ -1,6 +1,6 @@
-import { useEffect, useMemo, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import { lettersTooMany } from "../model/Draft";
-import { notStored } from "../model/requests";
+import { notStored, pause } from "../model/requests";
 import type { Room } from "../model/Room";
 import { FormDialog, Mistake } from "../ui/FormDialog";
 import { toast } from "../ui/Toasts";
@@ -8,6 +8,11 @@ import { isPicture } from "./attachment";
 import { sizeOf } from "./FileView";
 import { prepare, type Prepared } from "./prepare";
 import { blobOf, useAddress } from "./useFile";
+
+/** The next file's form waits so long, or a double tap would confirm that file too. */
+const DOUBLE_TAP_MILLIS = 800;
+
+let lastTapPassed: Promise<unknown> = Promise.resolve();
 
 interface Props {
   room: Room;
@@ -19,12 +24,17 @@ interface Props {
 /** Shows what is about to be sent, so that no slip of a paste sends anything. */
 export function SendFile({ room, chosen, onSent, onClose }: Props) {
   const [ready, setReady] = useState<Prepared>();
+  const isOpen = useRef(true);
+  useLayoutEffect(() => () => void (isOpen.current = false), []);
   useEffect(() => {
-    prepare(chosen).then(setReady, (failure) => {
-      const why = failure instanceof Mistake ? failure.message : "That file could not be read.";
-      toast(why, { danger: true });
-      onClose();
-    });
+    Promise.all([prepare(chosen), lastTapPassed]).then(
+      ([prepared]) => setReady(prepared),
+      (failure) => {
+        const why = failure instanceof Mistake ? failure.message : "That file could not be read.";
+        toast(why, { danger: true });
+        onClose();
+      },
+    );
   }, []);
   const address = useAddress(
     useMemo(() => ready && blobOf(ready.attachment, ready.plain), [ready]),
@@ -38,7 +48,11 @@ export function SendFile({ room, chosen, onSent, onClose }: Props) {
     const file = { ...attachment, name: text === attachment.name ? "" : attachment.name };
     const { replyTo } = room.draft.now.value;
     await room.session.files.keep(file, encrypted);
+    if (!isOpen.current) return room.session.files.drop(file);
     if (!(await room.send({ kind: "post", text, replyTo, file }))) throw notStored();
+    if (!isOpen.current)
+      toast("It was too late to cancel. You can delete the message.", { danger: true });
+    lastTapPassed = pause(DOUBLE_TAP_MILLIS);
     if (replyTo) room.draft.cancel();
     onSent();
   };

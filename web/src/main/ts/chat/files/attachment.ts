@@ -5,6 +5,8 @@ import { Reader, varint } from "../roaming/drafts";
 import { join } from "../roaming/signing";
 
 export const FILE_BYTES_MAX = 8 << 20;
+/** Of a picture that is shown. A browser takes four bytes for each, however small the file is. */
+export const PIXELS_MAX = 4_096 * 4_096;
 export const [KEY_BYTES, TAG_BYTES] = [16, 16];
 
 /** No text begins with this byte. */
@@ -31,7 +33,8 @@ export const blobName = ({ hash, size }: Attachment) => `${hash}-${size}`;
 export const mediaIdOf = (file: Attachment) => `${blobName(file)}_${file.key}`;
 
 /** Only these are ever given to the browser as what they claim to be. An SVG can hold a script. */
-export const isPicture = ({ type }: Attachment) => /^image\/(jpeg|png|gif|webp|avif)$/.test(type);
+export const isPicture = ({ type }: Attachment) =>
+  /^image\/(jpeg|png|gif|webp|avif|\*)$/.test(type);
 
 export const contentWith = (file: Attachment) => ({
   msgtype: isPicture(file) ? "m.image" : "m.file",
@@ -45,7 +48,13 @@ export function attachmentIn(content: RoomEvent["content"]): Attachment | undefi
   const [, hash, size, key] = ADDRESS.exec(String(content.url)) ?? [];
   if (!hash || !key) return undefined;
   const { filename: name = "", info } = content as Partial<ReturnType<typeof contentWith>>;
-  const { mimetype: type = "", w: width = 0, h: height = 0, [BLURHASH]: preview = "" } = info ?? {};
+  const usualType = content.msgtype === "m.image" ? "image/*" : "";
+  const {
+    mimetype: type = usualType,
+    w: width = 0,
+    h: height = 0,
+    [BLURHASH]: preview = "",
+  } = info ?? {};
   return { hash, size: Number(size), key, type, width, height, preview, name };
 }
 

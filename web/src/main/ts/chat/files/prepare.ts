@@ -5,11 +5,16 @@ import { encode } from "blurhash";
 import { hashOf, ID_BYTES } from "../roaming/drafts";
 import { shortened } from "../text/scripts";
 import { Mistake } from "../ui/FormDialog";
-import { type Attachment, FILE_BYTES_MAX, KEY_BYTES } from "./attachment";
+import { type Attachment, FILE_BYTES_MAX, KEY_BYTES, PIXELS_MAX } from "./attachment";
 
 const SIDE_MAX = 1_600;
+/** A scrolled screenshot or a panorama stays legible, since its shorter side keeps so many pixels. */
+const SHORTER_SIDE_MIN = 900;
+/** What every browser's canvas can hold. */
+const CANVAS_SIDE_MAX = 16_384;
 const QUALITY = 0.8;
 const PREVIEW_SIDE = 32;
+const PHOTO_TYPE = /^image\/(p?jpe?g|png|webp|avif|hei[cf]|tiff|bmp|jxl)$/;
 /** A browser may not know the type of a camera's file. */
 const PHOTO_NAME = /\.(jpe?g|png|webp|avif|hei[cf]|tiff?|dng)$/i;
 
@@ -22,7 +27,8 @@ export interface Prepared {
 }
 
 export async function prepare(file: File): Promise<Prepared> {
-  const isStripped = /^image\/(?!gif|svg)/.test(file.type) || PHOTO_NAME.test(file.name);
+  const isPhoto = PHOTO_TYPE.test(file.type) || PHOTO_NAME.test(file.name);
+  const isStripped = isPhoto && !(await isAnimated(file));
   const { blob, ...about } = isStripped
     ? await shrink(file)
     : { blob: file, name: file.name, width: 0, height: 0, preview: "" };
@@ -32,13 +38,36 @@ export async function prepare(file: File): Promise<Prepared> {
   const encrypted = gcm(key, new Uint8Array(12)).encrypt(plain);
   const attachment = {
     ...about,
-    name: shortened(about.name, 200) || "file",
+    name: shortenedName(about.name) || "file",
     hash: hashOf(encrypted).slice(0, 2 * ID_BYTES),
     size: encrypted.length,
     key: bytesToHex(key),
     type: blob.type.slice(0, 127),
   };
   return { attachment, plain, encrypted, isStripped };
+}
+
+/** It keeps its extension, by which the reader's device will open it. */
+export function shortenedName(name: string): string {
+  const [, stem = "", extension = ""] = /^(.*?)((?:\.\w{1,8}){0,2})$/s.exec(name)!;
+  return shortened(stem, 200 - extension.length) + extension;
+}
+
+/** A PNG, a WebP or an AVIF says so in its head. A canvas would keep only the first frame. */
+export async function isAnimated(file: Blob): Promise<boolean> {
+  const bytes = new Uint8Array(await file.slice(0, 8_192).arrayBuffer());
+  const head = String.fromCharCode(...bytes);
+  if (head.startsWith("\x89PNG")) return head.split("IDAT")[0]!.includes("\0\0\0\x08acTL");
+  if (head.startsWith("WEBPVP8X", 8)) return (bytes[20]! & 2) !== 0;
+  return head.startsWith("ftypavis", 4);
+}
+
+export function scaleOf(width: number, height: number): number {
+  const [shorter, longer] = [Math.min(width, height), Math.max(width, height)];
+  const legible = Math.max(SIDE_MAX / longer, SHORTER_SIDE_MIN / shorter);
+  // A little less, since each side is rounded.
+  const showable = 0.99 * Math.sqrt(PIXELS_MAX / (width * height));
+  return Math.min(1, legible, showable, CANVAS_SIDE_MAX / longer);
 }
 
 async function shrink(file: File) {
@@ -53,8 +82,8 @@ async function shrink(file: File) {
   } finally {
     URL.revokeObjectURL(image.src);
   }
-  const { canvas } = drawn(image, SIDE_MAX);
-  const small = drawn(canvas, PREVIEW_SIDE);
+  const { canvas } = drawn(image, scaleOf(image.width, image.height));
+  const small = drawn(canvas, Math.min(1, PREVIEW_SIDE / Math.max(canvas.width, canvas.height)));
   const { data, width, height } = small.getImageData(0, 0, small.canvas.width, small.canvas.height);
   return {
     blob: (await new Promise<Blob | null>((done) => canvas.toBlob(done, "image/jpeg", QUALITY)))!,
@@ -65,8 +94,7 @@ async function shrink(file: File) {
   };
 }
 
-function drawn(source: HTMLImageElement | HTMLCanvasElement, sideMax: number) {
-  const scale = Math.min(1, sideMax / Math.max(source.width, source.height));
+function drawn(source: HTMLImageElement | HTMLCanvasElement, scale: number) {
   const canvas = document.createElement("canvas");
   canvas.width = Math.max(1, Math.round(source.width * scale));
   canvas.height = Math.max(1, Math.round(source.height * scale));

@@ -1,6 +1,6 @@
 import { useEffect, useState } from "preact/hooks";
-import { pause, pauseAfter } from "../model/requests";
-import { type Attachment, isPicture } from "./attachment";
+import { isFinal, pause, pauseAfter } from "../model/requests";
+import { type Attachment, isPicture, PIXELS_MAX } from "./attachment";
 import { Damaged, type Files } from "./Files";
 
 /** Pictures that were shown lately, so that scrolling back does not fetch them again. */
@@ -9,7 +9,7 @@ const RECENT_MAX = 40;
 const REQUESTS_MAX = 3;
 const PAUSE_MAX_MILLIS = 10_000;
 
-const recent = new Map<string, Blob>();
+const recent = new Map<string, Fetched>();
 let requests = 0;
 const waiting: (() => void)[] = [];
 
@@ -22,21 +22,30 @@ async function inTurn<T>(request: () => Promise<T>): Promise<T> {
   });
 }
 
-/** A blob's address has this page's origin, so nothing but a picture gets a type that opens. */
+/**
+ * A blob's address has this page's origin, so nothing but a picture gets a type that opens. A browser
+ * tells pictures apart by their bytes, so any of their types serves for one that names none.
+ */
 export const blobOf = (file: Attachment, bytes: Uint8Array<ArrayBuffer>) =>
-  new Blob([bytes], { type: isPicture(file) ? file.type : "application/octet-stream" });
+  new Blob([bytes], {
+    type: isPicture(file) ? file.type.replace("*", "jpeg") : "application/octet-stream",
+  });
 
 export interface Fetched {
   blob?: Blob;
   /** Undefined until the node has first answered. */
   received?: number;
   isDamaged?: boolean;
+  /** A picture that can only be saved, since it has too many pixels or cannot be read. */
+  isUnfit?: boolean;
+  /** Why the node will not fetch it just now. */
+  refusal?: string;
 }
 
 /** Fetches a file for as long as it is wanted and on the page. */
 export function useFile(files: Files, file: Attachment, wanted: boolean, tapped: boolean): Fetched {
   const id = `${file.hash} ${file.key} ${file.type}`;
-  const [state, setState] = useState<Fetched>({ blob: recent.get(id) });
+  const [state, setState] = useState<Fetched>(recent.get(id) ?? {});
   useEffect(() => {
     let stopped = !wanted || state.blob !== undefined;
     const ask = () => inTurn(async () => (stopped ? 0 : files.fetch(file, tapped)));
@@ -44,11 +53,12 @@ export function useFile(files: Files, file: Attachment, wanted: boolean, tapped:
       for (let tries = 0; !stopped; tries++) {
         try {
           const got = await ask();
-          if (typeof got !== "number") return setState({ blob: remember(id, file, got) });
+          if (typeof got !== "number") return setState(await remember(id, file, got));
           setState({ received: got });
           if (!got && !tapped) await pause(Math.min(PAUSE_MAX_MILLIS, 250 * tries));
         } catch (failure) {
           if (failure instanceof Damaged) return setState({ isDamaged: true });
+          if (isFinal(failure) && failure.status === 403) setState({ refusal: failure.message });
           await pauseAfter(failure, tries);
         }
       }
@@ -58,11 +68,27 @@ export function useFile(files: Files, file: Attachment, wanted: boolean, tapped:
   return state;
 }
 
-function remember(id: string, file: Attachment, bytes: Uint8Array<ArrayBuffer>): Blob {
+async function remember(
+  id: string,
+  file: Attachment,
+  bytes: Uint8Array<ArrayBuffer>,
+): Promise<Fetched> {
   const blob = blobOf(file, bytes);
-  if (isPicture(file)) recent.set(id, blob);
+  if (!isPicture(file)) return { blob };
+  const fetched = { blob, isUnfit: (await pixelsOf(blob)) > PIXELS_MAX };
+  recent.set(id, fetched);
   if (recent.size > RECENT_MAX) recent.delete(recent.keys().next().value!);
-  return blob;
+  return fetched;
+}
+
+/** The message's width and height are its sender's word. A picture that is not drawn is not decoded. */
+function pixelsOf(picture: Blob): Promise<number> {
+  const image = new Image();
+  return new Promise<number>((measured) => {
+    image.onload = () => measured(image.naturalWidth * image.naturalHeight);
+    image.onerror = () => measured(Infinity);
+    image.src = URL.createObjectURL(picture);
+  }).finally(() => URL.revokeObjectURL(image.src));
 }
 
 export function useAddress(blob: Blob | undefined): string | undefined {

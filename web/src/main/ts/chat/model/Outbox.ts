@@ -127,6 +127,8 @@ export class Outbox {
   /** For the entries that are still being tried, why the node did not take each the last time. */
   readonly obstacles = signal<ReadonlyMap<string, Objection>>(new Map());
   private readonly taken = new Map<string, Outgoing>();
+  /** Those that the history shows already. */
+  private readonly leaving = new Set<string>();
   private readonly sending = new Set<string>();
   private readonly tab = crypto.getRandomValues(new Uint32Array(2)).join("-");
   /** The targets that a node was found to lack. */
@@ -235,8 +237,26 @@ export class Outbox {
     const entry = this.entries.value.find((each) => each.id === id);
     if (!entry) return;
     this.taken.delete(entry.id);
-    this.remove(entry);
+    if (fileOf(entry.deed)) void this.removeOnceFileKnows(entry, event.event_id);
+    else this.remove(entry);
     this.reload();
+  }
+
+  /** Until then the entry is all that ties the file to its message. If this fails, it is sent again. */
+  private async removeOnceFileKnows(entry: Outgoing, eventId: string) {
+    this.leaving.add(entry.id);
+    await this.tellFile(entry, eventId).then(
+      () => this.remove(entry),
+      () => {},
+    );
+    this.leaving.delete(entry.id);
+    this.taken.delete(entry.id);
+    this.reload();
+  }
+
+  private async tellFile({ deed }: Outgoing, eventId: string) {
+    const file = fileOf(deed);
+    if (file) await this.options.onFileSent?.(file, eventId);
   }
 
   /**
@@ -263,7 +283,7 @@ export class Outbox {
     this.entries.value = [
       ...this.taken.values(),
       ...stored.filter((entry) => !entry.tentative || entry.refusal),
-    ];
+    ].filter(({ id }) => !this.leaving.has(id));
     if (!this.isRestored) return;
     for (const queue of stored.map((entry) => this.queueOf(entry)))
       if (!this.sending.has(queue)) void this.drain(queue);
@@ -312,8 +332,7 @@ export class Outbox {
           throw notStored();
         }
         const { event_id } = await this.try(entry);
-        const file = fileOf(entry.deed);
-        if (file) await this.options.onFileSent?.(file, event_id);
+        await this.tellFile(entry, event_id);
         if (this.shelf.get(entry.id)) this.taken.set(entry.id, { ...entry, eventId: event_id });
         this.remove(entry);
         failures = 0;

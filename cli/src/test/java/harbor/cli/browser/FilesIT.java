@@ -226,7 +226,7 @@ class FilesIT extends BrowserTest {
         .toList();
   }
 
-  private static void hand(Chat chat, String how, List<String> names, int size) {
+  static void hand(Chat chat, String how, List<String> names, int size) {
     chat.composer()
         .evaluate(
             """
@@ -241,11 +241,11 @@ class FilesIT extends BrowserTest {
             List.of(how, names, size));
   }
 
-  private static void choose(Chat chat, String name, String type, byte[] bytes) {
+  static void choose(Chat chat, String name, String type, byte[] bytes) {
     chat.page().locator("input[multiple]").setInputFiles(new FilePayload(name, type, bytes));
   }
 
-  private static void confirm(Chat chat) {
+  static void confirm(Chat chat) {
     chat.page().getByRole(DIALOG).locator("button.primary").click();
   }
 
