@@ -6,6 +6,7 @@ import harbor.node.folder.Bundle;
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.PrivateFiles;
 import harbor.node.folder.Scratch;
+import harbor.node.media.RestoredFiles;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.node.store.Salvage;
@@ -131,6 +132,7 @@ public final class RestoreCommand implements Callable<Integer> {
       notes = RestoredDevices.notesIn(store, events);
     }
     handOver(events, records, notes, device.id().equals(saved.id()));
+    RestoredFiles.handOver(unpacked.resolve(DataFolder.FILES), data.resolve(DataFolder.FILES));
   }
 
   /**

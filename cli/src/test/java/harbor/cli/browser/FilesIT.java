@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 class FilesIT extends BrowserTest {
   private static final String PLACE = "GPS 53.5613N 9.9862E";
   private static final String DOWNLOAD = "/_matrix/client/v1/media/download/";
-  private static final String UPLOAD = "/_matrix/media/v3/upload";
+  static final String UPLOAD = "/_matrix/media/v3/upload";
 
   @Test
   void aPhotoIsShrunkAndStrippedAndShowsInAnotherHall() throws Exception {
@@ -260,7 +260,7 @@ class FilesIT extends BrowserTest {
     return request(host, page.findPath("url").asText().replace("mxc://", DOWNLOAD), null);
   }
 
-  private static HttpResponse<byte[]> request(Host host, String path, byte @Nullable [] body)
+  static HttpResponse<byte[]> request(Host host, String path, byte @Nullable [] body)
       throws Exception {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + host.apiPort() + path))

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -35,10 +36,13 @@ final class Hall implements AutoCloseable {
   private final Set<Integer> away = new HashSet<>();
   private final Map<Integer, Long> freeAtNanos = new HashMap<>();
   private final ScheduledExecutorService delays = Executors.newSingleThreadScheduledExecutor();
+  private final Random random = new Random(1);
   private String kind = "wifi:unicast:1400";
   private final Map<Direction, List<byte[]>> overheard = new HashMap<>();
   private long version;
   private long nanosPerByte;
+  private long delayNanos;
+  private double loss;
 
   Hall() throws IOException {
     new Thread(this::listen).start();
@@ -67,6 +71,13 @@ final class Hall implements AutoCloseable {
   /** For each sender. As in the lab, a frame that would wait over 2 s is dropped. */
   synchronized void slowTo(int bytesPerSecond) {
     nanosPerByte = TimeUnit.SECONDS.toNanos(1) / bytesPerSecond;
+  }
+
+  /** The worst link that must work: 100 kbit/s, a second each way, and a tenth lost. */
+  synchronized void makeWorst() {
+    slowTo(12_500);
+    delayNanos = TimeUnit.SECONDS.toNanos(1);
+    loss = 0.1;
   }
 
   /** Every packet so far. */
@@ -127,12 +138,13 @@ final class Hall implements AutoCloseable {
     if (wait > QUEUE_NANOS_MAX) return;
     wait += nanosPerByte * frame.length;
     freeAtNanos.put(from.station(), now + wait);
+    if (random.nextDouble() < loss) return;
     delays.schedule(
         () -> {
           send(to, receive);
           return true;
         },
-        wait,
+        wait + delayNanos,
         TimeUnit.NANOSECONDS);
   }
 

@@ -138,6 +138,11 @@ class FileServingIT {
     isOver.set(true);
     sender.get();
     venue.killAll();
+
+    RunningNode afresh = venue.start(GATEWAY.replace("--data gateway", "--data afresh"));
+    afresh.status();
+    venue.shell.runHarbor("restore saved7.zip afresh");
+    Shell.await("it has the file", () -> Arrays.equals(download(afresh, address).body(), first));
   }
 
   @Test
