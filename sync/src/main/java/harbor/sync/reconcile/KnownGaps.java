@@ -8,6 +8,7 @@ import harbor.sync.time.BoundedMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -134,8 +135,8 @@ final class KnownGaps {
   private static boolean hasSameRanges(List<Item.Digest> some, List<Item.Digest> others) {
     return some.stream()
         .map(Item.Digest::range)
-        .toList()
-        .equals(others.stream().map(Item.Digest::range).toList());
+        .collect(Collectors.toList())
+        .equals(others.stream().map(Item.Digest::range).collect(Collectors.toList()));
   }
 
   private static long total(List<Item.Digest> digests) {
