@@ -445,6 +445,11 @@ final class CatchUpState {
     return levelOnce;
   }
 
+  /** Whether its disk is known to be empty or old, and it has yet to catch up with anyone. */
+  boolean knowsOfLoss() {
+    return recovery.isUnderway() || (storeAge == StoreAge.OLD && !levelOnce);
+  }
+
   boolean hasLostDisk() {
     return lostDisk;
   }

@@ -31,6 +31,7 @@ final class CutGuard {
 
   private final StoredHistory storage;
   private final CatchUpState state;
+  private final LossNote loss;
   private final Sync sync;
   private final Progress progress;
   private final Clock clock;
@@ -42,13 +43,14 @@ final class CutGuard {
 
   CutGuard(
       StoredHistory storage,
-      CatchUpState state,
+      Standing standing,
       Sync sync,
       Clock clock,
       Recovery recovery,
       TipPoll poll) {
     this.storage = storage;
-    this.state = state;
+    this.state = standing.state();
+    this.loss = standing.loss();
     this.sync = sync;
     this.progress = sync.progress();
     this.clock = clock;
@@ -80,6 +82,7 @@ final class CutGuard {
       return Doubt.CATCHING_UP;
     // The rules refuse whoever it is not open to.
     if (scope == null || !scope.isOpenTo(request.author().user(), history())) return null;
+    if (scope.isFinal() && loss.awaitsHome()) return Doubt.CATCHING_UP;
 
     CutProof proof = proofOf(scope);
     TipPoll.Round round = proof.best();
@@ -105,6 +108,7 @@ final class CutGuard {
 
   void write() {
     wholeVenue.write();
+    loss.write();
   }
 
   /** Nobody can have anything of a room that is being created. */

@@ -77,8 +77,7 @@ final class CutProof {
   boolean hasWaitedLongEnough(boolean atServer, long fedAt) {
     long now = clock.steadyMillis();
     long waited = now - waitingSince;
-    if (scope.spansVenue() || scope.extent() == CutScope.Extent.STATE)
-      return waited >= WAIT_MILLIS_MAX;
+    if (scope.isFinal()) return waited >= WAIT_MILLIS_MAX;
     return Math.min(waited, now - fedAt) >= WORD_MILLIS
         || waited >= (atServer ? WAIT_MILLIS_MAX : FRUITFUL_REFUSAL_MILLIS_MAX);
   }

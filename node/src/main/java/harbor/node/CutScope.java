@@ -81,6 +81,11 @@ record CutScope(Extent extent, EventId room, List<UserId> subjects) {
     return room.equals(EventId.VENUE);
   }
 
+  /** Whether no server makes good what such an act leaves out, as they do after a ban. */
+  boolean isFinal() {
+    return spansVenue() || extent == Extent.STATE;
+  }
+
   boolean spansRoom() {
     return extent == Extent.STATE || extent == Extent.ROOM;
   }

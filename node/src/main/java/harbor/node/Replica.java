@@ -113,7 +113,8 @@ public final class Replica {
             new SiblingsHost(storage, sync, state, disk, chores::add), clock::steadyMillis);
     HomeStanding home =
         new HomeStanding(sync.sideChannel(), sync.progress().homeLag(), storage.isHome);
-    standing = new Standing(state, siblings, home, disk);
+    LossNote loss = new LossNote(storage, state, sync.progress().homeLag());
+    standing = new Standing(state, siblings, home, loss, disk);
     readiness = guards(random);
     requests = new RequestQueue(readiness, clock);
     deliveries = new Deliveries(storage, isHome(device), marks);
@@ -134,7 +135,7 @@ public final class Replica {
     return new Readiness(
         standing,
         new ForkGuard(state, sync, device.id(), clock, recovery, storage.time, inquiry),
-        new CutGuard(storage, state, sync, clock, recovery, poll),
+        new CutGuard(storage, standing, sync, clock, recovery, poll),
         inquiry,
         clock);
   }
@@ -215,6 +216,7 @@ public final class Replica {
 
   public void attach(Link link) {
     sync().attach(link);
+    if (link.medium() == Link.Medium.INTERNET) standing.loss().noteLineToHome();
   }
 
   /** What a node is taken to run on, until it is told otherwise. */

@@ -67,6 +67,11 @@ record SiblingsHost(
   }
 
   @Override
+  public boolean knowsOfLoss() {
+    return state.knowsOfLoss();
+  }
+
+  @Override
   public boolean canStore() {
     return disk.canStore();
   }

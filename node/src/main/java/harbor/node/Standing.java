@@ -6,7 +6,8 @@ import harbor.room.identity.DeviceId;
 import java.util.Set;
 
 /** Whether a node is behind the other servers, by all that it knows and has been told. */
-record Standing(CatchUpState state, Siblings siblings, HomeStanding home, DiskProbe disk)
+record Standing(
+    CatchUpState state, Siblings siblings, HomeStanding home, LossNote loss, DiskProbe disk)
     implements TipPoll.Host {
 
   /** Whether it knows that it lacks events, or that its home server does. */
@@ -22,6 +23,7 @@ record Standing(CatchUpState state, Siblings siblings, HomeStanding home, DiskPr
   public boolean mayLackEvents() {
     return isCatchingUp()
         || !disk.canStore()
+        || loss.awaitsHome()
         || siblings.areGathering()
         || home.heard() == Word.GATHERING;
   }

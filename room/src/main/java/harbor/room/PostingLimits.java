@@ -13,8 +13,8 @@ import harbor.room.identity.UserId;
  * clocks prove nothing, and what was said in good faith across a split must not be withdrawn.
  */
 final class PostingLimits {
-  /** How far back a device's last message is looked for, among its reactions and edits. */
-  private static final int EVENTS_READ_MAX = 64;
+  /** How far back a device's last message is looked for, among its user's other events. */
+  private static final int EVENTS_READ_MAX = 256;
 
   private PostingLimits() {}
 
@@ -31,13 +31,12 @@ final class PostingLimits {
     if (!posts || seconds == null || !seconds.matches("[0-9]{1,4}")) return;
     if (moderates(room, author.user())) return;
     long gapMillis = 1_000 * Long.parseLong(seconds);
-    Placed last = store.latestOf(room.id(), author);
-    for (int read = 0; last != null && read < EVENTS_READ_MAX; read++) {
+    for (Placed last : store.lastOfSender(room.id(), author.user(), EVENTS_READ_MAX)) {
+      if (last.kind() != Kind.MESSAGE || !last.roomEvent().device().equals(author)) continue;
       long ageMillis = nowMillis - last.event().clock();
       // A clock that was set back must not silence its owner.
       if (ageMillis < 0 || ageMillis >= gapMillis) return;
-      if (last.kind() == Kind.MESSAGE) throw Refused.tooSoon(gapMillis - ageMillis);
-      last = last.previous() == null ? null : store.placed(last.previous());
+      throw Refused.tooSoon(gapMillis - ageMillis);
     }
   }
 

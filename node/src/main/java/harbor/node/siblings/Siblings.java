@@ -22,7 +22,10 @@ import java.util.stream.LongStream;
  * history. On the node's thread, but where noted.
  */
 public final class Siblings {
-  /** How long a server that has met no other waits for one, before it serves alone. */
+  /**
+   * How long a server that has met no other waits for one, before it serves alone. One that has
+   * lost its disk never does.
+   */
   static final long SEARCH_MILLIS = OwnEventQuery.HOLD_MAX_MILLIS;
 
   /** A sibling may name an event that it never gives, and must not close this server for good. */
@@ -53,6 +56,9 @@ public final class Siblings {
 
     /** Whether it has no reason to think that it has lost events. */
     boolean isWhole();
+
+    /** Whether its disk is known to be empty or old, and it has yet to catch up with anyone. */
+    boolean knowsOfLoss();
 
     boolean canStore();
 
@@ -177,7 +183,8 @@ public final class Siblings {
     boolean isProved = isLevel && any(each -> each.isWhole(now));
     if (isProved) host.provedWhole();
     boolean hasMetAll = isLevel && byPeer.size() >= expected;
-    if (isProved || hasMetAll || now - joiningSince >= SEARCH_MILLIS) state = State.SERVING;
+    boolean mayServeAlone = now - joiningSince >= SEARCH_MILLIS && !host.knowsOfLoss();
+    if (isProved || hasMetAll || mayServeAlone) state = State.SERVING;
   }
 
   private void save(Sibling sibling) {

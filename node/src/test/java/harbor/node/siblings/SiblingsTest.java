@@ -37,6 +37,7 @@ class SiblingsTest {
     final Map<UserId, Long> marks = new HashMap<>();
     Set<UserId> gateways = Set.of();
     boolean isProved;
+    boolean knowsOfLoss;
     int idsGiven;
 
     Home(int expected, List<EventId> events) {
@@ -91,6 +92,11 @@ class SiblingsTest {
     @Override
     public boolean isWhole() {
       return true;
+    }
+
+    @Override
+    public boolean knowsOfLoss() {
+      return knowsOfLoss;
     }
 
     @Override
@@ -200,6 +206,18 @@ class SiblingsTest {
     pass(2_000);
 
     assertThat(sleeper.siblings.state()).isEqualTo(State.JOINING);
+  }
+
+  @Test
+  void oneThatHasLostItsDiskDoesNotServeAlone() {
+    Home back = new Home(1, List.of());
+    back.knowsOfLoss = true;
+    pass(600_000);
+    assertThat(back.siblings.state()).isEqualTo(State.JOINING);
+
+    back.meet(new Home(1, List.of()));
+    pass(2_000);
+    assertThat(back.siblings.state()).isEqualTo(State.SERVING);
   }
 
   @Test

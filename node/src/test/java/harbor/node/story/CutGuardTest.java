@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Request;
 import harbor.node.folder.LagFile.Lag;
+import harbor.node.siblings.Siblings;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.History;
@@ -35,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An act with a cut is refused, or its signer has all that a connected server held before it was
@@ -345,6 +347,44 @@ class CutGuardTest {
   }
 
   @Test
+  void aHomeServerWithAnEmptyDiskServesOnceAGatewayHasRefilledIt() {
+    Story story = joined();
+    story.lines.cutOff(story.north);
+    story.lines.cutOff(story.east);
+    story.lines.restart(story.north, () -> story.north.restartWith(new MemoryStore()));
+    story.venue.pass(20 * MINUTE);
+    assertThat(story.north.replica().siblings().state()).isEqualTo(Siblings.State.JOINING);
+
+    story.lines.mend();
+    story.lines.cutOff(story.north);
+
+    story.venue.within(
+        3 * MINUTE, () -> story.north.replica().siblings().state() == Siblings.State.SERVING);
+    assertThat(story.north.held()).containsAll(story.east.held());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CLOSING", "VENUE_BAN", "RETIREMENT"})
+  void aGatewayWithAnOldDiskAndNoLineSignsNothingThatNoServerCouldMakeGood(Act act) {
+    Story story = withAnOldDiskInTheEast();
+    assertThat(story.attempt(story.east, act).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
+    assertThat(Lag.of(story.east.replica())).isEqualTo(Lag.BEHIND);
+    Action ban = new Action.Ban(story.venue.enrol("heckler", Role.ATTENDEE).user());
+    story.ask(story.east, story.olgaAt(story.east), story.room, ban).event();
+
+    story.lines.mend();
+    story.venue.within(MINUTE, () -> story.east.replica().status().online());
+
+    assertThat(story.insist(story.east, act).refusals).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Once it is level with its hall's phones, it takes itself for whole")
+  void andSaysThatItIsCatchingUp() {
+    assertThat(withAnOldDiskInTheEast().east.replica().status().catchingUp()).isTrue();
+  }
+
+  @Test
   void aGatewayLeavesAFullHomeServerForOneThatHasRoom() {
     Story story = joined();
     story.lines.movesOn = true;
@@ -390,6 +430,20 @@ class CutGuardTest {
     Story story = new Story(1, false);
     story.olgaJoins(story.north);
     story.settle();
+    return story;
+  }
+
+  private static Story withAnOldDiskInTheEast() {
+    Story story = joined();
+    MemoryStore old = story.east.disk.copy();
+    story.liven(story.east, 5);
+    story.settle();
+    story.lines.cutOff(story.east);
+    story.east.restartWith(old);
+    story.venue.air.hall(story.east, story.phone);
+    story.venue.pass(20 * MINUTE);
+    story.east.restart();
+    story.venue.pass(20 * MINUTE);
     return story;
   }
 

@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Attempts to make a server restore too much, or too little. Olga moderates, and is cut off. */
 class HostileKeepTest {
@@ -84,6 +85,29 @@ class HostileKeepTest {
     heal();
 
     assertThat(olga.timeline()).containsExactly(before);
+  }
+
+  @Test
+  @ExpectedToFail("All attendees' rooms share one account for each person")
+  void norWhatTheyNeedInAnotherAttendeesRoom() {
+    Peer cy = venue.member("cy");
+    Action create = new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL);
+    EventId den = ben.actIn(EventId.VENUE, create).id();
+    EventId club = cy.actIn(EventId.VENUE, create).id();
+    venue.meet(gateway, ana, ben, cy);
+    for (EventId room : List.of(den, club)) gateway.publish(ana.actIn(room, new Action.Join()));
+    for (int i = 0; i < 256; i++)
+      gateway.publish(ana.actIn(den, new Action.Post("In the den " + i, null)));
+    Event before = ana.actIn(club, new Action.Post("Before", null));
+    gateway.publish(before);
+    venue.pass(2_000);
+    gateway.publish(ben.actIn(den, new Action.Ban(ana.device.user())));
+    venue.pass(2 * MINUTE);
+    gateway.publish(cy.actIn(club, new Action.Ban(ana.device.user())));
+
+    heal();
+
+    assertThat(isAccepted(before)).isTrue();
   }
 
   @Test

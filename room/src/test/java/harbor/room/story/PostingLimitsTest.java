@@ -26,6 +26,16 @@ class PostingLimitsTest extends Story {
   }
 
   @Test
+  void slowModeOutlastsALeaveAndAJoin() throws Refused {
+    hall.act(mod, new Action.Configure("slow_mode", "600"));
+    Event first = hall.post(ben, "First");
+    hall.actAt(first.clock() + 1, ben, new Action.Leave());
+    hall.actAt(first.clock() + 2, ben, new Action.Join());
+
+    assertRefused(RESTRICTED, () -> hall.actAt(first.clock() + 3, ben, POST));
+  }
+
+  @Test
   void slowModeKeepsWhatWasSaidQuicklyAcrossASplit() throws Refused {
     Site elsewhere = hall.split();
     hall.act(mod, new Action.Configure("slow_mode", "30"));
