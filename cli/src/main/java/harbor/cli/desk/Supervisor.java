@@ -3,6 +3,7 @@ package harbor.cli.desk;
 import static java.util.Objects.requireNonNull;
 
 import harbor.cli.venue.Inheritance;
+import harbor.cli.venue.Thefts;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.session.Secrets;
 import harbor.node.Answer;
@@ -107,14 +108,21 @@ final class Supervisor {
     requireCaughtUp();
     // Someone who has lost two badges gets the first one's bans by way of the second.
     for (Ledger.Line each : desk.ledger.lines())
-      if (each.badge() == badge && each.pending()) retire(each.replaces(), reason);
-    if (!desk.ask(replica -> replica.history().isBadgeRevoked(user)))
+      if (each.badge() == badge && each.pending()) retire(each.replaces(), Revocation.Reason.LOST);
+    if (!desk.ask(replica -> isEndedAs(reason, user, replica.history())))
       sign(request(EventId.VENUE, new Action.Retire(user, reason)));
     if (replacement == null) return;
     handOver(user, new UserId(replacement.badge()));
     desk.ledger.amend(
         replacement.badge(),
         line -> new Ledger.Line(line.badge(), line.name(), line.email(), badge, false));
+  }
+
+  /** A theft is put on record even if the badge has ended, since it decides what is handed on. */
+  private static boolean isEndedAs(Revocation.Reason reason, UserId user, History history) {
+    return reason == Revocation.Reason.STOLEN
+        ? Thefts.in(history).include(user)
+        : history.isBadgeRevoked(user);
   }
 
   /**
@@ -138,8 +146,7 @@ final class Supervisor {
 
   /** The venue file can give a level in a room that the badge has never joined. */
   private void handOver(UserId earlier, UserId heir) {
-    if (desk.ask(
-        replica -> replica.history().isBanned(earlier) && !replica.history().isBanned(heir)))
+    if (desk.ask(replica -> Inheritance.mayIncludeVenueBan(replica.history(), heir, earlier)))
       sign(request(EventId.VENUE, new Action.Ban(heir)));
     List<EventId> rooms =
         desk.ask(

@@ -38,6 +38,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A desk that is its venue's only server. Olga, u2, is an organiser, and Tom, u3, moderates the
@@ -102,13 +104,7 @@ class DeskTest {
   void aLevelAndALateBanFollowThroughTwoReplacements() throws Exception {
     UserId second = desk.replace(TOM, false).badge().user();
     UserId third = desk.replace(second.number(), false).badge().user();
-    History elsewhere = organiser.node();
-    Device phone = Device.enrol(olga, SigningKey.generate(new Random(2)));
-    elsewhere.add(phone.enrolment());
-    hear(phone.enrolment());
-    hear(
-        elsewhere.compose(
-            phone, EventId.VENUE, new Action.Ban(new UserId(TOM)), System.currentTimeMillis()));
+    banTomFromTheVenue();
 
     supervisor().retire(second.number(), Revocation.Reason.LOST);
 
@@ -118,6 +114,30 @@ class DeskTest {
         .isEqualTo(50);
     assertThat(desk.ledger.lines()).noneMatch(Ledger.Line::pending);
     assertThatThrownBy(() -> desk.replace(third.number(), true)).hasMessageContaining("banned");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STOLEN, false", "LOST, true"})
+  void noVenueBanFollowsATheftNorStrikesABadgeInUse(Revocation.Reason reason, boolean isInUse)
+      throws Exception {
+    PrintedBadge second = desk.replace(TOM, false);
+    if (isInUse) hear(Device.enrol(second, SigningKey.generate(new Random(3))).enrolment());
+    banTomFromTheVenue();
+
+    supervisor().retire(TOM, reason);
+
+    assertThat(desk.<Boolean>ask(replica -> replica.history().isBanned(second.badge().user())))
+        .isFalse();
+  }
+
+  private void banTomFromTheVenue() throws IOException, Refused {
+    History elsewhere = organiser.node();
+    Device phone = Device.enrol(olga, SigningKey.generate(new Random(2)));
+    elsewhere.add(phone.enrolment());
+    hear(phone.enrolment());
+    hear(
+        elsewhere.compose(
+            phone, EventId.VENUE, new Action.Ban(new UserId(TOM)), System.currentTimeMillis()));
   }
 
   @Test
