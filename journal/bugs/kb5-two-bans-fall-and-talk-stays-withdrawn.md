@@ -1,12 +1,13 @@
-# KB5. Two bans that undid each other left talk withdrawn
+# KB5. Two bans that undo each other leave talk withdrawn
 
-- **Status:** fixed
+- **Status:** open
 - **Found by:** [random histories](../testing-the-rules.md)
-- **Test:** `KeepTest.twoBansThatUndoEachOthersGroundsCostNoMessage`
+- **Test:** expected to fail: `HonestHistoriesTest.norDoTwoBansThatStrikeEachOthersGrounds`
 - **Cost:** none
+- **Known issue:** two bans that undo each other's grounds can both fall, and still leave talk withdrawn. A moderator can restore it.
 
-**How it showed.** A creator opened her room from two devices across a split, and an organiser on each side banned her. Both bans fell, the openings stayed struck, and the talk of those who had joined was withdrawn.
+**How it showed.** A creator opened her room from two devices across a split, and an organiser on each side banned her. Both bans fell, the openings stayed struck, and one message was withdrawn.
 
-**Cause.** A server looked for talk to restore only after an act that was accepted.
+**Cause.** Striking must end, so what a fallen ban has struck is not given back.
 
-**Fix.** It also looks after an organiser's act that is not. The rule is as it was, so talk that met no server in time is left to a moderator, as after any cut.
+**Fix.** None yet. A server looks for talk to restore only after an act that is accepted, and was made to look after an organiser's rejected one too. That was taken out, since no story on whole nodes could be made to need it: with organisers who were not members before, one ban always stood.

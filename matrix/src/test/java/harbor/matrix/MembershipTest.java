@@ -86,6 +86,29 @@ class MembershipTest {
   }
 
   @Test
+  void soDoesOneAtAGatewayThatIsCutOff() {
+    Attendee elsewhere =
+        new Attendee(
+            Device.enrol(
+                Badges.printed(30, Role.GATEWAY, "Gateway"), SigningKey.generate(new Random(1))));
+    ben.setClock(System.currentTimeMillis() - 600_000);
+    elsewhere.setClock(System.currentTimeMillis() - 300_000);
+    String room = ben.creates(JoinRule.PUBLIC);
+    elsewhere.hears(ben);
+    elsewhere.does(room, new Action.Join());
+    try (Phone gateway = Phone.gateway(30)) {
+      Client bot = gateway.owner();
+      elsewhere.tells(gateway);
+      elsewhere.does(room, new Action.Leave());
+
+      bot.post("/join/" + room, "");
+      elsewhere.tells(gateway);
+
+      assertThat(bot.get("/joined_rooms").toString()).contains(room);
+    }
+  }
+
+  @Test
   void anyOtherRepeatIsSignedSinceWhatItRepeatsMayHaveBeenReplacedElsewhere() {
     String room = ana.createRoom();
     String state = "/rooms/" + room + "/state/";

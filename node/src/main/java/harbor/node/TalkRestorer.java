@@ -135,10 +135,8 @@ final class TalkRestorer implements BackgroundWriter {
       UserId guest = requireNonNull(placed.subject());
       if (!history.lastOfSender(placed.room(), guest, 1).isEmpty())
         schedule(placed.room(), guest, 0);
-    } else if (kind.governs() && kind != Kind.CREATE) {
-      // Two organisers' bans can both fall, and still strike what others' talk rests on.
-      if (history.verdict(placed).isAccepted() || history.isStaff(placed.id().author()))
-        unexamined.add(placed.room());
+    } else if (kind.governs() && kind != Kind.CREATE && history.verdict(placed).isAccepted()) {
+      unexamined.add(placed.room());
     }
   }
 

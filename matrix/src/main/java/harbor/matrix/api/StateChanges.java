@@ -18,6 +18,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
+import harbor.room.limit.Allowance;
 import harbor.room.state.Membership;
 import java.util.HashMap;
 import java.util.Map;
@@ -87,17 +88,20 @@ final class StateChanges {
         && replica.history().lacksOfficialJoin(exchange.session().device(), room.id())) return null;
     ClientEvent current = equivalent(action, view, user);
     if (current == null || !current.placed().roomEvent().sender().equals(user)) return null;
-    return action instanceof Action.Join && mayBeUndone(current, replica.status()) ? null : current;
+    return action instanceof Action.Join && mayBeUndone(current, replica) ? null : current;
   }
 
   /**
-   * A phone that is cut off may have missed a kick, or a leave on another device. Servers may too,
-   * but their bots join all their rooms at each start, and would soon spend a badge's allowance.
+   * A node that is cut off may have missed a kick, or a leave on another device. A gateway's bots
+   * join all their rooms at each start, so there such joins may spend only half of a badge's share.
    */
-  private static boolean mayBeUndone(ClientEvent join, Status status) {
-    boolean isServer = status.role() == Role.GATEWAY || status.role() == Role.HOME;
+  private static boolean mayBeUndone(ClientEvent join, Replica replica) {
+    Status status = replica.status();
+    long left = replica.history().honestShareLeft(join.placed().id().author());
+    boolean isAffordable =
+        status.role() != Role.GATEWAY || 2 * left > Allowance.USUAL.honestShare();
     long age = Clock.SYSTEM.wallMillis() - join.placed().event().clock();
-    return !isServer && !status.online() && Math.abs(age) > RETRY_MILLIS;
+    return isAffordable && !status.online() && Math.abs(age) > RETRY_MILLIS;
   }
 
   private static @Nullable String objection(Action action, Room room, History history) {

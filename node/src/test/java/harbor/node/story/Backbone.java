@@ -25,6 +25,9 @@ final class Backbone {
   /** Whether a node that hangs up tries the next home server first. */
   boolean movesOn;
 
+  /** Pairs whose streams have no such limit. */
+  final Set<Set<Peer>> fast = new HashSet<>();
+
   private final Conference conference;
   private final Map<Peer, End> listeners = new LinkedHashMap<>();
   private final List<End> siblings = new ArrayList<>();
@@ -189,8 +192,8 @@ final class Backbone {
       Stream stream = streams.get(id);
       if (stream == null) return;
       long now = conference.steadyMillis();
-      long end =
-          Math.max(now, stream.idleAt.getOrDefault(this, now)) + 8_000L * bytes / bitsPerSecond;
+      long millis = fast.contains(stream.peers()) ? 0 : 8_000L * bytes / bitsPerSecond;
+      long end = Math.max(now, stream.idleAt.getOrDefault(this, now)) + millis;
       stream.idleAt.put(this, end);
       conference.after(
           DELAY_MILLIS + end - now,

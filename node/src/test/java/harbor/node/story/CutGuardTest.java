@@ -318,6 +318,7 @@ class CutGuardTest {
     story.lines.mend();
     story.venue.within(MINUTE, () -> story.east.replica().status().eventsMissing() > 0);
 
+    story.lines.fast.add(Set.of(story.east, story.south));
     story.lines.cut(story.east, story.north);
 
     for (int second = 0; second < 40; second++) {

@@ -20,9 +20,7 @@ import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.graph.Relation;
-import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
-import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.List;
@@ -372,40 +370,6 @@ class KeepTest {
         .extracting(each -> each.roomEvent().body())
         .containsExactly(new Body.Rules(4));
     assertThat(olga.replica().status().needsUpgrade()).isFalse();
-  }
-
-  @Test
-  void twoBansThatUndoEachOthersGroundsCostNoMessage() {
-    PrintedBadge badge = venue.print("creator", Role.ATTENDEE);
-    List<Peer> servers = List.of(home, gateway);
-    List<Peer> creators = new ArrayList<>();
-    while (creators.size() < 2)
-      creators.add(new Peer(venue, Device.enrol(badge, SigningKey.generate(venue.random))));
-    Action create = new Action.Create(JoinRule.INVITE, PowerLevels.USUAL);
-    EventId room = creators.get(0).actIn(EventId.VENUE, create).id();
-    venue.meet(home, gateway, creators.get(0), creators.get(1));
-    List<Event> bans = new ArrayList<>();
-    List<Event> said = new ArrayList<>();
-    for (int side = 0; side < 2; side++) {
-      Peer organiser = new Peer(venue, venue.enrol("organiser " + side, Role.ORGANISER));
-      Peer server = servers.get(side);
-      creators.get(side).actIn(room, new Action.SetJoinRule(JoinRule.PUBLIC));
-      venue.meet(server, creators.get(side), organiser);
-      organiser.actIn(room, new Action.Join());
-      said.add(organiser.actIn(room, new Action.Post("Hello", null)));
-      venue.meet(server, organiser);
-      bans.add(organiser.actIn(room, new Action.Ban(badge.badge().user())));
-    }
-    heal();
-
-    for (Event ban : List.of(bans.get(1), bans.get(0))) {
-      home.publish(ban);
-      venue.pass(3 * MINUTE);
-    }
-
-    History history = home.replica().history();
-    assertThat(bans).noneMatch(each -> history.verdict(placedAtHome(each)).isAccepted());
-    assertThat(said).allMatch(each -> history.verdict(placedAtHome(each)).isAccepted());
   }
 
   @Test

@@ -8,12 +8,25 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import net.jqwik.api.statistics.Statistics;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When everyone is honest, nothing is lost without a reason that its author can be given. */
 class HonestHistoriesTest {
   @Provide
   Arbitrary<Long> seeds() {
     return Storyteller.seeds();
+  }
+
+  @Test
+  @ExpectedToFail("Both bans fall, and what they struck stays struck")
+  void norDoTwoBansThatStrikeEachOthersGrounds() {
+    Story story = Storyteller.honest(-8659568916733391373L);
+    Outcome outcome = new Outcome(story, new Reference(story.events, story.witness));
+
+    outcome
+        .all(MESSAGE)
+        .forEach(each -> outcome.require(Promises.isExcused(outcome, each), each, "was lost"));
   }
 
   @Property(tries = 5_000, seed = "2")

@@ -12,6 +12,7 @@ import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
 import harbor.room.event.Right;
 import harbor.room.event.RoomEvent;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Talk that a cut left out, and whoever may vouch for it. */
 class KeepTest extends Story {
@@ -73,6 +75,27 @@ class KeepTest extends Story {
 
     assertThat(hall.texts()).containsExactly("Thanks");
     assertThat(hall.membership(stranger)).isEqualTo(Membership.NONE);
+  }
+
+  @Test
+  @ExpectedToFail("It is accepted under the levels that stand, and entitled only under its own")
+  void soItDoesIfTheInvitationCitesLevelsThatHaveLost() throws Refused {
+    hall.act(ana, new Action.SetJoinRule(JoinRule.INVITE));
+    Site garden = hall.split();
+    Event lost =
+        garden.act(
+            admin, new Action.SetPower(levels.with(admin.user(), 0).requiring(Right.INVITE, 50)));
+    garden.add(hall.setLevel(ana, admin, 60));
+    Body invitation = new Body.SetMembership(Kind.INVITE, stranger.user(), null, Cut.KEEPS_NOTHING);
+    garden.forge(admin, new Citations(lost.id(), null, List.of()), null, invitation);
+    garden.join(stranger);
+    Event thanks = garden.post(stranger, "Thanks");
+    hall.act(ana, new Action.Ban(admin.user()));
+    hall.meet(garden);
+
+    keep(gateway, thanks);
+
+    assertThat(hall.texts()).containsExactly("Thanks");
   }
 
   @Test
