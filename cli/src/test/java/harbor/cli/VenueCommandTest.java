@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import harbor.cli.venue.KnownNodes;
 import harbor.node.folder.Bundle;
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.GatewaysFile;
@@ -22,8 +23,10 @@ import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
 import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
+import harbor.room.event.Revocation;
 import harbor.room.graph.MemoryEventStore;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.SigningKey;
@@ -45,6 +48,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VenueCommandTest {
   @TempDir Path folder;
@@ -231,6 +235,82 @@ class VenueCommandTest {
     venue(0, "revoke", "u3", "--keep-nothing", "--reason=ended");
 
     assertThat(venue(0, "list")).contains("u1 (lost)", "u2 (stolen)", "u3 (ended)");
+  }
+
+  @Test
+  void aRevocationThatCannotListAllItsRoomsNeedsForceAndKeepsBansFirst() throws Exception {
+    List<Event> held = organiserInManyRooms();
+
+    assertThat(venue(1, "revoke", "u1", "--history=" + data)).contains("more rooms");
+    venue(0, "revoke", "u1", "--history=" + data, "--force");
+
+    assertThat(withdrawnOf(held)).noneMatch(each -> each.kind() == Kind.BAN);
+  }
+
+  @Test
+  @ExpectedToFail("A cut has 512 tips, and a revocation has one cut")
+  void andWithdrawsNothingThatTheHistoryHolds() throws Exception {
+    List<Event> held = organiserInManyRooms();
+
+    venue(0, "revoke", "u1", "--history=" + data, "--force");
+
+    assertThat(withdrawnOf(held)).isEmpty();
+  }
+
+  private List<Event> organiserInManyRooms() throws Exception {
+    Device olga = enrol("Olga", "--role=organiser");
+    History node = nodeWith(olga);
+    List<Event> held = new ArrayList<>(List.of(olga.enrolment()));
+    for (int i = 0; i < 300; i++) {
+      Event room =
+          node.compose(
+              olga,
+              EventId.VENUE,
+              new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL),
+              1_000L * i);
+      node.add(room);
+      held.add(room);
+      if (i == 0) act(node, olga, room.id(), new Action.Ban(enrol("Ben").user()), held);
+      act(node, olga, room.id(), new Action.Configure("topic", "Talk"), held);
+      act(node, olga, room.id(), new Action.Post("Welcome", null), held);
+    }
+    fillData(held);
+    new LagFile(data).say(LagFile.Lag.LEVEL, System.currentTimeMillis() + 25_000);
+    hearAnotherNode();
+    return held;
+  }
+
+  private List<Event> withdrawnOf(List<Event> held) throws IOException {
+    History node = nodeWith();
+    held.forEach(node::add);
+    while (node.hasBacklog()) node.placeBacklog();
+    return held.stream()
+        .filter(each -> !node.verdict(requireNonNull(node.placed(each.id()))).isAccepted())
+        .toList();
+  }
+
+  @Test
+  void keepingNothingNamesTheSanctionsThatFallAndSparesWhatAServerRestored() throws Exception {
+    Device olga = enrol("Olga", "--role=organiser");
+    Device ana = enrol("Ana");
+    Device east = enrol("East", "--role=gateway");
+    EventId hall = EventId.parse(venue(0, "room", "Hall"));
+    History node = nodeWith(olga, ana, east);
+    List<Event> held = new ArrayList<>(Bundle.read(folder.resolve("venue.events")).events());
+    held.addAll(List.of(olga.enrolment(), ana.enrolment(), east.enrolment()));
+    act(node, ana, hall, new Action.Join(), held);
+    Event retirement =
+        node.compose(olga, EventId.VENUE, new Action.Retire(ana.user(), Revocation.Reason.LOST), 0);
+    Event said = act(node, ana, hall, new Action.Post("Across the split", null), held);
+    node.add(retirement);
+    held.add(retirement);
+    act(node, east, hall, new Action.Keep(List.of(said.id())), held);
+    fillData(held);
+    KnownNodes.noteImport(folder.resolve("venue.events"), data);
+
+    assertThat(venue(1, "revoke", "u3", "--keep-nothing")).contains("1 messages of other people");
+    assertThat(venue(0, "revoke", "u3", "--keep-nothing", "--force")).contains("are withdrawn");
+    assertThat(venue(0, "revoke", "u1", "--keep-nothing")).contains("u2, revoked as lost at 1970");
   }
 
   private void hearAnotherNode() throws IOException {

@@ -53,6 +53,9 @@ public final class Replica {
   private static final long RECOVERY_REVIEW_MILLIS = 1_000;
   private static final long OVERSLEPT_MILLIS = 5_000;
 
+  /** A node that has lost its network goes on counting its neighbours for minutes. */
+  private static final long SILENT_MILLIS_MAX = 30_000;
+
   private final Device device;
   private final Clock clock;
   private final StoredHistory storage;
@@ -66,6 +69,7 @@ public final class Replica {
   private final ContactTracker contactTracker;
   private final Siblings siblings;
   private final Standing standing;
+  private final TipChannel servers;
   private final ClockInquiry inquiry;
   private final Deliveries deliveries;
   private final HeldAtHome heldAtHome;
@@ -115,6 +119,7 @@ public final class Replica {
         new HomeStanding(sync.sideChannel(), sync.progress().homeLag(), storage.isHome);
     LossNote loss = new LossNote(storage, state, sync.progress().homeLag());
     standing = new Standing(state, siblings, home, loss, disk);
+    servers = new TipChannel(storage, device, sync.sideChannel());
     readiness = guards(random);
     requests = new RequestQueue(readiness, clock);
     deliveries = new Deliveries(storage, isHome(device), marks);
@@ -129,9 +134,7 @@ public final class Replica {
 
   private Readiness guards(Random random) {
     CatchUpState state = standing.state();
-    SideChannel side = sync.sideChannel();
-    TipPoll poll =
-        new TipPoll(storage, new TipChannel(storage, device, side), standing, side.timers, random);
+    TipPoll poll = new TipPoll(storage, servers, standing, sync.sideChannel().timers, random);
     return new Readiness(
         standing,
         new ForkGuard(state, sync, device.id(), clock, recovery, storage.time, inquiry),
@@ -175,9 +178,14 @@ public final class Replica {
     beforeAnswers = step;
   }
 
-  /** Whether it has company, and has had time to hear what it missed while it had none. */
+  /**
+   * Whether it has company, and has had time to hear what it missed while it had none. Phones are
+   * no company for a server, since they hold only their own rooms.
+   */
   public boolean isInTouch() {
     return !hasOverslept()
+        && (!storage.isHost
+            || servers.serversSilentMillis().orElse(Long.MAX_VALUE) < SILENT_MILLIS_MAX)
         && contactTracker.isEstablished()
         && !sync.progress().homeLag().isComparing();
   }
@@ -187,9 +195,12 @@ public final class Replica {
     return history().end() == null && standing.mayLackEvents();
   }
 
-  /** When it last heard another node, by {@link Clock#steadyMillis}. */
+  /** When it last heard another server, by {@link Clock#steadyMillis}. */
   public OptionalLong lastHeardAt() {
-    return sync.lastHeardAt();
+    OptionalLong silent = servers.serversSilentMillis();
+    return silent.isPresent()
+        ? OptionalLong.of(sync.sideChannel().timers.now() - silent.getAsLong())
+        : silent;
   }
 
   private boolean hasOverslept() {

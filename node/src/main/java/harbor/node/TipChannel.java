@@ -2,6 +2,7 @@ package harbor.node;
 
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
+import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.room.wire.Malformed;
@@ -11,10 +12,13 @@ import harbor.sync.SideChannel;
 import harbor.sync.custody.PairwiseMac;
 import harbor.sync.frame.Item;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.time.Timers;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +29,13 @@ final class TipChannel {
   /** More than an answer has besides its hints. */
   private static final int OVERHEAD_BYTES = 32;
 
+  private static final long QUIET_MILLIS = 10_000;
+
   private final StoredHistory storage;
   private final DeviceId self;
   private final SideChannel side;
   private final PairwiseMac mac;
+  private long promptedAt = Timers.LONG_AGO;
 
   TipChannel(StoredHistory storage, Device device, SideChannel side) {
     this.storage = storage;
@@ -53,6 +60,26 @@ final class TipChannel {
       if (isServer(each.device))
         near.computeIfAbsent(each.device, same -> new ArrayList<>()).add(each);
     return near;
+  }
+
+  /**
+   * For how long no server has been heard, if any is a neighbour. A gateway on a quiet radio says
+   * nothing for minutes, so after a while it is asked for the tips of nobody.
+   */
+  OptionalLong serversSilentMillis() {
+    Neighbour latest =
+        serversNear().values().stream()
+            .flatMap(List::stream)
+            .min(Comparator.comparingLong(Neighbour::silentMillis))
+            .orElse(null);
+    if (latest == null) return OptionalLong.empty();
+    if (Math.min(latest.silentMillis(), side.timers.since(promptedAt)) > QUIET_MILLIS) {
+      promptedAt = side.timers.now();
+      CutScope nobody = new CutScope(CutScope.Extent.CHAINS, EventId.VENUE, List.of());
+      // The number is always the same, so that it is passed on only once.
+      send(new TipMessage.Question(0, nobody), latest);
+    }
+    return OptionalLong.of(latest.silentMillis());
   }
 
   boolean isServer(DeviceId device) {

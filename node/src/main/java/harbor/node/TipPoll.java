@@ -32,6 +32,12 @@ final class TipPoll {
   /** One that speaks, and not of this, is of an earlier release, or its name is forged. */
   private static final long UNANSWERED_MILLIS = 20_000;
 
+  /**
+   * A jammed radio lets some frames through, and few answers. A sanction in one room waits no
+   * longer for one, since its author's talk waits behind it and the gateway can restore.
+   */
+  private static final long RADIO_MILLIS = 4_000;
+
   /** No gateway may keep a round open for good. */
   private static final long ROUND_MILLIS_MAX = 90_000;
 
@@ -161,7 +167,7 @@ final class TipPoll {
     for (var witnesses = round.awaited.entrySet().iterator(); witnesses.hasNext(); ) {
       var each = witnesses.next();
       List<Neighbour> ways = near.getOrDefault(each.getKey(), List.of());
-      if (ahead.contains(each.getKey()) || mayAnswer(each.getValue(), ways))
+      if (ahead.contains(each.getKey()) || mayAnswer(each.getValue(), ways, round.scope))
         askIfDue(round, each.getValue(), ways);
       else witnesses.remove();
     }
@@ -174,9 +180,10 @@ final class TipPoll {
       round.awaited.put(device, new Witness(timers.now()));
   }
 
-  private boolean mayAnswer(Witness witness, List<Neighbour> ways) {
+  private boolean mayAnswer(Witness witness, List<Neighbour> ways, CutScope scope) {
     long waited = timers.since(witness.spokeAt);
     for (Neighbour way : ways) {
+      if (!way.lane.isStream() && !scope.isFinal() && waited >= RADIO_MILLIS) continue;
       long patience =
           Math.min(SILENCE_MILLIS + 2L * way.lane.roundTripMillis(), SILENCE_MILLIS_MAX);
       if (waited < UNANSWERED_MILLIS && Math.min(waited, way.silentMillis()) < patience)
@@ -245,7 +252,9 @@ final class TipPoll {
       channel.send(new TipMessage.Wait(question.round()), from);
     } else {
       servedAt.put(from.device, timers.now());
-      run(new Round(question.scope(), from), question.round());
+      Round round = new Round(question.scope(), from);
+      run(round, question.round());
+      if (!round.hasEnded()) channel.send(new TipMessage.Wait(round.id), from);
     }
   }
 

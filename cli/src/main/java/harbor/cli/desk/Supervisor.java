@@ -41,9 +41,6 @@ import org.jspecify.annotations.Nullable;
 final class Supervisor {
   private static final long IDLE_MILLIS_MAX = 300_000;
 
-  /** A node that has lost its network goes on counting its neighbours for minutes. */
-  private static final long SILENT_MILLIS_MAX = 30_000;
-
   final String token = Secrets.drawText();
   private final SigningKey key = SigningKey.generate(new SecureRandom());
   private final Desk desk;
@@ -56,15 +53,8 @@ final class Supervisor {
 
   /** A retirement withdraws whatever its node lacks. */
   static boolean isCaughtUp(Desk desk) {
-    boolean isOnlyServer = desk.file().onlyServer();
-    return desk.ask(
-        replica -> {
-          LagFile.Lag lag = LagFile.Lag.of(replica);
-          if (isOnlyServer) return lag != LagFile.Lag.BEHIND;
-          long silentMillis = Clock.SYSTEM.steadyMillis() - replica.lastHeardAt().orElse(0);
-          return lag == LagFile.Lag.LEVEL
-              && (replica.status().online() || silentMillis < SILENT_MILLIS_MAX);
-        });
+    LagFile.Lag lag = desk.ask(LagFile.Lag::of);
+    return lag == LagFile.Lag.LEVEL || (lag == LagFile.Lag.ALONE && desk.file().onlyServer());
   }
 
   VerifyingKey deviceKey() {

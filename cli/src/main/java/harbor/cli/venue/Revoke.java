@@ -10,8 +10,11 @@ import harbor.room.History;
 import harbor.room.event.Cut;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import harbor.room.event.Revocation;
 import harbor.room.event.Revocation.Reason;
+import harbor.room.graph.CutBuilder;
+import harbor.room.graph.Placed;
 import harbor.room.identity.BadgeRange;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
@@ -24,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +89,8 @@ final class Revoke extends Chore {
   // journal/bugs/n7-revoke-trusts-a-node-that-is-behind.md.
   @Option(
       names = "--force",
-      description = "Go by that history even if it may lack messages, which are then withdrawn.")
+      description =
+          "Revoke even if messages would be withdrawn that the history lacks, or that cannot be kept.")
   boolean force;
 
   @Override
@@ -117,6 +122,7 @@ final class Revoke extends Chore {
 
       if (erase) confirmErasure(user, venue.nameOf(user), out);
       if (data != null) nameUnheardGateways(data, venue, reason, out);
+      else weighFallout(venue, user, device, out);
       Cut cut = data == null ? Cut.KEEPS_NOTHING : cutFrom(data, venue, user, device, out);
       if (erase)
         venue.dropCarried(
@@ -143,6 +149,66 @@ final class Revoke extends Chore {
             .formatted(name, user),
         user.toString(),
         out);
+  }
+
+  /** Only whoever revokes can tell a thief's sanctions from the owner's, so they are named. */
+  private void weighFallout(
+      VenueFolder venue, UserId user, @Nullable DeviceId device, PrintWriter out)
+      throws IOException {
+    if (venue.register().entries().stream()
+        .noneMatch(each -> each.user().equals(user) && each.role() != Role.ATTENDEE)) return;
+    try (LiveVenue live = LiveVenue.open(path, venue, null, out::println)) {
+      if (live.data() == null)
+        out.printf(
+            "No server's history is at hand. Any ban, revocation, erasure or restoring of messages by %s is undone.%n",
+            target);
+      Fallout fallout = Fallout.of(devicesOf(user, device), live.history(), live.store());
+      boolean isServer = venue.servers().stream().anyMatch(each -> each.user().equals(user));
+      if (fallout.restored() > 0 && isServer && !force) {
+        throw new IOException(
+            ("%d messages of other people show only because %s has restored them, and would be withdrawn:"
+                    + " give --history and --reason stolen to keep them, or --force")
+                .formatted(fallout.restored(), target));
+      }
+      if (fallout.restored() > 0)
+        out.printf(
+            "%d messages that %s had restored are withdrawn. A moderator can restore them again.%n",
+            fallout.restored(), target);
+      if (fallout.sanctions().isEmpty()) return;
+      out.printf("These acts of %s are undone. Repeat each that was not a thief's:%n", target);
+      for (String each : fallout.sanctions()) out.println("  " + each);
+    }
+  }
+
+  private static Predicate<DeviceId> devicesOf(UserId user, @Nullable DeviceId device) {
+    return each -> device == null ? each.user().equals(user) : each.equals(device);
+  }
+
+  /** A device has a chain of acts and one of talk in each room, and a cut names only so many. */
+  private Cut wholeCut(NodeHistory node, UserId user, @Nullable DeviceId device, PrintWriter out)
+      throws IOException {
+    Predicate<EventId> isOfAnother =
+        id ->
+            !devicesOf(user, device)
+                .test(Objects.requireNonNull(node.store().placed(id)).roomEvent().device());
+    CutBuilder chains =
+        new CutBuilder(
+            node.store(), List.of(user), CutBuilder.everyRoom(node.store()), isOfAnother);
+    Cut cut = chains.forRevocation(Cut.TIPS_MAX);
+    long rooms =
+        chains.endsLeftOutOf(cut).stream()
+            .filter(end -> !erase || !end.event().isTalk())
+            .map(Placed::room)
+            .distinct()
+            .count();
+    if (rooms == 0) return cut;
+    String loss =
+        "%s has written in more rooms, or from more devices, than a revocation can list. Some of what it did in %d rooms is withdrawn"
+            .formatted(target, rooms);
+    if (!force)
+      throw new IOException(loss + " if you give --force. Its bans and the like are kept first");
+    out.println(loss + ".");
+    return cut;
   }
 
   /** A node that hears only its own side of a split cannot tell what it lacks. */
@@ -186,7 +252,7 @@ final class Revoke extends Chore {
         doubt = "waits for some of that badge's events";
       if (doubt == null && isSilent) {
         doubt =
-            "has heard no other node for a minute (if the venue is just quiet, post something while this waits)";
+            "has heard no other server for a minute (if the venue is just quiet, post something while this waits)";
       }
       if (doubt != null && !force) {
         throw new IOException(
@@ -198,7 +264,7 @@ final class Revoke extends Chore {
       out.printf(
           "The node holds %d messages of %s (%s).%n",
           node.messageCountOf(user), user, history.displayName(user));
-      Cut cut = history.cutOf(user);
+      Cut cut = wholeCut(node, user, device, out);
       // The revocation withdraws nothing on a node that lacks these, and this one may be cut off.
       List<Event> needs = node.needsNotAtHome(erase ? cut.tips() : cut.all());
       if (erase)

@@ -386,6 +386,19 @@ class CutGuardTest {
   }
 
   @Test
+  void aPhoneNearbyDoesNotMakeADeskWithNoLineLevel() {
+    Story story = joined();
+    story.venue.air.hall(story.east, story.phone);
+    story.lines.cutOff(story.east);
+    story.venue.pass(3 * MINUTE);
+    assertThat(Lag.of(story.east.replica())).isEqualTo(Lag.ALONE);
+
+    story.lines.mend();
+
+    story.venue.within(MINUTE, () -> Lag.of(story.east.replica()) == Lag.LEVEL);
+  }
+
+  @Test
   void aGatewayLeavesAFullHomeServerForOneThatHasRoom() {
     Story story = joined();
     story.lines.movesOn = true;

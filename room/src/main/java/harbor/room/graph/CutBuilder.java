@@ -203,8 +203,21 @@ public final class CutBuilder {
     return cutOf(tips, tipsMax);
   }
 
+  /** The ends of the chains that a cut had no room for. */
+  public List<Placed> endsLeftOutOf(Cut cut) {
+    Set<EventId> tips = new HashSet<>(cut.all());
+    return chains.stream()
+        .map(Chain::end)
+        .filter(end -> end.kind() != Kind.CREATE && !tips.contains(end.id()))
+        .collect(Collectors.toList());
+  }
+
+  /** If not all fit, what its subject did to others comes first: that can never be restored. */
   public Cut forRevocation(int tipsMax) {
-    Set<EventId> tips = keeping(Chain::end, tipsMax);
+    Set<EventId> tips = new LinkedHashSet<>();
+    if (chains.size() > tipsMax)
+      keeping(Chain::lastAction, tipsMax / 2).stream().limit(tipsMax / 2).forEach(tips::add);
+    tips.addAll(keeping(Chain::end, tipsMax));
     nameGrantsByOthers(tips);
     spread(Math.min(tipsMax, tips.size() + BAN_TIPS_MAX), talk::contains, tips);
     return cutOf(tips, tipsMax);
