@@ -574,7 +574,7 @@ public final class Replica {
   /** Null if the event was not made on this node, or its disk has been lost since. */
   public @Nullable OwnEvent own(EventId id) {
     OwnEvent own = storage.own(id);
-    return own == null || own.isCarried() ? null : own;
+    return own == null || own.isCarried() ? null : readers.shown(own);
   }
 
   /** Whether a request with this transaction has made an event already. */
