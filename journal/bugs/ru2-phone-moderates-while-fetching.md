@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Found by:** outside tests of the rules (ru2), of the record (re4) and of the core (co2)
 - **Test:** `CutGuardTest.aPhoneThatHasJustJoinedFetchesTheRoomFirst`, `BackfillTest.aStrangersCopyUnlocksNoBan`
-- **Cost:** with no server near, a partial phone's ban waits for a keeper's answer. After a restart with no keeper in reach it cannot make another's room private
+- **Cost:** with no server near, a partial phone's ban waits for a keeper's answer
 
 **How it showed.** A ban just after a join withdrew all 20 of its subject's old messages. A closing threw out every member.
 

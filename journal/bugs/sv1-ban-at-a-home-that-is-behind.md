@@ -17,4 +17,4 @@
 - *Waiting until the whole stores are level.* Under steady talk they never are, and one person's flood would hold up the ban of another. A question about the subject alone is answered in a round trip, whatever else is on its way.
 - *Having each server wait until it holds what those behind it have named.* A full server would then never answer. It passes their tips on instead.
 
-**What failed.** A request first waited 5 s, as before, and a silent gateway was given 3 s and two round trips. On a radio that is more than 5 s, so a phone that had walked out of a gateway's range saw its first ban refused. The silence is now capped below the request's wait. The fuzzer's seed 25 then showed a kick, and its author's talk behind it, waiting 20 s for gateways on a radio with 86% loss. A sanction in one room now gives a radio 4 s.
+**What failed.** A request first waited 5 s, as before, and a silent gateway was given 3 s and two round trips. On a radio that is more than 5 s, so a phone that had walked out of a gateway's range saw its first ban refused. The silence is now capped below the request's wait. The fuzzer's seed 25 then showed a kick, and its author's talk behind it, waiting 20 s for gateways on a radio with 86% loss. A phone's sanction in one room now gives the radio 4 s.

@@ -1,7 +1,5 @@
 package harbor.node;
 
-import static harbor.node.CatchUpState.FRUITFUL_REFUSAL_MILLIS_MAX;
-
 import harbor.node.time.Clock;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
@@ -15,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * events in it.
  */
 final class BlindCuts {
+  private static final String NOTE = "rooms.fetched";
+
   /** In a room that has been fetched, and is kept up with, a keeper gets so long to answer. */
   private static final long GLANCE_MILLIS = 4_000;
 
@@ -54,10 +55,31 @@ final class BlindCuts {
   private final Consumer<PageQuery> want;
   private final Map<PageQuery, Search> searches = new HashMap<>();
   private final Set<EventId> proved = new HashSet<>();
+  private @Nullable Set<EventId> noted;
 
   BlindCuts(Clock clock, Consumer<PageQuery> want) {
     this.clock = clock;
     this.want = want;
+  }
+
+  /** A store from before the note is taken to have the rooms that its user is in. */
+  void load(StoredHistory storage) {
+    String note = storage.store.note(NOTE);
+    if (note == null) {
+      proved.addAll(storage.history().roomsConcerning(storage.owner()));
+      return;
+    }
+    for (String id : note.split(" ", -1)) if (!id.isEmpty()) proved.add(EventId.parse(id));
+    noted = Set.copyOf(proved);
+  }
+
+  /** A phone that is restarted in a hall with no keeper must still be able to moderate. */
+  void write(StoredHistory storage) {
+    if (proved.equals(noted)) return;
+    Set<EventId> written = Set.copyOf(proved);
+    storage.store.putNote(
+        NOTE, written.stream().sorted().map(EventId::toString).collect(Collectors.joining(" ")));
+    storage.group().answers.add(() -> noted = written);
   }
 
   /** Whether a cut could withdraw what this phone has yet to fetch. It asks for that. */
@@ -88,7 +110,7 @@ final class BlindCuts {
   private static long patienceMillis(boolean isFetched, @Nullable OrderKey start, Outlook outlook) {
     if (isFetched) return outlook.isFetching() ? PATIENCE_MILLIS : GLANCE_MILLIS;
     // With no window, what has come so far need not be the newest.
-    return start == null && outlook.isFetching() ? FRUITFUL_REFUSAL_MILLIS_MAX : PATIENCE_MILLIS;
+    return start == null && outlook.isFetching() ? CutProof.ON_A_PHONE_MILLIS_MAX : PATIENCE_MILLIS;
   }
 
   private static boolean showsTalk(

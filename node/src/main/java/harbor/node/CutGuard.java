@@ -58,6 +58,7 @@ final class CutGuard {
     this.poll = poll;
     this.wholeVenue = new WholeVenueNote(storage, progress);
     this.cutsWait = new Stopwatch(clock);
+    if (!storage.isHost) storage.backfill.blindCuts.load(storage);
   }
 
   /**
@@ -109,6 +110,7 @@ final class CutGuard {
   void write() {
     wholeVenue.write();
     loss.write();
+    if (!storage.isHost) storage.backfill.blindCuts.write(storage);
   }
 
   /** Nobody can have anything of a room that is being created. */

@@ -1,7 +1,5 @@
 package harbor.node;
 
-import static harbor.node.CatchUpState.FRUITFUL_REFUSAL_MILLIS_MAX;
-
 import harbor.node.time.Clock;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,6 +15,9 @@ final class CutProof {
 
   /** A gateway can name what does not exist, and a full home server passes nothing on. */
   private static final long WAIT_MILLIS_MAX = 900_000;
+
+  /** For a sanction in one room. */
+  static final long ON_A_PHONE_MILLIS_MAX = 90_000;
 
   private static final long FORGOTTEN_MILLIS = 300_000;
   private static final int ROUNDS_MAX = 64;
@@ -79,7 +80,7 @@ final class CutProof {
     long waited = now - waitingSince;
     if (scope.isFinal()) return waited >= WAIT_MILLIS_MAX;
     return Math.min(waited, now - fedAt) >= WORD_MILLIS
-        || waited >= (atServer ? WAIT_MILLIS_MAX : FRUITFUL_REFUSAL_MILLIS_MAX);
+        || waited >= (atServer ? WAIT_MILLIS_MAX : ON_A_PHONE_MILLIS_MAX);
   }
 
   boolean isAsking() {

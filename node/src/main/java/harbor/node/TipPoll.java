@@ -33,10 +33,12 @@ final class TipPoll {
   private static final long UNANSWERED_MILLIS = 20_000;
 
   /**
-   * A jammed radio lets some frames through, and few answers. A sanction in one room waits no
-   * longer for one, since its author's talk waits behind it and the gateway can restore.
+   * For a phone's sanction in one room, on the radio and online. Its user's talk waits behind it,
+   * and the servers restore what it leaves out.
    */
-  private static final long RADIO_MILLIS = 4_000;
+  private static final long ON_THE_RADIO_MILLIS_MAX = 4_000;
+
+  private static final long ONLINE_MILLIS_MAX = 7_000;
 
   /** No gateway may keep a round open for good. */
   private static final long ROUND_MILLIS_MAX = 90_000;
@@ -73,6 +75,7 @@ final class TipPoll {
     private final Set<Integer> lacking = new LinkedHashSet<>();
     private final @Nullable Neighbour asker;
     private long id;
+    private long millisMax = ROUND_MILLIS_MAX;
     private long endedAt = Timers.NEVER;
     private boolean isVouchedFor;
     private boolean isCutShort;
@@ -167,10 +170,12 @@ final class TipPoll {
     for (var witnesses = round.awaited.entrySet().iterator(); witnesses.hasNext(); ) {
       var each = witnesses.next();
       List<Neighbour> ways = near.getOrDefault(each.getKey(), List.of());
-      if (ahead.contains(each.getKey()) || mayAnswer(each.getValue(), ways, round.scope))
+      if (ahead.contains(each.getKey()) || mayAnswer(each.getValue(), ways))
         askIfDue(round, each.getValue(), ways);
       else witnesses.remove();
     }
+    if (!storage.isHost && !round.scope.isFinal())
+      round.millisMax = isOnline ? ONLINE_MILLIS_MAX : ON_THE_RADIO_MILLIS_MAX;
     endIfAnswered(round);
   }
 
@@ -180,10 +185,9 @@ final class TipPoll {
       round.awaited.put(device, new Witness(timers.now()));
   }
 
-  private boolean mayAnswer(Witness witness, List<Neighbour> ways, CutScope scope) {
+  private boolean mayAnswer(Witness witness, List<Neighbour> ways) {
     long waited = timers.since(witness.spokeAt);
     for (Neighbour way : ways) {
-      if (!way.lane.isStream() && !scope.isFinal() && waited >= RADIO_MILLIS) continue;
       long patience =
           Math.min(SILENCE_MILLIS + 2L * way.lane.roundTripMillis(), SILENCE_MILLIS_MAX);
       if (waited < UNANSWERED_MILLIS && Math.min(waited, way.silentMillis()) < patience)
@@ -200,7 +204,7 @@ final class TipPoll {
 
   private void endIfAnswered(Round round) {
     boolean waits = !round.awaited.isEmpty() || (round.asker != null && host.isSearching());
-    if (round.hasEnded() || (waits && timers.since(round.beganAt) < ROUND_MILLIS_MAX)) return;
+    if (round.hasEnded() || (waits && timers.since(round.beganAt) < round.millisMax)) return;
     round.endedAt = timers.now();
     round.awaited.clear();
     if (round.asker == null) return;

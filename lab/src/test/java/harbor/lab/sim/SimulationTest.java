@@ -116,8 +116,8 @@ class SimulationTest {
         befalls(1, "cy", "start"),
         chat(30, "cy", "join"),
         befalls(50, "ana", "exit"),
-        send(51, "cy", "late"),
         chat(52, "ana", "ban", "'target': 'cy'"),
+        send(60, "cy", "late"),
         befalls(90, "ana", "enter"));
 
     assertThat(all(Line.Hidden.class)).extracting(Line.Hidden::node).containsOnly("ben", "cy");
