@@ -417,6 +417,7 @@ final class CatchUpState {
         || lacksOwnEvents()
         || progress.isBehind()
         || progress.knowsOfGaps()
+        || progress.hasUnmetWants()
         || isUnsure();
   }
 

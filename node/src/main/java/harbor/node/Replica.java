@@ -151,6 +151,7 @@ public final class Replica {
     if (storage.isHost) duties.add(new LinkReleaser(storage, readiness, sync, clock, signer));
     if (storage.isHost) duties.add(new TalkRestorer(storage, readiness, sync, clock, signer));
     duties.add(rulesVersion);
+    if (!storage.isHost) duties.add(new UnfetchedRooms(storage, sync.progress()));
     duties.add(heldAtHome);
     if (carrying != null) duties.add(carrying);
   }

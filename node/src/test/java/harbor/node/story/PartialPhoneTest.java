@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** So much has been said elsewhere that phones hold only their own rooms. */
 class PartialPhoneTest {
@@ -104,6 +103,7 @@ class PartialPhoneTest {
     ana.restart();
     venue.pass(30_000);
     assertThat(ana.shows(erasure.message)).isTrue();
+    assertThat(ana.replica().status().catchingUp()).isTrue();
 
     venue.internet.jam(item -> false);
 
@@ -148,7 +148,6 @@ class PartialPhoneTest {
   }
 
   @Test
-  @ExpectedToFail("A replica does not yet note its unfetched rooms")
   void aRoomThatIsJoinedOfflinePassesForWholeOnlyOnceItHasBeenFetched() {
     EventId lunch = newRoom(home);
     Event said = say(home, lunch);
