@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -70,7 +71,9 @@ class FileServingIT {
     for (int i = 0; i < 400; i++) {
       Socket reader = new Socket();
       reader.setReceiveBufferSize(64 << 10);
-      reader.connect(new InetSocketAddress("127.0.0.1", URI.create(gateway.url()).getPort()));
+      reader.connect(
+          new InetSocketAddress(
+              InetAddress.getLoopbackAddress(), URI.create(gateway.url()).getPort()));
       reader.getOutputStream().write(request.getBytes(ISO_8859_1));
       readers.add(reader);
     }
