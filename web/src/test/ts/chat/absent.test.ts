@@ -3,9 +3,20 @@ import { test } from "node:test";
 import type { RoomEvent } from "../../../main/ts/chat/model/events";
 import { isMessage, messagesIn } from "../../../main/ts/chat/model/messages";
 import type { Request } from "../../../main/ts/chat/model/requests";
+import type { Room } from "../../../main/ts/chat/model/Room";
 import { Timeline } from "../../../main/ts/chat/model/Timeline";
 import { Refusal } from "../../../main/ts/common/api";
-import { editOf, eventAt, idAt, redactionOf, roomSync } from "./fakes";
+import { open, whole } from "./app";
+import {
+  ANA,
+  editOf,
+  eventAt,
+  idAt,
+  memberAt,
+  memoryStorage,
+  redactionOf,
+  roomSync,
+} from "./fakes";
 
 /** Reads these events, and goes on to a host that has none of them. */
 async function move(events: RoomEvent[], isNewVisit: boolean) {
@@ -41,4 +52,50 @@ test("one that reaches the host as withdrawn goes", async () => {
   host.held = eventAt(1, { unsigned: { "chat.harbor.withdrawn": "banned" } as never });
   await timeline.explain(idAt(1));
   assert.deepEqual([message().text, message().withdrawn], ["", "banned"]);
+});
+
+const CATCHING_UP = new Refusal(503, "CHAT.HARBOR_CATCHING_UP", "");
+const topicAt = (place: number, topic: string) =>
+  eventAt(place, { type: "m.room.topic", state_key: "", content: { topic } });
+const EVERYWHERE = [topicAt(9, "Old"), eventAt(10), eventAt(11)];
+const ONLY_AT_FIRST = [
+  eventAt(12, redactionOf(idAt(10))),
+  eventAt(13, editOf(idAt(11), "Room 9")),
+  topicAt(14, "New"),
+];
+const shownIn = ({ messages, state }: Room) => [
+  ...messages.value.map(({ text }) => text),
+  state.topic.value,
+];
+
+for (const isNewVisit of [false, true])
+  for (const [host, answer, expected] of [
+    ["lacks them", CATCHING_UP, ["", "Room 9", "New"]],
+    [
+      "has withdrawn them",
+      eventAt(12, { unsigned: { "chat.harbor.withdrawn": "banned" } as never }),
+      ["message 10", "message 11", "Old"],
+    ],
+  ] as const)
+    test(`a deletion, an edit and a topic, after a ${isNewVisit ? "reload at" : "move to"} a host that ${host}`, async () => {
+      const [storage, node] = [memoryStorage(), { $12: answer, $13: answer, $14: answer }];
+      let app = await open([...EVERYWHERE, ...ONLY_AT_FIRST], storage, node);
+      app.session.saveHistory();
+      if (isNewVisit) app = await open(EVERYWHERE, storage, node);
+      else await app.sync(whole(EVERYWHERE), { "chat.harbor.afresh": true });
+      assert.deepEqual(shownIn(app.room), expected);
+    });
+
+test("a message stays at a host that lacks it and is catching up", async () => {
+  const { room, sync } = await open([eventAt(10)], memoryStorage(), { $10: CATCHING_UP });
+  await sync(whole([]), { "chat.harbor.afresh": true });
+  await room.timeline.explain(idAt(10));
+  assert.equal(room.message(idAt(10))?.text, "message 10");
+});
+
+test("a deleted message stays deleted for its author when she is banned", async () => {
+  const own = eventAt(10, { sender: ANA });
+  const { room, sync } = await open([own, eventAt(11, redactionOf(own.event_id))]);
+  await sync(roomSync([memberAt(12, ANA, "ban")]));
+  assert.equal(room.message(own.event_id)?.text, "");
 });

@@ -101,3 +101,59 @@ test("whoever has left the announcements still gets one, and its end", async (t)
     assert.deepEqual(banners(), expected);
   }
 });
+
+const MOVED = { "chat.harbor.afresh": true };
+const FIRE = eventAt(30, { content: { body: "FIRE" } });
+
+for (const [how, answer] of Object.entries({
+  "is catching up": new Refusal(503, "CHAT.HARBOR_CATCHING_UP", ""),
+  "never answers": () => new Promise(() => {}),
+}))
+  test(`a new one shows at a host that lacks an old one, and ${how}`, async (t) => {
+    const { sync, banners, dismiss } = await reader(t, { [PIN.event_id]: answer });
+    dismiss();
+    await sync(announcements([FIRE, settingAt(31, "pin.30", "urgent")]));
+    assert.deepEqual(banners(), ["FIRE"]);
+  });
+
+for (const end of [settingAt(20, "pin.10", ""), eventAt(20, redactionOf(idAt(10)))])
+  test(`one that was ended by ${end.type} comes back only if that is withdrawn`, async (t) => {
+    t.mock.timers.enable({ apis: ["setTimeout"] });
+    const node = { [end.event_id]: LACKED as unknown };
+    const { sync, banners, storage } = await reader(t, node);
+    await sync(roomSync([end]));
+    await sync(announcements([NORTH, PIN]), MOVED);
+    assert.deepEqual(banners(), []);
+
+    const { urgent } = (await open([], storage, node, announcements([NORTH, PIN]))).session;
+    t.after(urgent.follow());
+    await settle();
+    assert.equal(urgent.shown.value.length, 0);
+    node[end.event_id] = end;
+    t.mock.timers.tick(15_000);
+    await settle();
+    assert.equal(urgent.shown.value[0]?.body, "NORTH");
+  });
+
+test("for an outsider too, a host that is behind neither ends one nor brings it back", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const end = { event_id: idAt(20), order: orderOf(eventAt(20)) };
+  const node = {
+    announcements: { room_id: "!room" },
+    urgent: told("NORTH") as object,
+    $11: LACKED,
+    $20: LACKED,
+  };
+  const { banners } = await reader(t, node, announcements([], [memberAt(9, ANA, "leave")]));
+  const steps: [object, ...string[]][] = [
+    [{ chunk: [] }, "NORTH"],
+    [{ chunk: [], ends: { $10: end } }],
+    [told("NORTH")],
+  ];
+  for (const [answer, ...expected] of steps) {
+    node.urgent = answer;
+    t.mock.timers.tick(5_000);
+    await settle();
+    assert.deepEqual(banners(), expected);
+  }
+});

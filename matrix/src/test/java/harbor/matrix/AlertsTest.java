@@ -42,6 +42,27 @@ class AlertsTest {
     assertThat(urgent()).isEmpty();
   }
 
+  @Test
+  void theEndOfOneThatAPageShowsIsNamed() {
+    String message = olga.says(room, "NORTH");
+    olga.does(room, new Action.Configure("announcements", "true"));
+    olga.does(room, new Action.Configure("pin." + message.substring(1), "urgent"));
+    assertThat(endsOf(message)).isEmpty();
+
+    olga.does(room, new Action.Configure("pin." + message.substring(1), ""));
+    List<String> unpinning = endsOf(message);
+    assertThat(unpinning).hasSize(1);
+
+    olga.does(room, new Action.Redact(Ids.parseEvent(message)));
+    assertThat(endsOf(message)).hasSize(1).isNotEqualTo(unpinning);
+  }
+
+  private List<String> endsOf(String message) {
+    olga.tells(phone);
+    String path = Client.HARBOR + "/rooms/" + room + "/urgent?shown=" + message;
+    return ana.get(path).path("ends").path(message).findValuesAsText("event_id");
+  }
+
   private List<String> urgent() {
     olga.tells(phone);
     return ana.get(Client.HARBOR + "/rooms/" + room + "/urgent").findValuesAsText("body");

@@ -2,6 +2,7 @@ import { computed, signal } from "@preact/signals";
 import type { Readers } from "../sealing/Readers";
 import { asConversation, REPORT_ROOM } from "../reports/report";
 import { hexOf, userOf } from "../roaming/intents";
+import { Absences, copyAtHost } from "./Absences";
 import { Draft, type Fate } from "./Draft";
 import { EarlierMentions } from "./EarlierMentions";
 import {
@@ -40,6 +41,7 @@ export class Room {
   readonly state: RoomState;
   readonly readers: Readers;
   readonly timeline: Timeline;
+  readonly absences: Absences;
   readonly reading: Reading;
   readonly draft: Draft;
   readonly mentions: Mentions;
@@ -106,7 +108,11 @@ export class Room {
         counts: (id) => this.counts(id),
       },
     );
-    this.state = new RoomState(new Roll(id, session.request), session.user);
+    this.state = new RoomState(
+      new Roll(id, session.request),
+      session.user,
+      async (event) => (await copyAtHost(session.request, id, event)) !== undefined,
+    );
     this.readers = session.readersOf(id);
     this.mentions = new Mentions(session.user, this.state.roll);
     this.timeline = new Timeline(id, session.request, {
@@ -131,6 +137,7 @@ export class Room {
         this.shareSeenTime();
       },
     });
+    this.absences = new Absences([this.state, this.timeline]);
     this.shareSeenTime();
     this.draft = new Draft(
       shelf,
@@ -150,6 +157,12 @@ export class Room {
     );
   }
 
+  /** Before a host's first sync, which may lack what is on show, or was at the last visit. */
+  remember(saved?: RoomSync) {
+    this.state.remember(saved?.state.events);
+    this.timeline.remember(saved?.["chat.harbor.superseded"]);
+  }
+
   /** Returns the events that are news. */
   apply(sync: RoomSync): RoomEvent[] {
     const { user } = this.session;
@@ -165,7 +178,8 @@ export class Room {
     const isUnban =
       own?.unsigned.prev_content?.membership === "ban" && this.membership.value !== "ban";
     this.removal.value = isPutOut && !isUnban ? own : undefined;
-    if (this.membership.value === "ban") this.timeline.forgetAllBut((e) => e.sender === user);
+    if (this.membership.value === "ban")
+      this.timeline.forgetAllBut((event) => event.sender === user || event.redacts !== undefined);
     this.arrivals = [];
     const written = this.outgoing.peek();
     this.timeline.apply(sync);

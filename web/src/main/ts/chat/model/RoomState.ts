@@ -1,6 +1,7 @@
 import { computed, signal } from "@preact/signals";
 import { isBlank } from "../text/scripts";
-import { type RoomEvent, SEALED, type StateEvent } from "./events";
+import type { Keeper } from "./Absences";
+import { orderOf, type RoomEvent, SEALED, type StateEvent } from "./events";
 import { isVenueItself, type Roll } from "./Roll";
 
 /** Of a larger room's newcomers, the stream tells only how many there are. */
@@ -19,9 +20,21 @@ export type Levels = Record<Right | "users_default", number> & {
 
 export const roomName = (given = "") => (isBlank(given) ? "Unnamed room" : given);
 
+const slotOf = (event: StateEvent) => `${event.type} ${event.state_key}`;
+const inSlot = (event: StateEvent) => [slotOf(event), event] as const;
+
+/** The other settings say what the host will allow, so only its own are of use. */
+const isOnlyRead = ({ type, state_key }: StateEvent) =>
+  type === "m.room.name" || type === "m.room.topic" || state_key!.startsWith("pin.");
+
 /** A room's present state. Whatever reads it in a component or a `computed` follows it. */
-export class RoomState {
-  private readonly settings = signal(new Map<string, StateEvent>());
+export class RoomState implements Keeper {
+  private readonly atHost = signal(new Map<string, StateEvent>());
+  /** What the page has shown, where that is later than the host's. */
+  private readonly absent = signal<readonly RoomEvent[]>([]);
+  private readonly settings = computed(
+    () => new Map([...this.atHost.value, ...this.absent.value.map(inSlot)]),
+  );
   private readonly toldCount = signal<number | undefined>(undefined);
 
   readonly name = computed(() => {
@@ -62,7 +75,21 @@ export class RoomState {
   constructor(
     readonly roll: Roll,
     private readonly user = "",
+    private readonly hostHolds = async (_id: string) => true,
   ) {}
+
+  get absentIds(): string[] {
+    return this.absent.value.map((event) => event.event_id);
+  }
+
+  async explain(id: string) {
+    if (await this.hostHolds(id)) this.keepAbsent((event) => event.event_id !== id);
+  }
+
+  /** Takes what was shown at another host, just before the whole state of this one. */
+  remember(shown = this.eventsFor([])) {
+    this.absent.value = (shown as RoomEvent[]).filter((each) => each.unsigned && isOnlyRead(each));
+  }
 
   /** By the present host's word. `Readers` remembers it. */
   get saysSealed(): boolean {
@@ -76,11 +103,12 @@ export class RoomState {
     const members = events.filter((event) => event.type === "m.room.member");
     const others = events.filter((e) => e.state_key !== undefined && e.type !== "m.room.member");
     this.roll.apply(members, whole);
-    if (whole || others.length > 0) {
-      const next = new Map(whole ? [] : this.settings.value);
-      for (const event of others) next.set(`${event.type} ${event.state_key}`, event);
-      this.settings.value = next;
-    }
+    if (!whole && others.length === 0) return;
+    this.atHost.value = new Map([...(whole ? [] : this.atHost.value), ...others.map(inSlot)]);
+    this.keepAbsent((event) => {
+      const told = this.atHost.value.get(slotOf(event)) as RoomEvent | undefined;
+      return !told?.unsigned || orderOf(told) < orderOf(event);
+    });
   }
 
   /** The settings, and the memberships of these users. */
@@ -122,6 +150,10 @@ export class RoomState {
 
   may(user: string, right: Right): boolean {
     return this.levelOf(user) >= (this.levels.value?.[right] ?? Infinity);
+  }
+
+  private keepAbsent(stays: (event: RoomEvent) => boolean) {
+    if (!this.absent.value.every(stays)) this.absent.value = this.absent.value.filter(stays);
   }
 
   private content(type: string, key: string) {

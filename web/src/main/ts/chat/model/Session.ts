@@ -164,6 +164,7 @@ export class Session {
         [settleOutbox, accountedAt] = [this.outbox.accounted(), Date.now()];
       });
       if (sync) onSync();
+      for (const room of this.rooms.value) void room.absences.askWhatIsDue();
       this.since = unblocked ? undefined : (line.next_batch ?? this.since);
       if (unblocked) this.reconnect();
     };
@@ -243,7 +244,7 @@ export class Session {
     for (const [id, part] of Object.entries(invite)) this.open(id).invite(part.invite_state.events);
     for (const [id, part] of Object.entries({ ...join, ...leave })) {
       const room = this.open(id);
-      if (saved?.rooms[id]) room.timeline.remember(saved.rooms[id]["chat.harbor.superseded"]);
+      if (sync["chat.harbor.afresh"]) room.remember(saved?.rooms[id]);
       for (const event of room.apply(part)) {
         if (event.redacts && this.files.unsent.value.size > 0)
           this.files.forget(event.redacts).catch(() => {});

@@ -1,4 +1,5 @@
 import { batch, computed, signal } from "@preact/signals";
+import { copyAtHost, isAbsent, type Keeper } from "./Absences";
 import {
   firstFrom,
   isEdit,
@@ -28,7 +29,7 @@ export interface TimelineListener {
   arrived(event: RoomEvent): void;
   /** The members whom a page names. */
   named(members: RoomEvent[]): void;
-  /** Whether an event that was shown is to stay so at a host that lacks it. */
+  /** Whether a message is to stay on show at a host that lacks it. Edits and deletions all do. */
   outlivesHost?(event: RoomEvent): boolean;
   /** That was all, for this answer. */
   changed(): void;
@@ -45,10 +46,12 @@ export interface TimelineListener {
  * A node that is behind has a gap of its own, and `trueFrom` stops at the end of that. A third key,
  * `hole`, says where the reader is told so. Whatever is on show before it is only a part.
  */
-export class Timeline {
+export class Timeline implements Keeper {
   private readonly byId = new Map<string, RoomEvent>();
   /** What an earlier visit showed. Each is asked about if the history turns out to lack it. */
   private remembered: RoomEvent[] = [];
+  /** The edits and deletions that only another host is known to hold. */
+  private fromElsewhere = new Set<string>();
   private readonly sorted = signal<readonly RoomEvent[]>([]);
   private readonly shownFrom = signal(END);
   private readonly trueFrom = signal(END);
@@ -67,6 +70,9 @@ export class Timeline {
     const sorted = this.sorted.value;
     return sorted.slice(0, sorted.length - this.events.value.length).filter(isEdit);
   });
+  private readonly absentRewordings = computed(() =>
+    this.sorted.value.filter((event) => isAbsent(event) && rewords(event) && !verdictOf(event)),
+  );
   /** The talk that the node itself has yet to fetch. */
   readonly missing = signal<Gap | undefined>(undefined);
   /** From this key on, the node has everything. */
@@ -112,6 +118,11 @@ export class Timeline {
       .filter((event) => event.event_id !== id && ids.has(event.redacts ?? event.event_id))
       .map((event) => event.event_id + (verdictOf(event) ?? ""))
       .join();
+  }
+
+  /** Messages are left out: they may be many, and each is asked about while it is on the screen. */
+  get absentIds(): string[] {
+    return this.absentRewordings.value.map((event) => event.event_id);
   }
 
   /** From this key on, all is held. */
@@ -161,11 +172,11 @@ export class Timeline {
     });
   }
 
-  /** Takes what an earlier visit has shown. */
-  remember(events: readonly RoomEvent[]) {
-    this.remembered = events.filter(
-      (each) => amendedBy(each) || this.listener.outlivesHost?.(each),
-    );
+  /** Takes what an earlier visit has shown, or else what this one has at other hosts. */
+  remember(events?: readonly RoomEvent[]) {
+    if (events) this.remembered = events.filter((it) => amendedBy(it) || this.outlivesHost(it));
+    const shown = [...this.remembered, ...this.byId.values()];
+    this.fromElsewhere = new Set(shown.filter(rewords).map((event) => event.event_id));
   }
 
   clear() {
@@ -223,26 +234,46 @@ export class Timeline {
   /** Asks the node about one event. Undefined if it holds none that the user may read. */
   async fetch(id: string): Promise<RoomEvent | undefined> {
     try {
-      return await this.request<RoomEvent>("GET", roomPath(this.room, "event", id));
+      return this.asLastShown(await this.request("GET", roomPath(this.room, "event", id)));
     } catch (failure) {
       if (isFinal(failure)) return undefined;
       throw failure;
     }
   }
 
+  /** The node's copy of a message, with the edit or the deletion that the node lacks. */
+  asLastShown(message: RoomEvent): RoomEvent {
+    const unsigned = { ...message.unsigned };
+    for (const event of this.absentRewordings.peek()) {
+      if (amendedBy(event) !== message.event_id) continue;
+      const edit = unsigned["m.relations"]?.["m.replace"];
+      if (event.redacts) unsigned.redacted_because ??= event;
+      else if (!edit || orderOf(edit) < orderOf(event))
+        unsigned["m.relations"] = { "m.replace": event };
+    }
+    return { ...message, unsigned };
+  }
+
   /** Finds out why an event is not in the history, and marks its place if it is withdrawn. */
   explain(id: string): Promise<void> {
-    return this.unlessVoided(this.fetch(id), (event, overtaken) => {
+    const shown = this.byId.get(id);
+    const copy =
+      shown && this.outlivesHost(shown) ? copyAtHost(this.request, this.room, id) : this.fetch(id);
+    return this.unlessVoided(copy, (event, overtaken) => {
       if (overtaken.has(id)) return;
       const held = this.byId.get(id);
-      if (held && !verdictOf(held) && !held.unsigned["chat.harbor.absent"]) return;
-      if (!event && held && this.listener.outlivesHost?.(held)) this.keepAbsent(id);
+      if (held && !verdictOf(held) && !isAbsent(held)) return;
+      if (!event && held && this.outlivesHost(held)) this.keepAbsent(id);
       else if (!event) this.byId.delete(id);
       else if (verdictOf(event)) this.byId.set(id, marker(held ?? event, verdictOf(event)!));
     });
   }
 
-  /** A host that lacks a message lacks its edits and its deletion too, so those count again as well. */
+  private outlivesHost(event: RoomEvent): boolean {
+    return rewords(event) || this.listener.outlivesHost?.(event) === true;
+  }
+
+  /** A host that lacks a message lacks its reactions too, so those count again as well. */
   private keepAbsent(id: string) {
     const held = this.byId.get(id)!;
     if (verdictOf(held) !== UNEXPLAINED) return;
@@ -286,6 +317,7 @@ export class Timeline {
   private put(event: RoomEvent, justAppeared: boolean) {
     const held = this.byId.get(event.event_id);
     this.byId.set(event.event_id, event);
+    this.fromElsewhere.delete(event.event_id);
     this.listener.given(event);
     const news = held ? verdictOf(held) : justAppeared || orderOf(event) >= this.keptTrueFrom.value;
     if (news) this.listener.arrived(event);
@@ -305,8 +337,10 @@ export class Timeline {
     const counted = new Set(events.map((event) => event.event_id));
     for (const [id, held] of this.byId) {
       if (orderOf(held) < from || orderOf(held) >= until) continue;
-      if (!counted.has(id) && !overtaken.has(id) && !verdictOf(held))
-        this.withdraw(id, UNEXPLAINED);
+      if (counted.has(id) || overtaken.has(id) || verdictOf(held)) continue;
+      // Words that were taken back must not show again, even while the node is asked.
+      if (this.fromElsewhere.has(id)) this.byId.set(id, absent(held));
+      else this.withdraw(id, UNEXPLAINED);
     }
     this.trueFrom.value = from;
     if (from < this.shownFrom.value) this.shownFrom.value = from;
@@ -344,6 +378,8 @@ const keyAt = (place: string | undefined) => place?.slice(1) ?? START;
 const later = (one: string, other: string) => (one > other ? one : other);
 
 const amendedBy = (event: RoomEvent) => event.redacts ?? event.content["m.relates_to"]?.event_id;
+
+const rewords = (event: RoomEvent) => event.redacts !== undefined || isEdit(event);
 
 const absent = (event: RoomEvent): RoomEvent => ({
   ...event,

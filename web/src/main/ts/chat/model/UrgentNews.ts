@@ -1,17 +1,20 @@
 import { computed, effect, signal, untracked } from "@preact/signals";
 import { HARBOR } from "../../common/api";
-import { orderOf, verdictOf, type RoomEvent } from "./events";
+import { copyAtHost } from "./Absences";
+import { orderOf, type RoomEvent } from "./events";
 import { isReadable } from "./messages";
 import { pinEventOf, pinsIn } from "./pins";
 import { isFinal, keepTrying, roomPath } from "./requests";
 import { isAnnouncements, type Room } from "./Room";
 import type { Session } from "./Session";
-import { UNEXPLAINED } from "./Timeline";
 
 /** No sync tells of a room that the user is not in. */
 const OUTSIDER_POLL_MILLIS = 5_000;
 /** For a venue that seems to have no announcements. */
 const SEEKING_MILLIS = 60_000;
+/** While the host lacks something that the page has shown. */
+const DOUBT_MILLIS = 15_000;
+const ENDED_MAX = 50;
 
 interface Step {
   event_id: string;
@@ -29,7 +32,15 @@ export interface Announcement {
   edit?: Step;
 }
 
-type Kept = Announcement & { dismissed?: boolean };
+/** A host's word on one room. */
+interface Told {
+  chunk: Announcement[];
+  /** For those that were asked about, the unpinning or the deletion. */
+  ends?: Record<string, Step | undefined>;
+}
+
+/** One that has ended is kept too, or a host that is behind could bring it back. */
+type Kept = Announcement & { dismissed?: boolean; end?: Step };
 
 const stepOf = (event: RoomEvent): Step => ({ event_id: event.event_id, order: orderOf(event) });
 const latestOf = ({ pin, edit }: Announcement) => [pin.order, edit?.order ?? ""].sort()[1]!;
@@ -45,7 +56,7 @@ export class UrgentNews {
 
   /** The latest first. */
   readonly shown = computed(() =>
-    this.kept.value.filter((each) => !each.dismissed && !this.hasEnded(each)),
+    this.kept.value.filter((each) => !each.dismissed && !each.end && !this.endOf(each)),
   );
 
   constructor(private readonly session: Session) {
@@ -76,11 +87,17 @@ export class UrgentNews {
       const stop = untracked(() =>
         keepTrying(async () => {
           const rooms = joined();
-          const running = await (rooms.length > 0 ? this.readIn(rooms) : this.readOutside());
+          const told = await (rooms.length > 0 ? this.readIn(rooms) : this.readOutside());
           if (!isCurrent) return;
-          this.take(running);
-          const millis = this.outside ? OUTSIDER_POLL_MILLIS : SEEKING_MILLIS;
-          if (rooms.length === 0) timer = setTimeout(() => rounds.value++, millis);
+          // What is new shows first, whatever becomes of the questions about the old.
+          const disputed = this.take(told, new Set());
+          const held = await Promise.all(disputed.map((each) => this.hostHoldsAllOf(each)));
+          if (!isCurrent) return;
+          const settled = disputed.filter((_, index) => held[index]).map((each) => each.event_id);
+          if (settled.length > 0) this.take(told, new Set(settled));
+          const again = (millis: number) => (timer = setTimeout(() => rounds.value++, millis));
+          if (rooms.length === 0) again(this.outside ? OUTSIDER_POLL_MILLIS : SEEKING_MILLIS);
+          else if (held.includes(false)) again(DOUBT_MILLIS);
         }),
       );
       return () => {
@@ -91,41 +108,59 @@ export class UrgentNews {
     });
   }
 
-  private async readIn(rooms: Room[]): Promise<Announcement[]> {
-    const running: Announcement[] = [];
-    for (const room of rooms) {
-      const told = loadedIn(room) ?? (await this.ask(room.id));
-      const byId = new Map(told.map((each) => [each.event_id, each]));
-      // A host that is behind must not take an announcement back, nor bring an old wording back.
-      for (const kept of this.kept.peek().filter((each) => each.room_id === room.id)) {
-        const now = byId.get(kept.event_id);
-        if (this.hasEnded(kept) || (now && latestOf(now) >= latestOf(kept))) continue;
-        const grounds = [kept.pin, now ? (kept.edit ?? kept.pin) : kept];
-        const held = await Promise.all(grounds.map((each) => hostHolds(room, each.event_id)));
-        if (held.includes(false)) byId.set(kept.event_id, kept);
-      }
-      running.push(...byId.values());
-    }
-    return running;
+  private async readIn(rooms: Room[]): Promise<Told> {
+    const all = await Promise.all(rooms.map((room) => loadedIn(room) ?? this.ask(room.id)));
+    return {
+      chunk: all.flatMap(({ chunk }) => chunk),
+      ends: Object.assign({}, ...all.map(({ ends }) => ends)),
+    };
   }
 
-  private async readOutside(): Promise<Announcement[]> {
+  private async readOutside(): Promise<Told> {
     try {
       const path = `${HARBOR}/announcements`;
       this.outside ??= (await this.session.request<{ room_id: string }>("GET", path)).room_id;
       return await this.ask(this.outside);
     } catch (failure) {
-      if (isFinal(failure)) return [];
+      if (isFinal(failure)) return { chunk: [] };
       throw failure;
     }
   }
 
-  private async ask(room: string): Promise<Announcement[]> {
-    const path = HARBOR + roomPath(room, "urgent");
-    return (await this.session.request<{ chunk: Announcement[] }>("GET", path)).chunk;
+  private ask(room: string): Promise<Told> {
+    const shown = this.kept.peek().flatMap((each) => (each.end ? [] : each.event_id));
+    const query = shown.length > 0 ? `?shown=${shown.slice(0, ENDED_MAX).join()}` : "";
+    return this.session.request<Told>("GET", HARBOR + roomPath(room, "urgent") + query);
   }
 
-  private take(running: Announcement[]) {
+  /**
+   * Takes the host's word where it is later than the page's. Returns those for which it is not.
+   *
+   * @param settled those of which the host holds all that the page has seen, so that its word counts
+   */
+  private take({ chunk, ends }: Told, settled: Set<string>): Kept[] {
+    const next = new Map<string, Kept>(chunk.map((each) => [each.event_id, each]));
+    const disputed: Kept[] = [];
+    for (const kept of this.kept.peek()) {
+      const id = kept.event_id;
+      if (settled.has(id)) continue;
+      const now = next.get(id);
+      const end = kept.end ?? this.endOf(kept) ?? afterPin(kept, ends?.[id]);
+      if (now && (end ? now.pin.order > end.order : isAsLate(now, kept))) continue;
+      next.set(id, end ? { ...kept, body: "", end } : merged(kept, now));
+      if (now || !end) disputed.push(next.get(id)!);
+    }
+    this.show([...next.values()]);
+    return disputed;
+  }
+
+  private async hostHoldsAllOf({ room_id, event_id, pin, edit, end }: Kept): Promise<boolean> {
+    const ids = end ? [end.event_id] : [pin.event_id, edit?.event_id ?? event_id];
+    const { request } = this.session;
+    return (await Promise.all(ids.map((id) => copyAtHost(request, room_id, id)))).every(Boolean);
+  }
+
+  private show(all: Kept[]) {
     // An older build kept only ids, which say nothing of a later wording.
     const formerly = this.session.shelf.get<string[]>("dismissed") ?? [];
     const isDismissed = ({ event_id, body, pin, edit }: Announcement) => {
@@ -133,8 +168,11 @@ export class UrgentNews {
       if (!kept) return formerly.includes(event_id) && !edit;
       return kept.dismissed && kept.body === body && kept.pin.order >= pin.order;
     };
-    running.sort((a, b) => (latestOf(a) < latestOf(b) ? 1 : -1));
-    this.keep(running.map((each) => ({ ...each, dismissed: isDismissed(each) })));
+    all.sort((a, b) => (latestOf(a) < latestOf(b) ? 1 : -1));
+    this.keep([
+      ...all.filter(({ end }) => !end).map((each) => ({ ...each, dismissed: isDismissed(each) })),
+      ...all.filter(({ end }) => end).slice(0, ENDED_MAX),
+    ]);
   }
 
   private keep(all: Kept[]) {
@@ -143,12 +181,31 @@ export class UrgentNews {
     this.session.shelf.put("urgent", all);
   }
 
-  private hasEnded({ room_id, event_id, pin }: Announcement): boolean {
-    const room = this.session.room(room_id);
-    const last = room && pinEventOf(room, event_id);
-    return last !== undefined && last.content.value !== "urgent" && orderOf(last) > pin.order;
+  /** The unpinning or the deletion that a member's page holds. */
+  private endOf(announcement: Announcement): Step | undefined {
+    const room = this.session.room(announcement.room_id);
+    const deletion = room?.message(announcement.event_id)?.deletion;
+    if (deletion) return stepOf(deletion);
+    const last = room && pinEventOf(room, announcement.event_id);
+    return last && last.content.value !== "urgent"
+      ? afterPin(announcement, stepOf(last))
+      : undefined;
   }
 }
+
+const afterPin = ({ pin }: Announcement, end?: Step) =>
+  end && end.order > pin.order ? end : undefined;
+
+const wordingOf = ({ edit }: Announcement) => edit?.order ?? "";
+
+const isAsLate = (one: Announcement, other: Announcement) =>
+  one.pin.order >= other.pin.order && wordingOf(one) >= wordingOf(other);
+
+/** The later wording under the later pin. Each side of a split may have one of the two. */
+const merged = (kept: Announcement, now = kept): Announcement => ({
+  ...(wordingOf(now) > wordingOf(kept) ? now : kept),
+  pin: now.pin.order > kept.pin.order ? now.pin : kept.pin,
+});
 
 const urgentPinsIn = (room: Room) => pinsIn(room).filter((pin) => pin.urgent);
 
@@ -167,7 +224,7 @@ function groundsIn(room: Room) {
 }
 
 /** Undefined if any lies before what is loaded, so that only the node can tell how it reads. */
-function loadedIn(room: Room): Announcement[] | undefined {
+function loadedIn(room: Room): Told | undefined {
   const running: Announcement[] = [];
   for (const { message: id, event } of urgentPinsIn(room)) {
     const message = room.message(id);
@@ -183,11 +240,5 @@ function loadedIn(room: Room): Announcement[] | undefined {
       edit: message.edit && stepOf(message.edit),
     });
   }
-  return running;
-}
-
-async function hostHolds({ timeline }: Room, id: string): Promise<boolean> {
-  const held = timeline.get(id);
-  const isSure = held && verdictOf(held) !== UNEXPLAINED && !held.unsigned["chat.harbor.absent"];
-  return (isSure && timeline.covers(orderOf(held))) || (await timeline.fetch(id)) !== undefined;
+  return { chunk: running };
 }

@@ -114,9 +114,7 @@ export class Uploader {
         (each) => isInOrder(each) && isLacking(verdicts.get(each.name)),
       );
       for (const room of new Set(lacking.map((each) => each.room))) {
-        const needs = (await this.log.needsIn(room)).map(({ event }) => event);
-        for (const batch of inBatches(needs))
-          await outcomesOf(batch, (needs) => post(send, { needs, events: [] }));
+        await this.uploadNeeds(send, room);
         const all = (await this.log.events()).filter((each) => each.room === room);
         for (const [name, verdict] of await this.upload(send, all)) verdicts.set(name, verdict);
       }
@@ -125,6 +123,13 @@ export class Uploader {
       this.owesUpload = true;
       throw failure;
     }
+  }
+
+  /** Gives a host the events of others that are kept for a room. */
+  async uploadNeeds(send: Request, room: string) {
+    const needs = (await this.log.needsIn(room)).map(({ event }) => event);
+    for (const batch of inBatches(needs))
+      await outcomesOf(batch, (needs) => post(send, { needs, events: [] }));
   }
 
   private async upload(send: Request, signed: Signed[]): Promise<Map<string, string>> {

@@ -1,5 +1,6 @@
 import { expect, idOfSigned, parse, type Parsed, Reader } from "../roaming/drafts";
 import { hexOf, numberOf } from "../roaming/intents";
+import type { NeedsPage } from "../roaming/needs";
 import { fromBase64, SIGNATURE_BYTES, statement, verify } from "../roaming/signing";
 import { type Enrolled, isSameDevice, readEnrolment } from "./devices";
 import type { Audience } from "./Epoch";
@@ -11,7 +12,7 @@ export interface Proof {
 }
 
 /** A host's answer to `audience`: see docs/client-api.md. Events are in base64url. */
-export interface Told extends Proof {
+export interface Told extends Proof, NeedsPage {
   unchanged?: boolean;
   digest: string;
   enrolments: string[];
@@ -19,7 +20,14 @@ export interface Told extends Proof {
   revoked: string[];
   /** All who have ever left or been removed. */
   gone?: string[];
-
+  /** For each member who is banned from the venue, or whose badge is revoked, that event. */
+  sanctions?: Record<string, string>;
+  /** The ids of the enrolments and invitations that it rests on. */
+  grounds?: string[];
+  /** Whether the host lacks any of the `grounds` that the question named. */
+  lacks_grounds?: boolean;
+  /** With that: whether it has all that is at home, so that waiting would not help. */
+  caught_up?: boolean;
   obstacle?: string;
   epochs: string[][];
   grants: ({ source: string; follows: string; enrolments: string[] } & Proof)[];

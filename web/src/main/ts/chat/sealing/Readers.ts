@@ -1,13 +1,14 @@
 import { computed, signal } from "@preact/signals";
 import { HARBOR } from "../../common/api";
 import { orderOf, type RoomEvent } from "../model/events";
-import { isFinal, pauseAfter, roomPath } from "../model/requests";
+import { isFinal, pauseAfter, type Request, roomPath } from "../model/requests";
 import type { Session } from "../model/Session";
 import type { Shelf } from "../model/Shelf";
 import { hashOf } from "../roaming/drafts";
 import { numberOf, userOf } from "../roaming/intents";
 import type { Told, Writing } from "./Auditor";
 import { readEnrolment } from "./devices";
+import { Grounds } from "./Grounds";
 import type { Witness } from "./Sealer";
 
 const TRIES_MAX = 8;
@@ -26,12 +27,15 @@ export type Arrival = ReadingDevice & { isOfNewMember: boolean };
 interface Known {
   isSealed?: boolean;
   digest?: string;
+  grounds?: string[];
   devices: ReadingDevice[];
   /** The devices seen of each present member, at any host. */
   seen: Record<string, string[]>;
   news: Arrival[];
   /** For each user who was seen to go, the id and the order key of that event. */
   departures: Record<string, [id: string, order: string]>;
+  /** For each user who was seen to lose the whole venue, the id of that event. */
+  sanctions?: Record<string, string>;
   revoked: string[];
   writings?: Writing[];
 }
@@ -45,12 +49,14 @@ export class Readers implements Witness {
   readonly devices = computed(() => this.known.value.devices);
   readonly news = computed(() => this.known.value.news.filter(({ user }) => !this.hasGone(user)));
   private asking: "no" | "yes" | "again" = "no";
+  private readonly grounds: Grounds | undefined;
 
   constructor(
     private readonly room: string,
     private readonly session: Session,
     private readonly shelf: Shelf,
   ) {
+    this.grounds = session.hosts && new Grounds(room, session.hosts.signer);
     this.reload();
   }
 
@@ -85,13 +91,27 @@ export class Readers implements Witness {
     // Syncs do not tell of all whom the list of members has shown.
     const roll = this.session.room(this.room)?.state.roll;
     if (roll) this.noteMembers(roll.eventsOf([...roll.members.peek().keys()]) as RoomEvent[]);
-    const { departures, revoked } = this.known.peek();
+    const { departures, sanctions = {}, revoked } = this.known.peek();
     const ids = Object.entries(departures).map(([user, [id]]) => [user, id]);
-    return { departures: Object.fromEntries(ids), revoked };
+    return { departures: Object.fromEntries(ids), sanctions, revoked };
   }
 
   showsAsGone(user: string): boolean {
     return isGone(this.session.room(this.room)?.state.members.peek().get(user)?.membership);
+  }
+
+  get digest(): string | undefined {
+    const { digest, grounds } = this.known.peek();
+    // An earlier release kept no grounds, and they come only with a whole answer.
+    return grounds && digest;
+  }
+
+  askHost(send: Request, question: object): Promise<Told> {
+    const path = HARBOR + roomPath(this.room, "audience");
+    const ask = (grounds: string[]) =>
+      send<Told>("POST", path, { ...this.exclusions(), ...question, grounds });
+    const shown = this.known.peek().grounds ?? [];
+    return this.grounds?.answerFrom(send, ask, shown) ?? ask([]);
   }
 
   take(told: Told) {
@@ -109,7 +129,9 @@ export class Readers implements Witness {
       if (before.digest) news.push({ ...device, isOfNewMember: !before.seen[user] });
     }
     const revoked = [...new Set([...before.revoked, ...told.revoked])];
-    this.change({ digest: told.digest, devices, seen, news, revoked });
+    const sanctions = { ...before.sanctions, ...told.sanctions };
+    const { digest, grounds } = told;
+    this.change({ digest, grounds, devices, seen, news, sanctions, revoked });
   }
 
   noteWriting(writing: Writing) {
@@ -148,9 +170,7 @@ export class Readers implements Witness {
   }
 
   private async ask() {
-    const question = { ...this.exclusions(), digest: this.known.peek().digest };
-    const path = HARBOR + roomPath(this.room, "audience");
-    const told = await this.session.request<Told>("POST", path, question);
+    const told = await this.askHost(this.session.request, { digest: this.digest });
     if (!told.unchanged) this.take(told);
     if (told.grants.length > 0) await this.session.hosts?.grant(this.room, told.grants);
   }

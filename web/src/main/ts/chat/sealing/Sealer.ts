@@ -1,8 +1,8 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
-import { HARBOR, Refusal } from "../../common/api";
+import { Refusal } from "../../common/api";
 import { type RoomEvent, SEALED } from "../model/events";
 import { type Deed, requestOf } from "../model/Outbox";
-import { BEHIND, type Request, roomPath, SEEN } from "../model/requests";
+import { BEHIND, type Request, SEEN } from "../model/requests";
 import { expect, hashOf, idOfSigned, parse, type Parsed } from "../roaming/drafts";
 import { hexOf, type Intent, intentsOf, numberOf, userOf } from "../roaming/intents";
 import { type Ask, asking } from "../roaming/places";
@@ -10,7 +10,7 @@ import type { Signer } from "../roaming/Signer";
 import { derive, type DeviceKey, fromBase64, toBase64 } from "../roaming/signing";
 import type { Told, Writing } from "./Auditor";
 import { bodyOf } from "./bodies";
-import { isSameDevice } from "./devices";
+import { isSameDevice, textOf } from "./devices";
 import { type Audience, Epoch, readShare, SECRET_BYTES, shareOf, unlessDamaged } from "./Epoch";
 import { Keys } from "./Keys";
 
@@ -19,8 +19,12 @@ const SHARE = "chat.harbor.share";
 
 /** What the page knows of a room's readers, whatever its present host does. */
 export interface Witness {
-  /** The `departures` and `revoked` of a request for the audience. */
-  exclusions(): object;
+  /** The `departures`, `sanctions` and `revoked` of a request for the audience. */
+  exclusions(): { revoked: string[] };
+  /** Of the audience that was last shown. */
+  readonly digest: string | undefined;
+  /** Asks for the audience. It fails while the host lacks what the page has shown of that. */
+  askHost(send: Request, question: object): Promise<Told>;
   showsAsGone(user: string): boolean;
   take(told: Told): void;
   noteWriting(writing: Writing): void;
@@ -33,6 +37,7 @@ interface Current {
   epoch: Epoch;
   share: string;
   exclusions: string;
+  digest: string;
 }
 
 /**
@@ -107,11 +112,13 @@ export class Sealer {
         ...invited,
         ...(writing ? this.keys.auditor.overlookedBy(writing, proof, room) : []),
       ];
-      const devices = enrolments
+      const { revoked } = this.witnessOf(room).exclusions();
+      const named = enrolments
         .map(this.keys.auditor.genuine)
         .filter(({ user }) => owed.includes(user));
       // An honest host cannot know whom this browser will take for overlooked.
-      expect(devices.length === enrolments.length || proof.invitations.length > 0, "members");
+      expect(named.length === enrolments.length || proof.invitations.length > 0, "members");
+      const devices = named.filter((each) => !revoked.includes(textOf(each)));
       if (devices.length > 0 || enrolments.length === 0)
         await this.publish(send, room, epoch.grantTo(devices), follows);
     }
@@ -120,9 +127,10 @@ export class Sealer {
   private async epochIn(send: Request, room: string, seen: unknown): Promise<Current> {
     const witness = this.witnessOf(room);
     const exclusions = JSON.stringify(witness.exclusions());
-    const last = [this.current.get(room)].find((each) => each?.exclusions === exclusions);
-    const question = { ...witness.exclusions(), share: last?.share, [SEEN]: seen };
-    const told = await send<Told>("POST", HARBOR + roomPath(room, "audience"), question);
+    const last = [this.current.get(room)].find(
+      (each) => each?.exclusions === exclusions && each.digest === witness.digest,
+    );
+    const told = await witness.askHost(send, { share: last?.share, [SEEN]: seen });
     if (last && told.unchanged) return last;
     if (told.obstacle) throw new Refusal(403, "M_FORBIDDEN", told.obstacle);
     expect(!told.unchanged, "members");
@@ -143,8 +151,9 @@ export class Sealer {
       users: [...new Set(users)],
       gone: (told.gone ?? []).map(numberOf),
     });
-    this.current.set(room, { epoch, share, exclusions });
-    return { epoch, share, exclusions };
+    const current = { epoch, share, exclusions, digest: told.digest };
+    this.current.set(room, current);
+    return current;
   }
 
   /** An epoch whose shares a member has signed, and which give it to just this audience. */

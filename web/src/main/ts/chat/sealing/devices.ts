@@ -1,14 +1,17 @@
 /** Devices and their X25519 keys, as enrolments give them: docs/protocol.md, 2.2. */
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
 import { readBadge } from "../entry/Badge";
-import { expect, hashOf, kindOf, type Parsed, Reader, VERSION } from "../roaming/drafts";
+import { expect, hashOf, kindOf, type Parsed, Reader, varint, VERSION } from "../roaming/drafts";
 import {
   type DeviceKey,
   encryptionSecretOf,
   fromBase64,
+  join,
   KEY_BYTES,
   SIGNATURE_BYTES,
   statement,
+  toBase64,
   verify,
 } from "../roaming/signing";
 import type { KeyPair } from "./hpke";
@@ -27,6 +30,10 @@ export type OwnDevice = DeviceName & KeyPair;
 
 export const isSameDevice = (one: DeviceName, other: DeviceName) =>
   one.user === other.user && one.device === other.device;
+
+/** As a list of `revoked` devices names one. */
+export const textOf = ({ user, device }: DeviceName) =>
+  toBase64(join(varint(user), hexToBytes(device)));
 
 /** With a venue's key, it throws unless that venue's badge has signed the enrolment. */
 export function readEnrolment(text: string, venue?: Uint8Array): Enrolled {

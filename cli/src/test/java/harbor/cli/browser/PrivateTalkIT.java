@@ -208,6 +208,66 @@ class PrivateTalkIT extends BrowserTest {
   }
 
   @Test
+  void aMemberWhoWasShownGetsTheKeyAtAGatewayThatHasNotHeardOfHerOrHerDevice() throws Exception {
+    Host ben = start(SmallVenue.BEN);
+    Chat ana = arrive(east, "u3");
+    String room = createRoom(ben, Map.of("name", "Crew", "invite", List.of("@u3:harbor")));
+    accept(ana, "Crew");
+    ana.send("Before Cy");
+    ben.awaitText(room, "Before Cy");
+    Shell.await("West has it all", () -> eventsAt(west) == eventsAt(east));
+    west.leaveHall();
+    Host cy = start(SmallVenue.CY);
+    ben.call("POST", "rooms/" + RunningNode.id(room) + "/invite", Map.of("user_id", "@u5:harbor"));
+    cy.node().join(room);
+    awaitReaders(ana, 3);
+    east.toBrowsers().cut();
+    ana.tab().awaitNotice("Now connected through West.");
+
+    ana.send("Welcome walrus");
+
+    assertThat(ana.message("Welcome walrus")).isVisible();
+    west.enterHall();
+    cy.awaitText(room, "Welcome walrus");
+  }
+
+  @Test
+  void someoneSeenBannedFromTheVenueGetsNoKeyAtAGatewayThatHasNotHeardOfIt() throws Exception {
+    String badge = venue.shell.runHarbor("venue badge v --role organiser Olga");
+    Host olga = start("phone --data olga --badge " + badge);
+    Chat ana = arrive(east, "u3");
+    Chat ben = arrive(west, "u4");
+    writeTo(ana, "Ben");
+    ana.send("First walrus");
+    accept(ben, "Ana");
+    assertThat(ben.message("First walrus")).isVisible();
+    ben.page().route(east.publicAddress() + "/**", Route::abort);
+    Shell.await("West has it all", () -> eventsAt(west) == eventsAt(east));
+    west.leaveHall();
+    olga.node().call("POST", "unstable/chat.harbor/ban", "{\"user_id\": \"@u4:harbor\"}");
+    awaitReaders(ana, 1);
+    east.toBrowsers().cut();
+    ana.tab().awaitNotice("Now connected through West.");
+    Chat laptop = new Chat(browsers.open(linkOf(west, "u4")));
+    laptop.tab().button("Start chatting").click();
+    laptop.tab().find(LINK, "Encrypted Ana").click();
+
+    ana.send("Second walrus");
+
+    assertThat(laptop.message(NO_KEY)).hasCount(2);
+    // A grant would follow the page's next question about the readers.
+    String told = ana.page().waitForResponse("**/audience", () -> {}).text();
+    assertThat(JSON.readTree(told).path("grants")).isEmpty();
+    assertThat(ben.message(NO_KEY)).hasCount(1);
+  }
+
+  private static void awaitReaders(Chat chat, int devices) {
+    chat.tab().button("Who can read").click();
+    assertThat(chat.tab().find(DIALOG, "Who can read").locator("li")).hasCount(devices);
+    chat.page().keyboard().press("Escape");
+  }
+
+  @Test
   void aSealedMessageThatAHostSpoiltIsSentAgain() throws Exception {
     Host ben = start(SmallVenue.BEN);
     Chat ana = arrive(east, "u3");

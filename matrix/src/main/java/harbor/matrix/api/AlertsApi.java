@@ -17,6 +17,8 @@ import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.room.Entry;
+import harbor.room.Room;
+import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.graph.OrderKey;
@@ -60,7 +62,22 @@ final class AlertsApi {
       putStep(item, "pin", each.pin());
       putStep(item, "edit", each.message().edit());
     }
+    String shown = exchange.call().query("shown");
+    if (shown == null || !RoomView.isAnnouncements(view.room(), replica)) return json;
+    ObjectNode ends = json.putObject("ends");
+    for (String id : shown.split(",", -1))
+      putStep(ends, id, endOf(Ids.parseEvent(id), view.room(), replica));
     return json;
+  }
+
+  /** The deletion or the unpinning by which a message is urgent no more. */
+  private static @Nullable Placed endOf(EventId id, Room room, Replica replica) {
+    Placed message = replica.history().placed(id);
+    if (message == null || !message.room().equals(room.id())) return null;
+    Placed deletion = room.entry(message).redaction();
+    if (deletion != null) return deletion;
+    String key = "pin." + id;
+    return "urgent".equals(room.setting(key)) ? null : room.settings().get(key);
   }
 
   private static void putStep(ObjectNode item, String name, @Nullable Placed event) {

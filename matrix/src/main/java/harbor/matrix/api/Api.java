@@ -75,7 +75,7 @@ public final class Api {
         () -> Math.max(nodeDelay.getAsLong(), Math.max(syncs.delayMillis(), streams.delayMillis()));
     new AccountApi(new AccountData(node), syncs).addTo(api);
     KeysApi.addTo(api);
-    SealingApi.addTo(api);
+    SealingApi.addTo(api, api.signing.cursors);
     UserDirectoryApi.addTo(api);
     ProfileApi.addTo(api);
     new ProgrammeApi().addTo(api);
@@ -135,15 +135,6 @@ public final class Api {
                                     endpoint.answer(
                                         new Exchange(call, session, reads, this::signHere))),
                         call.loop())));
-  }
-
-  void addDocument(String path, Routes.DocumentHandler handler) {
-    addOpenDocument(
-        path,
-        call ->
-            sessions
-                .authenticate(call.accessToken())
-                .thenComposeAsync(session -> handler.handle(call), call.loop()));
   }
 
   /** With the whole path, for an answer that is a file. */

@@ -58,6 +58,12 @@ record CarriedNeeds(List<Event> events, List<EventId> more) {
     return walk(replica, draft.device(), draft.blockingNeeds(), spared, nearest, PAGE_EVENTS);
   }
 
+  static CarriedNeeds ofInvitations(Replica replica, DeviceId browser, List<EventId> latestFirst) {
+    int recent = Math.min(latestFirst.size(), NEAREST_WHILE_ONLINE);
+    return walk(
+        replica, browser, latestFirst.subList(0, recent), latestFirst, PAGE_EVENTS, PAGE_EVENTS);
+  }
+
   /**
    * Talk is placed only beside what its link leads to, or a server's {@code KEEP} that lists it.
    */

@@ -40,12 +40,12 @@ final class SealingApi {
 
   private SealingApi() {}
 
-  static void addTo(Api api) {
-    api.addExtension("POST", "/rooms/:room/audience", SealingApi::audience);
+  static void addTo(Api api, NeedsCursors cursors) {
+    api.addExtension("POST", "/rooms/:room/audience", exchange -> audience(exchange, cursors));
     api.addExtension("POST", "/rooms/:room/keys", SealingApi::keys);
   }
 
-  private static CompletableFuture<JsonNode> audience(Exchange exchange) {
+  private static CompletableFuture<JsonNode> audience(Exchange exchange, NeedsCursors cursors) {
     Fields body = exchange.call().body();
     EventId inUse = body.has("share") ? Ids.parseEvent(body.text("share")) : null;
     DeviceId device = exchange.session().device().id();
@@ -63,8 +63,14 @@ final class SealingApi {
               isKnown
                   ? Json.object().put("unchanged", true)
                   : describe(audience, device, room, replica.history());
+          if (!isKnown) AudienceGrounds.describe(audience, device, replica, cursors, json);
+          if (body.texts("grounds").stream().anyMatch(id -> lacks(replica.history(), id))) {
+            json.put("lacks_grounds", true)
+                .put("caught_up", replica.status().online() && !replica.status().catchingUp());
+          }
           return json.set(
-              "grants", grants(sealing.keyGrants.dueFrom(device, room), replica.history()));
+              "grants",
+              grants(sealing.keyGrants.dueFrom(device, room), audience, replica.history()));
         },
         json -> json);
   }
@@ -77,16 +83,18 @@ final class SealingApi {
   /** Where this node holds the event by which someone went, it knows what has come of it. */
   private static Audience.Exclusions exclusions(Fields body, History history) {
     Set<UserId> users = new HashSet<>();
-    Fields departures = body.object("departures");
-    for (String user : departures.names()) {
-      EventId departure = Ids.eventBehind(departures.text(user));
-      if (departure != null && history.placed(departure) == null && !history.isVoid(departure))
-        users.add(Ids.parseUser(user));
-    }
+    for (Fields gone : List.of(body.object("departures"), body.object("sanctions")))
+      for (String user : gone.names())
+        if (lacks(history, gone.text(user))) users.add(Ids.parseUser(user));
     Set<DeviceId> devices = new HashSet<>();
     for (String device : body.texts("revoked"))
       devices.add(DeviceId.read(new WireReader(Secrets.bytes(device))));
     return new Audience.Exclusions(users, devices);
+  }
+
+  private static boolean lacks(History history, String event) {
+    EventId id = Ids.eventBehind(event);
+    return id != null && history.placed(id) == null && !history.isVoid(id);
   }
 
   private static ObjectNode describe(
@@ -99,6 +107,12 @@ final class SealingApi {
     addProof(invitations.proofOf(users), List.of(), history, json);
     ArrayNode gone = json.putArray("gone");
     for (UserId user : invitations.everGone()) gone.add(Ids.user(user));
+    ObjectNode sanctions = json.putObject("sanctions");
+    for (Placed each : history.venueSanctions()) {
+      UserId user = each.subject();
+      if (user != null && room.member(user) != null && history.isBadgeRevoked(user))
+        sanctions.put(Ids.user(user), Ids.event(each.id()));
+    }
     ArrayNode invited = json.putArray("invited");
     for (UserId user : audience.invited()) invited.add(Ids.user(user));
     ArrayNode revoked = json.putArray("revoked");
@@ -118,12 +132,16 @@ final class SealingApi {
     return json;
   }
 
-  private static ArrayNode grants(List<KeyGrants.Due> all, History history) {
+  /** Only to the audience, which leaves out those whom the browser knows to be gone. */
+  private static ArrayNode grants(List<KeyGrants.Due> all, Audience audience, History history) {
     ArrayNode grants = Json.array();
     for (KeyGrants.Due due : all) {
+      List<Enrolment> devices = new ArrayList<>(due.devices());
+      if (devices.removeIf(each -> !audience.includes(each.device())) && devices.isEmpty())
+        continue;
       ObjectNode grant = grants.addObject().put("follows", Ids.event(due.follows()));
       grant.put("source", Secrets.text(due.source().event().bytes()));
-      addAll(due.devices(), grant.putArray("enrolments"));
+      addAll(devices, grant.putArray("enrolments"));
       addProof(due.invitations(), List.of(), history, grant);
     }
     return grants;

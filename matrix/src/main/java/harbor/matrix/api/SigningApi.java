@@ -76,7 +76,7 @@ final class SigningApi {
       SuspendedRequest request, RoomEvent event, CompletableFuture<RoomEvent> signed) {}
 
   private final Node node;
-  private final NeedsCursors cursors = new NeedsCursors();
+  final NeedsCursors cursors = new NeedsCursors();
   private final Map<UserId, Map<String, Draft>> drafts = new HashMap<>();
 
   SigningApi(Node node) {

@@ -1,0 +1,56 @@
+/**
+ * What the page has shown stands until a host that holds it says otherwise. A host that lacks an
+ * event is behind, and its silence takes nothing back. Such an event is called absent.
+ */
+import { Refusal } from "../../common/api";
+import type { RoomEvent } from "./events";
+import { isFinal, type Request, roomPath } from "./requests";
+
+/** No sync tells of an event that reaches the host as withdrawn, so the page asks again. */
+const ASK_EVERY_MILLIS = 30_000;
+
+export const isAbsent = (event: RoomEvent) => event.unsigned["chat.harbor.absent"] === true;
+
+/** The host's copy of an event. Undefined if it has none, whether or not it expects to get one. */
+export async function copyAtHost(request: Request, room: string, id: string) {
+  try {
+    return await request<RoomEvent>("GET", roomPath(room, "event", id));
+  } catch (failure) {
+    const isCatchingUp =
+      failure instanceof Refusal && failure.errcode === "CHAT.HARBOR_CATCHING_UP";
+    if (isCatchingUp || isFinal(failure)) return undefined;
+    throw failure;
+  }
+}
+
+/** A part of a room that goes on counting events which the host lacks. */
+export interface Keeper {
+  readonly absentIds: readonly string[];
+  /** Asks the host about one, and takes its word if it holds it. */
+  explain(id: string): Promise<void>;
+}
+
+/** Asks the host about a room's absent events, one at a time. */
+export class Absences {
+  private askedAt = new Map<string, number>();
+  private isAsking = false;
+
+  constructor(private readonly keepers: Keeper[]) {}
+
+  async askWhatIsDue() {
+    if (this.isAsking) return;
+    this.isAsking = true;
+    const isRecent = ([, time]: [string, number]) => Math.abs(Date.now() - time) < ASK_EVERY_MILLIS;
+    this.askedAt = new Map([...this.askedAt].filter(isRecent));
+    try {
+      for (const keeper of this.keepers)
+        for (const id of keeper.absentIds.filter((each) => !this.askedAt.has(each))) {
+          this.askedAt.set(id, Date.now());
+          await keeper.explain(id);
+        }
+    } catch {
+      // They stand until the next time.
+    }
+    this.isAsking = false;
+  }
+}
