@@ -85,6 +85,7 @@ final class Carrying implements BackgroundWriter {
       Set<EventId> rooms = ownRooms();
       for (Placed each : newest) if (needsPledge(each, rooms)) pledges.inherit(each.id());
     }
+    pledges.ids().forEach(sync.custodian()::mayHaveReceipted);
     if (!pledges.areFree()) recountAt = clock.steadyMillis();
     if (note.evictedCount() == 0) return;
     pledges.ids().forEach(sync::awaitServersReceipt);

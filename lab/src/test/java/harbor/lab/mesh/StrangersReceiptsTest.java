@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harbor.lab.record.Line;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An author with a long past, which the home server has, talks among empty strangers. */
 class StrangersReceiptsTest {
@@ -59,6 +61,47 @@ class StrangersReceiptsTest {
     assertThat(plan.lines(Line.Left.class)).hasSize(61).allMatch(left -> left.t() < 400);
     assertThat(plan.lines(Line.Shown.class).filter(shown -> shown.node().equals("home0")))
         .hasSize(61);
+  }
+
+  /** The gateway has the message, but is its first holder, so its word must end nothing. */
+  @ParameterizedTest(name = "connections: {0}, a restart: {1}")
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void theSecondCopyOfAGatewaysOwnMessageOutlastsThatGateway(boolean connects, boolean restarts) {
+    List<String> gateway = plan.nodes("gateway", "gateway", 1);
+    List<String> stranger = plan.freshPhones("stranger", 1);
+    plan.cell("hall", connects ? Plan.GUEST_WIFI : Plan.BROADCASTS, all(gateway, stranger));
+    plan.cell("net", Plan.INTERNET, author);
+    plan.room("lobby", all(home, gateway));
+    plan.befall(1, "start", stranger);
+    plan.talk("lobby", gateway, 60, 100, 0.5);
+    if (restarts) {
+      plan.befall(200, "kill", stranger);
+      plan.befall(210, "start", stranger);
+    }
+    plan.befall(600, "destroy", gateway);
+    move(700, "enter", "net", stranger);
+    plan.assertHolds();
+
+    assertThat(plan.lines(Line.Left.class)).hasSize(20);
+    assertThat(plan.lines(Line.Shown.class).filter(shown -> shown.node().equals("home0")))
+        .hasSize(20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its own signature relieves the carrier",
+      withExceptions = AssertionError.class)
+  void soDoesThatOfALoneHomeServersOwnMessage() {
+    List<String> gateway = plan.nodes("gateway", "gateway", 1);
+    List<String> stranger = plan.freshPhones("stranger", 1);
+    plan.cell("hall", Plan.BROADCASTS, gateway);
+    plan.cell("net", Plan.INTERNET, stranger);
+    plan.room("lobby", all(home, gateway));
+    plan.befall(1, "start", stranger);
+    plan.talk("lobby", home, 60, 100, 0.5);
+    plan.befall(600, "destroy", home);
+    move(700, "enter", "hall", all(stranger, author));
+    plan.assertHolds();
   }
 
   private void move(int at, String way, String cell, List<String> whom) {

@@ -215,7 +215,9 @@ public final class CargoForwarder {
       if (!isDelivered) fetch(hint, from);
       for (Event event : events)
         isDelivered &=
-            context.isServer || context.held.raise(event, Stage.CARGO) == Stage.DELIVERED;
+            context.isServer
+                ? context.relievesCarriersOf(event)
+                : context.held.raise(event, Stage.CARGO) == Stage.DELIVERED;
       if (isDelivered) delivered.add(hint);
     }
     if (delivered.isEmpty() || !isForThisNode(offer.to(), from)) return;

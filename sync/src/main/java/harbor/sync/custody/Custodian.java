@@ -6,6 +6,7 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
+import harbor.room.identity.Role;
 import harbor.sync.fetch.Fetcher;
 import harbor.sync.frame.Item;
 import harbor.sync.held.HeldSet;
@@ -15,6 +16,8 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.reconcile.ReconciliationPolicy;
 import harbor.sync.time.BoundedMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +70,11 @@ public final class Custodian {
     isPledged = pledged;
   }
 
+  /** For a start: the claimant may have been a server, whose digest must not end the carrying. */
+  public void mayHaveReceipted(EventId id) {
+    context.held.awaitWordOf(id);
+  }
+
   public boolean hasUnpledged() {
     return !unpledged.isEmpty();
   }
@@ -117,13 +125,34 @@ public final class Custodian {
   }
 
   /** However it came. Near a server, the earlier events of its chain are left to be asked for. */
-  private void carry(EventId id) {
+  private void carry(EventId id, Neighbour claimant) {
     awaitServer(id);
     Placed placed = context.holdings.placed(id);
+    if (isServer(claimant)) carryForServer(id);
     for (int left = air.reachesNetwork() ? 1 : STEPS_MAX; placed != null && left > 0; left--) {
       if (!context.held.takeAsCargo(placed.event()) && !placed.id().equals(id)) return;
       placed = placed.previous() == null ? null : context.holdings.placed(placed.previous());
     }
+  }
+
+  /**
+   * That the earlier events of its chain came from that server does not show that they are safe.
+   */
+  private void carryForServer(EventId tip) {
+    Deque<EventId> open = new ArrayDeque<>(List.of(tip));
+    for (int left = STEPS_MAX; left > 0 && !open.isEmpty(); left--) {
+      Placed placed = context.holdings.placed(open.remove());
+      if (placed == null || (!placed.id().equals(tip) && context.held.isCargo(placed.event())))
+        continue;
+      context.held.carryForServer(placed.event());
+      open.addAll(ReceiptRouter.coveredBy(placed));
+    }
+  }
+
+  private boolean isServer(Neighbour claimant) {
+    return context.holdings.enrolments(claimant.device).stream()
+        .map(enrolment -> enrolment.badge().role())
+        .anyMatch(role -> role == Role.GATEWAY || role == Role.HOME);
   }
 
   private void awaitServer(EventId id) {
@@ -134,7 +163,7 @@ public final class Custodian {
     if (context.canStore() && !pledge(List.of(id))) return;
     pending.remove(id.hint());
     if (!context.canStore()) return;
-    if (!context.isServer) carry(id);
+    if (!context.isServer) carry(id, claimant);
     give(claimant, id, enrolment -> new Item.Receipt(id.hint(), pairwiseMac.issue(enrolment, id)));
   }
 
@@ -142,7 +171,8 @@ public final class Custodian {
     List<EventId> ids = deposit.stream().map(Event::id).collect(toList());
     if (!context.canStore() || !pledge(ids)) return false;
     if (!context.isServer) {
-      deposit.forEach(context.held::takeAsCargo);
+      deposit.forEach(
+          isServer(claimant) ? context.held::carryForServer : context.held::takeAsCargo);
       ids.forEach(this::awaitServer);
     }
     give(

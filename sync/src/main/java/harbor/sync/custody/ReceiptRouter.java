@@ -227,7 +227,8 @@ public final class ReceiptRouter {
       int before = held.size();
       if (isHome || (context.isServer && !needsHome))
         for (Event event : context.withHint(hint))
-          if (context.holdings.holdsWithItsPast(event.id())) held.add(event.id());
+          if (context.holdings.holdsWithItsPast(event.id())
+              && (needsHome || context.relievesCarriersOf(event))) held.add(event.id());
       if (held.size() == before) open.add(hint);
     }
     Lane lane = asker.lane;

@@ -50,6 +50,7 @@ public final class HeldSet extends RoomHints {
   private HintSet hintSet = new HintSet();
   private HintSet sharedHints = new HintSet();
   private final ArrayDeque<Added> recent = new ArrayDeque<>();
+  private final Set<Integer> awaitingWord = new HashSet<>();
   private long[] middles = new long[0];
   private byte[] stages = new byte[0];
 
@@ -295,17 +296,41 @@ public final class HeldSet extends RoomHints {
 
   /** Returns the stage that the event then has. One that is not listed needs no carrying. */
   public Stage raise(Event event, Stage stage) {
+    int index = indexOf(event);
+    if (index < 0) return Stage.DELIVERED;
+    raise(index, (byte) stage.ordinal());
+    return STAGES[stages[index]];
+  }
+
+  /** Below 0 if it is not listed. */
+  private int indexOf(Event event) {
     long position = Range.positionOf(event.clock(), event.id().hint());
-    for (int i = indexAfter(position - 1); i < size && positions[i] == position; i++) {
-      if (middles[i] != event.id().middle()) continue;
-      raise(i, (byte) stage.ordinal());
-      return STAGES[stages[i]];
-    }
-    return Stage.DELIVERED;
+    for (int i = indexAfter(position - 1); i < size && positions[i] == position; i++)
+      if (middles[i] == event.id().middle()) return i;
+    return -1;
   }
 
   public boolean isCargo(Event event) {
     return raise(event, Stage.HELD) == Stage.CARGO;
+  }
+
+  public boolean isDelivered(Event event) {
+    return raise(event, Stage.HELD) == Stage.DELIVERED;
+  }
+
+  /** A server wants a second holder for it, so it is cargo although that server has it. */
+  public void carryForServer(Event event) {
+    awaitWordOf(event.id());
+    int index = indexOf(event);
+    if (index < 0) return;
+    stages[index] = (byte) Stage.HELD.ordinal();
+    deliveredTo = Math.min(deliveredTo, index);
+    raise(index, CARGO);
+  }
+
+  /** It stays cargo until it is named as delivered. A digest may be its first holder's. */
+  public void awaitWordOf(EventId id) {
+    awaitingWord.add(id.hint());
   }
 
   /** Returns whether it had been neither cargo nor delivered. */
@@ -355,6 +380,7 @@ public final class HeldSet extends RoomHints {
   public void deliver(List<Integer> delivered) {
     HintSet set = new HintSet();
     delivered.forEach(set::add);
+    delivered.forEach(awaitingWord::remove);
     for (int i = firstCargo(); i < size; i++, stepCount++)
       if (stages[i] == CARGO && set.contains(hints[i])) raise(i, DELIVERED);
   }
@@ -363,7 +389,7 @@ public final class HeldSet extends RoomHints {
   public void deliver(Range range, int count) {
     int end = indexOf(range) + Math.min(count, count(range));
     for (int i = Math.max(firstUndelivered(), indexOf(range)); i < end; i++, stepCount++)
-      raise(i, DELIVERED);
+      if (stages[i] != CARGO || !awaitingWord.contains(hints[i])) raise(i, DELIVERED);
   }
 
   /** How many of the first events of the range a server is known to have. */

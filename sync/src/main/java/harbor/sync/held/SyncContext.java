@@ -73,6 +73,14 @@ public final class SyncContext {
   }
 
   /** A node that cannot store asks for nothing, acknowledges nothing and holds no office. */
+  /**
+   * Whether this server may relieve a carrier of an event. A gateway is its own events' first
+   * holder, and the carrier may be the only second, until another server has it.
+   */
+  public boolean relievesCarriersOf(Event event) {
+    return isServer && (!holdings.isUnsignedOwn(event.id()) || held.isDelivered(event));
+  }
+
   public boolean canStore() {
     return canStore;
   }

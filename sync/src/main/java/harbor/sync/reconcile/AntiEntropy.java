@@ -299,7 +299,8 @@ public final class AntiEntropy {
     if (!matches(digest, salt))
       return reconciliationPolicy.mends(speaker, digest.range(), leadOf(digest));
     if (digest.count() > 0) reconciliationPolicy.noteMatch(speaker, digest.range());
-    held.deliver(digest.range(), digest.delivered());
+    // A phone may only be repeating this server's own word.
+    if (!context.isServer || speaker.saysServer()) held.deliver(digest.range(), digest.delivered());
     return true;
   }
 
