@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.lab.record.Line;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
