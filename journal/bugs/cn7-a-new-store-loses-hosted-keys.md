@@ -1,8 +1,8 @@
 # cn7. A host's new store made its stock clients' private talk unreadable for good
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Found by:** an outside test of the connectors
-- **Test:** `RestoredDevicesIT`
+- **Test:** `RestoredDevicesIT`. `SignInKeysTest.aGuestReadsOnAfterHerHostHasLostItsStoreWithNoBackup` is expected to fail
 - **Cost:** a restore leaves one more file, `restored-devices`, until the node has taken it in
 
 **How it showed.** Two stock clients talked in private at a gateway. Its operator followed the steps for a damaged database, or those for a move to PostgreSQL. Both signed in again, and could read nothing.
@@ -19,4 +19,4 @@
 | Bring back the tokens and passwords | A backup would undo a logout. Clients have also dropped their tokens by then, at the first 401 |
 | Tell from the note of sessions who has signed out | A damaged store has old and new versions of it, in no sure order. The mark is in the device's own line, where it is never taken back |
 
-**What stays.** A device that signed in after the last backup has no key left if its store is wholly lost.
+**What stays.** A device that signed in after the last backup has no key left if its store is wholly lost. A salt that is short enough to search for, or one that is kept in `keys/`, would mend that. Neither was built: `keys/` alone would then open private talk and sign as every guest, and nothing would say who had signed out.

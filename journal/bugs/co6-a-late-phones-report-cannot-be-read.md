@@ -1,6 +1,6 @@
 # co6. A late phone's report could not be read once that phone was off
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** an outside test of phones that hold only their own rooms
 - **Test:** `LateKeysTest.aWriterGivesAnInviteeTheKeyOnHearingOfHerDeviceAndMayThenBeLost`
 - **Cost:** a grant to an invitee who may never join
@@ -11,4 +11,4 @@
 
 **Fix.** A writer grants its epoch to an invitee as soon as it hears of a device of hers. A copy of her badge gains nothing by that, since it could have joined.
 
-**What stays.** A late phone does not fetch the staff's enrolments before it needs them.
+The organisers' enrolments are also compared in the venue's own topic now, so a late phone has them before it reports. Without that, a venue that lists no staff in its announcements refused the report.

@@ -18,4 +18,6 @@
 
 The last two share a danger. An invitation can be backdated, so a member could make the others' devices hand an accomplice all that they have written under a long epoch.
 
+Among more than 16 users a join no longer makes an epoch ([st11](st11-welcomes-spend-a-badge.md)). So there it can also hit the first post after a join.
+
 Ben can edit the message or send it again once he has the invitation. Cy can read either.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.room.event.Enrolment;
+import harbor.room.event.Event;
 import harbor.room.identity.EncryptionKey;
 import harbor.room.identity.SigningKey;
 import java.util.List;
@@ -75,6 +76,16 @@ class SignInKeysTest {
     gateway.restart();
 
     assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY);
+  }
+
+  @Test
+  @ExpectedToFail("a hosted key's salt is only in the store")
+  void aGuestReadsOnAfterHerHostHasLostItsStoreWithNoBackup() {
+    List<Event> elsewhere = gateway.eventsIn(room);
+    gateway.wipe();
+    gateway.receive(elsewhere);
+
+    assertThat(badge.signIn(gateway).texts(room)).containsExactly("walrus");
   }
 
   @Test

@@ -9,7 +9,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.Placed;
-import harbor.room.identity.DeviceId;
+import harbor.room.seal.Opener;
 import harbor.room.seal.Sealing;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
@@ -236,11 +236,12 @@ final class Gaps {
 
   private boolean wasLockedAtAGap(Placed post) {
     Room room = sync.room(post.room());
-    DeviceId device = sync.query.reader().device();
-    if (device == null || !room.isSealed()) return false;
+    if (!room.isSealed()) return false;
+    Opener opener = Sealing.of(sync.history).opener;
     long postCame = sync.arrivals.arrivalOf(post.id());
     long keyCame =
-        Sealing.of(sync.history).opener.sharesFor(device, room, post.roomEvent()).stream()
+        sync.view(room).keys().stream()
+            .flatMap(key -> opener.sharesFor(key.id(), room, post.roomEvent()).stream())
             .mapToLong(share -> sync.arrivals.arrivalOf(share.id()))
             .min()
             .orElse(postCame);
