@@ -9,7 +9,7 @@
 
 **Cause.** A host had one device for each user, and gave it to every sign-in.
 
-**Fix.** Each sign-in makes a device, and the user's note has a line for each. Earlier ones go on working. Transaction ids and the password stay under the first device, so a retry across a sign-in sends nothing twice, and a new password still replaces the last. Someone who has eight devices and no sealed room gets the last again, or a bot that signs in at each start would spend its badge.
+**Fix.** Each sign-in makes a device, and the user's note has a line for each. Earlier ones go on working. Transaction ids and the password stay under the first device, so a retry across a sign-in sends nothing twice, and a new password still replaces the last. Someone who has 32 devices and was never in a sealed room gets the last again, or a bot that signs in at each start would spend its badge.
 
 **What was weighed.** A new device only after a logout leaves the usual case, in which Ana is signed in. A new device that replaces the old one lets the copy destroy her history.
 

@@ -17,6 +17,6 @@
 | --- | --- |
 | An encryption key from the node's key and the badge alone | Every copy of the badge would read all the past ([cl2](cl2-a-copied-badge-reads-past-talk.md)), and `keys/` alone would open private talk. It mends nothing that is stored already |
 | Bring back the tokens and passwords | A backup would undo a logout. Clients have also dropped their tokens by then, at the first 401 |
-| Tell from the note of sessions who has signed out | A damaged store has old and new versions of it, in no sure order. The mark is in the device's own line, where it is never taken back |
+| Tell from the note of sessions who has signed out | A damaged store has old and new versions of it, in no sure order. The mark is in the device's own line, and counts if any version has it |
 
 **What stays.** A device that signed in after the last backup has no key left if its store is wholly lost. A salt that is short enough to search for, or one that is kept in `keys/`, would mend that. Neither was built: `keys/` alone would then open private talk and sign as every guest, and nothing would say who had signed out.

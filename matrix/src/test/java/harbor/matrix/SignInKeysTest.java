@@ -3,14 +3,19 @@ package harbor.matrix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import harbor.matrix.session.Devices;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.identity.EncryptionKey;
 import harbor.room.identity.SigningKey;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host opens sealed talk for a sign-in, and not for all who have its user's badge. */
@@ -89,6 +94,62 @@ class SignInKeysTest {
   }
 
   @Test
+  void anHeirThatSignsOutDoesNotTakeHerKeysAlong() {
+    gateway.restart();
+    badge.signIn(gateway).post("/logout", "");
+    gateway.restart();
+
+    assertThat(badge.signIn(gateway).texts(room)).containsExactly("walrus");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStockClientsLogoutCountsUntilItLogsInAgain(boolean returns) {
+    String password = ana.post(Client.HARBOR + "/password", "").path("password").asText();
+    clientOf(logIn(password).ok()).post("/logout", "");
+    if (returns) logIn(password).ok();
+    gateway.restart();
+
+    assertThat(badge.signIn(gateway).texts(room)).containsExactly(returns ? "walrus" : NO_KEY);
+  }
+
+  /** Returns what restores Ana's devices. */
+  private Runnable loseTheStore() {
+    List<Event> elsewhere = gateway.eventsIn(room);
+    String saved = gateway.node().ask(replica -> String.valueOf(replica.note("hosted/u17"))).join();
+    gateway.wipe();
+    gateway.receive(elsewhere);
+    return () -> Devices.restore(gateway.node(), "hosted/u17", saved).join();
+  }
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES)
+  void anHeirGrantsWhatARestoredDeviceOwes() throws InterruptedException {
+    ana.post("/rooms/" + room + "/invite", "{'user_id': '@u19:harbor'}");
+    ana.say(room, "for Cleo");
+    loseTheStore().run();
+    badge.signIn(gateway).get("/sync");
+    Client cleo = new Browser(19, "Cleo").signIn(gateway);
+    cleo.post("/join/" + room, "");
+
+    while (cleo.texts(room).toString().contains("Waiting")) Thread.sleep(50);
+
+    assertThat(cleo.texts(room)).containsExactly(NO_KEY, "for Cleo");
+  }
+
+  @Test
+  void aRestoreHasAClientThatIsSyncingReadTheRoomAgain() {
+    Runnable restore = loseTheStore();
+    Client early = badge.signIn(gateway);
+    String sync = "/sync?chat.harbor.extensions=true";
+    String since = early.get(sync).path("next_batch").asText();
+
+    restore.run();
+
+    assertThat(early.get(sync + "&since=" + since).toString()).contains("walrus");
+  }
+
+  @Test
   void aNewPasswordReplacesThatOfAnEarlierSignInAndOpensItsOwnDevice() {
     String old = ana.post(Client.HARBOR + "/password", "").path("password").asText();
     String drawn =
@@ -112,6 +173,7 @@ class SignInKeysTest {
   @Test
   void aBotWithNoPrivateTalkCanSignInWithoutEnd() {
     Browser bot = new Browser(19, "Bot");
+    ben.post("/createRoom", "{'invite': ['@u19:harbor']}");
     for (int i = 0; i < 200; i++) bot.signIn(gateway);
 
     assertThat(bot.signIn(gateway).createRoom()).isNotEmpty();

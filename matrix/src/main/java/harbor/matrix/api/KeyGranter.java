@@ -108,14 +108,20 @@ final class KeyGranter implements Listener {
     DeviceId next = granters.poll();
     if (room == null || next == null) return;
     node.tell(later -> later.readers().run(() -> grantInTurns(id, granters, later)));
+    if (!Devices.maySign(now, next)) return;
     KeyGrants keyGrants = Sealing.of(now.history()).keyGrants;
-    List<KeyGrants.Due> owed =
-        Devices.maySign(now, next) ? keyGrants.dueFrom(next, room) : List.of();
-    Device device = owed.isEmpty() ? null : Devices.of(now, next);
-    if (device == null) return;
-    for (KeyGrants.Due due : owed) {
-      Action grant = keyGrants.actionFor(device, due);
-      if (grant != null) now.submit(new Request(device, id, grant, null), retrying(id));
+    for (DeviceId each : Devices.withForebears(now, next)) {
+      // A restored device cannot sign, so its heir grants for it.
+      if (!each.equals(next) && Devices.maySign(now, each)) continue;
+      List<KeyGrants.Due> owed = keyGrants.dueFrom(next, each, room);
+      if (owed.isEmpty()) continue;
+      Device granter = Devices.of(now, next);
+      Device holder = Devices.of(now, each);
+      if (granter == null || holder == null) continue;
+      for (KeyGrants.Due due : owed) {
+        Action grant = keyGrants.actionFor(holder, due);
+        if (grant != null) now.submit(new Request(granter, id, grant, null), retrying(id));
+      }
     }
   }
 

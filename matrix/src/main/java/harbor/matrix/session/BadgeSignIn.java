@@ -9,9 +9,10 @@ import harbor.matrix.http.MatrixError;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.time.Clock;
+import harbor.room.History;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
-import harbor.room.event.EventId;
+import harbor.room.event.Kind;
 import harbor.room.identity.Badge;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
@@ -41,7 +42,7 @@ public final class BadgeSignIn {
   private record Guest(Device device, @Nullable String salt) {}
 
   /** Each device costs allowance, so no more are made for someone who has no private talk. */
-  private static final int DEVICES_WITHOUT_NEED_MAX = 8;
+  private static final int DEVICES_WITHOUT_NEED_MAX = 32;
 
   private final Node node;
   private final CompletableFuture<Venue> venue;
@@ -150,7 +151,7 @@ public final class BadgeSignIn {
   private CompletableFuture<Device> keep(Guest guest) {
     Device device = guest.device();
     if (guest.salt() == null) return completedFuture(device);
-    HostedDevice hosted = new HostedDevice(guest.salt(), device.enrolment(), "");
+    HostedDevice hosted = new HostedDevice(guest.salt(), device.enrolment(), "", false);
     AtomicBoolean isTaken = new AtomicBoolean();
     return Durably.write(node, (replica, done) -> replica.host(device.enrolment(), done))
         .thenCompose(
@@ -196,13 +197,23 @@ public final class BadgeSignIn {
     if (badge.user().equals(replica.device().user())) return replica.device();
     List<DeviceId> ids = Devices.idsOf(replica, badge.user());
     if (ids.size() < DEVICES_WITHOUT_NEED_MAX) return null;
-    for (EventId room : replica.history().roomsConcerning(badge.user()))
-      if (replica.history().sealedRoom(room) != null) return null;
+    if (hasHadPrivateTalk(badge.user(), replica.history())) return null;
     Device device = Devices.of(replica, ids.get(ids.size() - 1));
     if (device == null || !Devices.maySign(replica, device.id())) return null;
     boolean usable =
         device.enrolment().badge().equals(badge) && !replica.history().isRevoked(device.id());
     return usable ? device : null;
+  }
+
+  /** An invitation is none. Anyone can send one, and any device that accepts it gets its keys. */
+  private static boolean hasHadPrivateTalk(UserId user, History history) {
+    return history.roomsConcerning(user).stream()
+        .filter(room -> history.sealedRoom(room) != null)
+        .flatMap(room -> history.stateEvents(room).stream())
+        .anyMatch(
+            act ->
+                user.equals(act.subject())
+                    && (act.kind() == Kind.JOIN || act.kind() == Kind.CREATE));
   }
 
   private static void requireIssued(Badge badge, Venue here) {

@@ -9,6 +9,7 @@ import harbor.room.identity.Badge;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -67,16 +68,23 @@ public final class Devices {
   }
 
   /** The device, and then those whose heir it is. */
-  public static List<Device> keysOf(Replica replica, DeviceId reader) {
-    List<HostedDevice> hosted = hosted(replica, reader.user());
-    List<DeviceId> ids = new ArrayList<>(List.of(reader));
-    List<Device> keys = new ArrayList<>();
+  public static List<DeviceId> withForebears(Replica replica, DeviceId heir) {
+    List<HostedDevice> hosted = hosted(replica, heir.user());
+    List<DeviceId> ids = new ArrayList<>(List.of(heir));
     for (int i = 0; i < ids.size(); i++) {
-      Device device = of(replica, ids.get(i));
-      if (device != null) keys.add(device);
       for (HostedDevice each : hosted)
-        if (each.fate().equals(ids.get(i).toString()) && !ids.contains(each.id()))
+        if (each.heir().equals(ids.get(i).toString()) && !ids.contains(each.id()))
           ids.add(each.id());
+    }
+    return ids;
+  }
+
+  /** Those with which a device reads. */
+  public static List<Device> keysOf(Replica replica, DeviceId reader) {
+    List<Device> keys = new ArrayList<>();
+    for (DeviceId id : withForebears(replica, reader)) {
+      Device device = of(replica, id);
+      if (device != null) keys.add(device);
     }
     return keys;
   }
@@ -98,13 +106,14 @@ public final class Devices {
    */
   String noteWith(Replica replica, HostedDevice newcomer) {
     List<HostedDevice> all = hosted(replica, newcomer.id().user());
+    List<HostedDevice> before = List.copyOf(all);
     all.replaceAll(
         each -> {
           boolean isAbandoned =
-              each.fate().isEmpty()
+              isUnclaimed(replica, each, before)
                   && !inUse.contains(each.id())
                   && mayInherit(replica, newcomer, each);
-          return isAbandoned ? each.withFate(newcomer.id().toString()) : each;
+          return isAbandoned ? each.withHeir(newcomer) : each;
         });
     all.add(newcomer);
     madeInThisRun.merge(newcomer.id().user(), 1, Integer::sum);
@@ -116,13 +125,19 @@ public final class Devices {
         && !replica.history().isRevoked(from.id());
   }
 
-  static String noteAfterSignOut(@Nullable String note, DeviceId device) {
+  /** Whether it has not signed out, and no heir is left that reads with its key. */
+  private static boolean isUnclaimed(
+      Replica replica, HostedDevice device, Collection<HostedDevice> all) {
+    Map<String, HostedDevice> unseen = new HashMap<>();
+    for (HostedDevice each : all) unseen.put(each.id().toString(), each);
+    for (HostedDevice at = unseen.remove(device.heir()); at != null; at = unseen.remove(at.heir()))
+      if (!at.isSignedOut() && !replica.history().isRevoked(at.id())) return false;
+    return !device.isSignedOut();
+  }
+
+  static String noteWithSignOut(@Nullable String note, DeviceId device, boolean isSignedOut) {
     List<HostedDevice> all = HostedDevice.allIn(note);
-    all.replaceAll(
-        each ->
-            each.id().equals(device) && each.fate().isEmpty()
-                ? each.withFate(HostedDevice.SIGNED_OUT)
-                : each);
+    all.replaceAll(each -> each.id().equals(device) ? each.signedOut(isSignedOut) : each);
     return HostedDevice.noteOf(all);
   }
 
@@ -134,7 +149,16 @@ public final class Devices {
   public static CompletableFuture<@Nullable Void> restore(Node node, String name, String saved) {
     return Durably.write(
         node,
-        (replica, done) -> replica.reviseNote(name, note -> merged(replica, note, saved), done));
+        (replica, done) ->
+            replica.reviseNote(
+                name,
+                note -> merged(replica, note, saved),
+                refusal -> {
+                  HostedDevice.allIn(saved).stream()
+                      .findFirst()
+                      .ifPresent(any -> replica.history().noteNewKeysOf(any.id().user()));
+                  done.accept(refusal);
+                }));
   }
 
   /** A guest may have signed in again before the restore. That device is then the heir. */
@@ -142,17 +166,22 @@ public final class Devices {
     List<HostedDevice> present = HostedDevice.allIn(note);
     Map<DeviceId, HostedDevice> found = new LinkedHashMap<>();
     for (HostedDevice each : HostedDevice.allIn(saved))
-      found.merge(each.id(), each, (one, other) -> one.fate().isEmpty() ? other : one);
+      found.merge(
+          each.id(),
+          each,
+          (one, other) ->
+              (one.heir().isEmpty() ? other : one)
+                  .signedOut(one.isSignedOut() || other.isSignedOut()));
     for (HostedDevice each : present) found.remove(each.id());
     List<HostedDevice> all = new ArrayList<>(present);
     for (HostedDevice each : found.values()) {
       if (each.at(replica.device()) == null) continue;
       all.add(
           present.stream()
-              .filter(heir -> each.fate().isEmpty() && !heir.isSignedOut())
+              .filter(heir -> isUnclaimed(replica, each, found.values()) && !heir.isSignedOut())
               .filter(heir -> mayInherit(replica, heir, each))
               .findFirst()
-              .map(heir -> each.withFate(heir.id().toString()))
+              .map(each::withHeir)
               .orElse(each));
     }
     return HostedDevice.noteOf(all);

@@ -16,11 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One line of a user's note of {@link Devices}.
  *
- * @param fate empty, {@link #SIGNED_OUT}, or the id of its heir: the device that reads with its key
+ * @param heir empty, or the id of the device that reads with its key
  */
-record HostedDevice(String salt, Enrolment enrolment, String fate) {
-  static final String SIGNED_OUT = "out";
-
+record HostedDevice(String salt, Enrolment enrolment, String heir, boolean isSignedOut) {
+  private static final String SIGNED_OUT = " out";
   private static final byte[] PURPOSE = "harbor/1/hosted".getBytes(UTF_8);
 
   /** Derives no key, so it is cheap enough to ask for whoever claims to be the user. */
@@ -29,9 +28,15 @@ record HostedDevice(String salt, Enrolment enrolment, String fate) {
     if (note == null) return all;
     for (String line : note.split("\n", -1)) {
       if (line.isEmpty()) continue;
+      boolean isSignedOut = line.endsWith(SIGNED_OUT);
       String[] parts = line.split(" ", -1);
       Enrolment enrolment = (Enrolment) Event.decode(Secrets.bytes(parts[1]));
-      all.add(new HostedDevice(parts[0], enrolment, parts.length > 2 ? parts[2] : ""));
+      all.add(
+          new HostedDevice(
+              parts[0],
+              enrolment,
+              parts.length > (isSignedOut ? 3 : 2) ? parts[2] : "",
+              isSignedOut));
     }
     return all;
   }
@@ -48,19 +53,20 @@ record HostedDevice(String salt, Enrolment enrolment, String fate) {
   private String line() {
     // Without the name, which no erasure would find here.
     Event kept = enrolment.isErasable() ? enrolment.stub() : enrolment;
-    return (salt + " " + Secrets.text(kept.bytes()) + " " + fate).trim();
+    return (salt + " " + Secrets.text(kept.bytes()) + " " + heir).trim()
+        + (isSignedOut ? SIGNED_OUT : "");
   }
 
   DeviceId id() {
     return enrolment.device();
   }
 
-  boolean isSignedOut() {
-    return fate.equals(SIGNED_OUT);
+  HostedDevice withHeir(HostedDevice next) {
+    return new HostedDevice(salt, enrolment, next.id().toString(), isSignedOut);
   }
 
-  HostedDevice withFate(String next) {
-    return new HostedDevice(salt, enrolment, next);
+  HostedDevice signedOut(boolean is) {
+    return new HostedDevice(salt, enrolment, heir, is);
   }
 
   /** Null if it was made under other keys than this host's. */

@@ -306,7 +306,8 @@ public final class Sessions {
     String name = client != null ? client : Secrets.drawText();
     Object holder = device.key().isPlaceholder() ? device.id() : device.user();
     String token = holder + "_" + Secrets.text(Secrets.draw(32));
-    return revise(
+    CompletableFuture<@Nullable Void> opened =
+        revise(
             device.id(),
             (replica, lines) -> {
               Password live = livePassword(replica, device.user());
@@ -317,7 +318,10 @@ public final class Sessions {
               String parent = proved == null ? "" : parentOf(proved);
               lines.add(hash(token) + name + (parent.isEmpty() ? "" : " " + parent));
               if (lines.size() > PER_DEVICE_MAX) lines.remove(oldestChildless(lines, password));
-            })
+            });
+    return CompletableFuture.allOf(
+            opened,
+            noteSignOut(device, replica -> lines(replica.note(sessionsOf(device.id()))).isEmpty()))
         .thenApply(saved -> new Grant(device.user(), name, token));
   }
 
@@ -325,26 +329,31 @@ public final class Sessions {
     if (isPassword(token)) throw MatrixError.forbidden("The password cannot be logged out.");
     String hash = hash(token);
     DeviceId id = session.device().id();
+    AtomicBoolean wasLast = new AtomicBoolean();
     CompletableFuture<@Nullable Void> closed =
         revise(
             id,
-            (replica, lines) ->
-                lines.removeIf(line -> line.startsWith(hash) || parentOf(line).equals(hash)));
-    boolean isHosted = isGuest(session) && !session.keyInBrowser();
-    return isHosted ? CompletableFuture.allOf(closed, noteIfSignedOut(id)) : closed;
+            (replica, lines) -> {
+              String parent = parentOf(Objects.toString(lineOf(replica, id, hash), ""));
+              lines.removeIf(line -> line.startsWith(hash) || parentOf(line).equals(hash));
+              // The app forgets the token with which it has drawn a password.
+              wasLast.set(
+                  lines.stream().allMatch(line -> !parent.isEmpty() && line.startsWith(parent)));
+            });
+    return CompletableFuture.allOf(closed, noteSignOut(session.device(), replica -> wasLast.get()));
   }
 
-  /** Nobody inherits the keys of a hosted device whose last session has logged out. */
-  private CompletableFuture<@Nullable Void> noteIfSignedOut(DeviceId id) {
+  /** Nobody inherits the keys of a hosted device whose last client has logged out. */
+  private CompletableFuture<@Nullable Void> noteSignOut(
+      Device device, Predicate<Replica> isSignedOut) {
+    if (device.key().isPlaceholder() || device.user().equals(owner.join().user()))
+      return completedFuture(null);
     return Durably.write(
         node,
         (replica, done) ->
             replica.reviseNote(
-                Devices.noteOf(id.user()),
-                note ->
-                    lines(replica.note(sessionsOf(id))).isEmpty()
-                        ? Devices.noteAfterSignOut(note, id)
-                        : Objects.toString(note, ""),
+                Devices.noteOf(device.user()),
+                note -> Devices.noteWithSignOut(note, device.id(), isSignedOut.test(replica)),
                 done));
   }
 

@@ -81,10 +81,16 @@ public final class KeyGrants {
    * its node was behind.
    */
   public List<Due> dueFrom(DeviceId granter, Room room) {
+    return dueFrom(granter, granter, room);
+  }
+
+  /** What a device should grant in the place of another of its user's, whose key it has. */
+  public List<Due> dueFrom(DeviceId granter, DeviceId holder, Room room) {
+    List<DeviceId> both = List.of(granter, holder);
     if (room.membership(granter.user()) != Membership.JOINED) return List.of();
     if (!history.couldPost(room.id(), granter)) return List.of();
     Survey survey = surveyOf(room);
-    if (survey.settled.contains(granter) || !survey.audience.includes(granter)) return List.of();
+    if (survey.settled.contains(both) || !survey.audience.includes(granter)) return List.of();
     List<Due> due = new ArrayList<>();
     int favoursLeft = FAVOURS_MAX - shares.grantsBy(granter, room.id()).size();
     Set<EventId> followed = new HashSet<>();
@@ -94,8 +100,8 @@ public final class KeyGrants {
       for (ShareSummary part : epoch.parts()) followed.add(part.id);
       boolean isVoid = history.isVoid(last.id);
       if (epoch.needs().isEmpty() && !isVoid) continue;
-      if (!KeyNeeds.listsAny(epoch.parts(), Set.of(granter))) continue;
-      boolean hasWritten = shares.hasWrittenUnder(granter, room.id(), last.id);
+      if (!KeyNeeds.listsAny(epoch.parts(), Set.of(holder))) continue;
+      boolean hasWritten = shares.hasWrittenUnder(holder, room.id(), last.id);
       if (isOptional && !hasWritten) continue;
       // A grant may be rubbish, so whoever wrote under the epoch relies on nobody else's.
       List<Enrolment> devices =
@@ -104,7 +110,7 @@ public final class KeyGrants {
                   hasWritten ? epoch.needs() : survey.ungranted(epoch),
                   room.id(),
                   last.epoch,
-                  grant -> grant.author.equals(granter)));
+                  grant -> both.contains(grant.author)));
       // Or a member could make others' talk unreadable to latecomers, by overdrawing her badge.
       boolean mustRetain =
           isVoid
@@ -113,11 +119,11 @@ public final class KeyGrants {
                   .noneMatch(grant -> grant.epoch.equals(last.epoch));
       if (devices.isEmpty() && !mustRetain) continue;
       for (ShareSummary part : epoch.parts()) {
-        Placed source = part.lists(granter) ? history.placed(part.id) : null;
+        Placed source = part.lists(holder) ? history.placed(part.id) : null;
         if (source != null) due.add(new Due(source, last.id, devices, epoch.invitations()));
       }
     }
-    if (due.isEmpty() && !history.hasOverdrafts()) survey.settled.add(granter);
+    if (due.isEmpty() && !history.hasOverdrafts()) survey.settled.add(both);
     return due;
   }
 
@@ -173,8 +179,8 @@ public final class KeyGrants {
     final Audience audience;
     final KeyNeeds needs;
 
-    /** The devices that were found to owe nothing. */
-    final Set<DeviceId> settled = new HashSet<>();
+    /** The granters, each with a holder, that were found to owe nothing. */
+    final Set<List<DeviceId>> settled = new HashSet<>();
 
     /** By epoch, and then by its last share. */
     final Map<EventId, Map<EventId, List<Need>>> ungranted = new HashMap<>();
