@@ -11,4 +11,4 @@
 
 **Fix.** A server is in touch only if it has heard another server within 30 s. The desk's own rule for that is gone.
 
-**What is left.** Two gateways that hear only each other still pass, so that a venue with no internet can revoke a stolen badge.
+**What is left.** Two gateways that hear only each other still pass, so that a venue with no internet can revoke a stolen badge. So does a venue's only home server that hears only phones, and the command then names the gateways that it does not hear.

@@ -22,6 +22,9 @@ final class CutProof {
   private static final long FORGOTTEN_MILLIS = 300_000;
   private static final int ROUNDS_MAX = 64;
 
+  /** One may be only another hall that has come back. */
+  private static final int GAINS_MAX = 2;
+
   private final CutScope scope;
   private final TipPoll poll;
   private final Clock clock;
@@ -79,8 +82,21 @@ final class CutProof {
     long now = clock.steadyMillis();
     long waited = now - waitingSince;
     if (scope.isFinal()) return waited >= WAIT_MILLIS_MAX;
-    return Math.min(waited, now - fedAt) >= WORD_MILLIS
+    return isOutrun()
+        || Math.min(waited, now - fedAt) >= WORD_MILLIS
         || waited >= (atServer ? WAIT_MILLIS_MAX : ON_A_PHONE_MILLIS_MAX);
+  }
+
+  /** Whether the subject goes on writing while this node lags, so that to wait only serves him. */
+  private boolean isOutrun() {
+    int gains = 0;
+    TipPoll.Round before = null;
+    for (TipPoll.Round each : rounds) {
+      if (!each.hasShownLack()) continue;
+      if (before != null && each.goesBeyond(before)) gains++;
+      before = each;
+    }
+    return gains >= GAINS_MAX;
   }
 
   boolean isAsking() {

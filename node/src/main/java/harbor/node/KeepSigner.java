@@ -8,6 +8,8 @@ import harbor.room.Refused;
 import harbor.room.event.Body;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;
+import harbor.room.graph.Placed;
+import harbor.room.graph.Relation;
 import harbor.room.identity.Badge;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
@@ -19,14 +21,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Signs a server's {@code KEEP}s, and sees that no one person uses up its allowance.
  *
- * <p>A person has three accounts, so that what can be spent at will takes nothing from the rest.
+ * <p>A person has four accounts, so that what can be spent at will takes nothing from the rest.
  * Whoever makes a room can withdraw its members' talk again and again, and a moderator who is about
  * to overdraw can have her own talk kept first.
  */
@@ -37,6 +39,11 @@ final class KeepSigner {
   private static final Logger LOG = LoggerFactory.getLogger(KeepSigner.class);
   private static final String IN_STAFF_ROOMS = "kept.";
   private static final String IN_OTHER_ROOMS = "kept.elsewhere.";
+  private static final int BANS_LISTED_MAX = 64;
+
+  /** For talk that a second act has withdrawn after all. */
+  private static final String AGAIN = "kept.again.";
+
   private static final String MODERATION = "kept.moderation.";
 
   /** For each {@code KEEP} so far, so that a backlog which trickles in takes only a few. */
@@ -73,25 +80,40 @@ final class KeepSigner {
   /**
    * Lists as much of the talk, from the start, as is left for its author.
    *
-   * @param ban the one in force against the author, if any
+   * @param bans the author's, if one is in force
    */
-  void restore(
-      EventId room, UserId author, List<EventId> talk, Pardon pardon, @Nullable EventId ban) {
+  void restore(EventId room, UserId author, List<EventId> talk, Pardon pardon, List<EventId> bans) {
     // Under earlier rules, a server's word yields to every ban.
-    if (ban != null) rules.announce();
+    if (!bans.isEmpty()) rules.announce();
+    List<EventId> listed = bans.subList(0, Math.min(bans.size(), BANS_LISTED_MAX));
+    Function<List<EventId>, List<Action.Keep>> listing =
+        ids -> restoring(room, ids, pardon, listed);
+    Map<Boolean, List<EventId>> byIsRepeat =
+        talk.stream().collect(Collectors.partitioningBy(listedBefore(room, author)::contains));
+    sign(room, AGAIN, author, requireNonNull(byIsRepeat.get(true)), listing);
     int keeps =
-        sign(room, accountFor(room), author, talk, ids -> restoring(room, ids, pardon, ban));
+        sign(room, accountFor(room), author, requireNonNull(byIsRepeat.get(false)), listing);
     restsUntil.put(new Resting(room, author), clock.steadyMillis() + keeps * REST_MILLIS);
   }
 
+  private Set<EventId> listedBefore(EventId room, UserId author) {
+    Set<EventId> ids = new HashSet<>();
+    for (Placed keep : storage.history().related(Relation.KEEP, room)) {
+      if (!keep.roomEvent().device().equals(device.id())) continue;
+      for (EventId id : ((Body.Keep) keep.roomEvent().body()).talk())
+        if (id.author().equals(author)) ids.add(id);
+    }
+    return ids;
+  }
+
   private static List<Action.Keep> restoring(
-      EventId room, List<EventId> talk, Pardon pardon, @Nullable EventId ban) {
+      EventId room, List<EventId> talk, Pardon pardon, List<EventId> bans) {
     List<EventId> inTime = new ArrayList<>();
     List<EventId> pardoned = new ArrayList<>();
     for (EventId id : talk) (pardon.talk().contains(id) ? pardoned : inTime).add(id);
     List<EventId> grounds = new ArrayList<>(pardon.knownActs());
     grounds.add(room);
-    List<Action.Keep> keeps = listing(inTime, ban == null ? List.of() : List.of(ban));
+    List<Action.Keep> keeps = listing(inTime, bans);
     keeps.addAll(listing(pardoned, grounds));
     return keeps;
   }

@@ -179,14 +179,10 @@ public final class Replica {
     beforeAnswers = step;
   }
 
-  /**
-   * Whether it has company, and has had time to hear what it missed while it had none. Phones are
-   * no company for a server, since they hold only their own rooms.
-   */
+  /** Whether it has company, and has had time to hear what it missed while it had none. */
   public boolean isInTouch() {
     return !hasOverslept()
-        && (!storage.isHost
-            || servers.serversSilentMillis().orElse(Long.MAX_VALUE) < SILENT_MILLIS_MAX)
+        && (!storage.isHost || companysSilentMillis().orElse(Long.MAX_VALUE) < SILENT_MILLIS_MAX)
         && contactTracker.isEstablished()
         && !sync.progress().homeLag().isComparing();
   }
@@ -196,12 +192,17 @@ public final class Replica {
     return history().end() == null && standing.mayLackEvents();
   }
 
-  /** When it last heard another server, by {@link Clock#steadyMillis}. */
+  /** When it last heard its company, by {@link Clock#steadyMillis}. */
   public OptionalLong lastHeardAt() {
-    OptionalLong silent = servers.serversSilentMillis();
+    OptionalLong silent = companysSilentMillis();
     return silent.isPresent()
         ? OptionalLong.of(sync.sideChannel().timers.now() - silent.getAsLong())
         : silent;
+  }
+
+  /** Phones hold only their own rooms, so they are company only for a venue's one home server. */
+  private OptionalLong companysSilentMillis() {
+    return servers.silentMillis(!storage.isHome || siblings.areExpected());
   }
 
   private boolean hasOverslept() {

@@ -10,6 +10,7 @@ import harbor.room.WithdrawnTalk;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.sync.Sync;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TalkRestorer implements BackgroundWriter {
   private static final String NOTE = "restoring";
+  private static final String UPGRADE_NOTE = "restoring.bans.after";
 
   /** A cut can overtake the talk that it names. After so long, that may be lost. */
   private static final long TIPS_WAIT_MILLIS = 60_000;
@@ -71,6 +73,11 @@ final class TalkRestorer implements BackgroundWriter {
   private final Map<EventId, Map<UserId, Review>> reviews = new LinkedHashMap<>();
   private final NotedIds noted;
 
+  /** The last arrival under rules that made a ban final. What those bans withdrew stays so. */
+  private final long finalBansUpTo;
+
+  private boolean isUpgradeNoted;
+
   TalkRestorer(
       StoredHistory storage, Readiness readiness, Sync sync, Clock clock, KeepSigner signer) {
     this.storage = storage;
@@ -80,6 +87,12 @@ final class TalkRestorer implements BackgroundWriter {
     this.signer = signer;
     log = new ArrivalLog(storage);
     early = new EarlyArrivals(storage, log);
+    String upgrade = storage.store.note(UPGRADE_NOTE);
+    isUpgradeNoted = upgrade != null;
+    long arrival =
+        upgrade == null ? storage.store.events().latestArrival() : Long.parseLong(upgrade);
+    // A salvage numbers the events anew.
+    finalBansUpTo = storage.store.events().hasArrival(arrival) ? arrival : ArrivalOrder.START;
     noted = new NotedIds(storage.store, NOTE);
     unexamined.addAll(noted.reload());
   }
@@ -112,6 +125,10 @@ final class TalkRestorer implements BackgroundWriter {
     if (!hasNews && log.hasBegun() && unexamined.isEmpty() && reviews.isEmpty()) return;
     boolean catchingUp = readiness.isCatchingUp();
     log.write(catchingUp, !waiting.isEmpty());
+    if (!isUpgradeNoted) {
+      storage.store.putNote(UPGRADE_NOTE, Long.toString(finalBansUpTo));
+      storage.group().answers.add(() -> isUpgradeNoted = true);
+    }
     waiting.forEach(early::write);
     placed.forEach(this::note);
     if (maySign) reviewWhatIsDue(catchingUp);
@@ -172,16 +189,16 @@ final class TalkRestorer implements BackgroundWriter {
   private boolean review(EventId room, UserId author, Review review, boolean catchingUp) {
     WithdrawnTalk withdrawn = storage.history().withdrawnTalk(room);
     if (withdrawn == null) return true;
+    Placed ban = withdrawn.banInForce(author);
+    if (ban != null && storage.store.events().arrivalOf(ban.id()) <= finalBansUpTo) return true;
     LateTalk lateTalk = new LateTalk(storage, log, withdrawn, room, author);
     List<Placed> talk = withdrawn.of(author);
     Placed spamBan = talk.isEmpty() ? null : withdrawn.banForSpam(author);
-    if (spamBan != null)
-      talk.removeIf(each -> !mayPostAgain(each) || each.time() <= spamBan.time());
+    if (spamBan != null) talk.removeIf(each -> ban != null || each.time() <= spamBan.time());
     if (talk.isEmpty()) return isDoneUnless(lateTalk.mayPrecedeALostTip(), review);
     long age = clock.steadyMillis() - review.since;
     review.dueAt = retryAt();
     if (signer.isResting(room, author)) return false;
-    Placed ban = withdrawn.banInForce(author);
     // The deletions that show a ban to be for spam may be a little behind it.
     boolean awaitsMore =
         withdrawn.lastAwaitingTipsOf(author) != null || (ban != null && catchingUp);
@@ -213,7 +230,12 @@ final class TalkRestorer implements BackgroundWriter {
     if (!chosen.isEmpty()) {
       KeepSigner.Pardon pardon =
           new KeepSigner.Pardon(Set.copyOf(ids(readmitted)), withdrawn.lastActsAgainst(author));
-      signer.restore(room, author, ids(chosen), pardon, ban == null ? null : ban.id());
+      signer.restore(
+          room,
+          author,
+          ids(chosen),
+          pardon,
+          ban == null ? List.of() : ids(withdrawn.bansOf(author)));
     }
     review.dueAt = clock.steadyMillis();
     return !review.awaitsCatchUp

@@ -63,13 +63,13 @@ final class TipChannel {
   }
 
   /**
-   * For how long no server has been heard, if any is a neighbour. A gateway on a quiet radio says
+   * For how long no such neighbour has been heard, if there is one. A gateway on a quiet radio says
    * nothing for minutes, so after a while it is asked for the tips of nobody.
    */
-  OptionalLong serversSilentMillis() {
+  OptionalLong silentMillis(boolean ofServers) {
     Neighbour latest =
-        serversNear().values().stream()
-            .flatMap(List::stream)
+        side.neighbours().stream()
+            .filter(each -> !ofServers || isServer(each.device))
             .min(Comparator.comparingLong(Neighbour::silentMillis))
             .orElse(null);
     if (latest == null) return OptionalLong.empty();

@@ -79,7 +79,7 @@ final class TipPoll {
     private long endedAt = Timers.NEVER;
     private boolean isVouchedFor;
     private boolean isCutShort;
-    private boolean hasShownLack;
+    private final Set<Integer> shownLacking = new LinkedHashSet<>();
 
     private Round(CutScope scope, @Nullable Neighbour asker) {
       this.scope = scope;
@@ -103,7 +103,12 @@ final class TipPoll {
     }
 
     boolean hasShownLack() {
-      return hasShownLack;
+      return !shownLacking.isEmpty();
+    }
+
+    /** Whether it has named a tip which is lacking here, and which the earlier round had not. */
+    boolean goesBeyond(Round earlier) {
+      return !earlier.shownLacking.containsAll(shownLacking);
     }
 
     /** Whether a server that knows of no gap has named all its tips. */
@@ -235,7 +240,7 @@ final class TipPoll {
     round.awaited.remove(from.device);
     for (int hint : tips.hints())
       if (!round.scope.hasPlaced(hint, storage)) round.lacking.add(hint);
-    round.hasShownLack |= !round.lacking.isEmpty();
+    round.shownLacking.addAll(round.lacking);
     round.isVouchedFor |= tips.isVouchedFor();
     round.isCutShort |= tips.isCutShort();
     endIfAnswered(round);

@@ -97,6 +97,11 @@ public final class WithdrawnTalk {
     return state.banInForce(author);
   }
 
+  /** See {@link RoomState#bansOf}. */
+  public List<Placed> bansOf(UserId author) {
+    return state.bansOf(author);
+  }
+
   /** The last accepted act of that kind on the author's membership here. */
   public @Nullable Placed lastOf(Kind kind, UserId author) {
     return lastAccepted(act -> act.kind() == kind && isAbout(author, act));

@@ -223,6 +223,10 @@ public final class Siblings {
         && clock.getAsLong() - joiningSince < SEARCH_MILLIS;
   }
 
+  public boolean areExpected() {
+    return expected > 0;
+  }
+
   /** Whether another takes clients, and has room for what they send. */
   public boolean areServing() {
     return any(each -> each.serves(clock.getAsLong()));

@@ -399,6 +399,22 @@ class CutGuardTest {
   }
 
   @Test
+  void aFloodBehindAThinLineDoesNotHoldUpItsAuthorsBan() {
+    Story story = joined();
+    Device sam = story.guest(story.east, story.sam);
+    story.act(story.east, sam, story.room, new Action.Join());
+    story.lines.bitsPerSecond = THIN_LINE;
+    for (int i = 0; i < 1_000; i++) {
+      Action post = new Action.Post(new BigInteger(20_000, story.venue.random).toString(36), null);
+      Request request = new Request(sam, story.room, post, null);
+      story.venue.after(100L * i, () -> story.east.tell(each -> each.submit(request, new Reply())));
+    }
+    story.venue.pass(30_000);
+
+    story.venue.within(40_000, () -> story.attempt(story.north, Act.BAN).refusals.isEmpty());
+  }
+
+  @Test
   void aGatewayLeavesAFullHomeServerForOneThatHasRoom() {
     Story story = joined();
     story.lines.movesOn = true;

@@ -387,6 +387,86 @@ class KeepTest {
   }
 
   @Test
+  void aSecondBanPublishesNothingThatWasSaidAfterTheFirst() {
+    Peer wes = secondModerator();
+    Event before = sayAt(gateway, "Before");
+    wes.act(new Action.Ban(ana.device.user()));
+    venue.pass(10_000);
+    sayAt(gateway, "Abuse");
+    takeAnasRight(Loss.BAN);
+    heal();
+
+    venue.internet.connect(wes);
+    venue.pass(3 * MINUTE);
+
+    assertThat(home.timeline()).containsExactly(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BAN, true", "DEMOTION, false"})
+  void andWithdrawsNothingThatWasRestored(Loss first, boolean gatewayGoes) {
+    Peer wes = secondModerator();
+    for (int i = 0; i < 200; i++) sayAt(gateway, "Said " + i);
+    takeAnasRight(first);
+    wes.act(new Action.Ban(ana.device.user()));
+    heal();
+    if (gatewayGoes) gateway.switchOff();
+
+    venue.internet.connect(wes);
+    venue.pass(3 * MINUTE);
+
+    assertThat(home.timeline()).hasSize(200);
+  }
+
+  /** He is offline. */
+  private Peer secondModerator() {
+    Peer wes = new Peer(venue, venue.enrol("wes", Role.ORGANISER));
+    for (Peer each : List.of(olga, wes)) each.act(new Action.Join());
+    venue.meet(wes, olga, ana);
+    split();
+    return wes;
+  }
+
+  @Test
+  void aBanForSpamThatWasLiftedBarsNoLaterTalk() {
+    List<Event> spam = List.of(ana.post("One"), ana.post("Two"), ana.post("Three"));
+    venue.meet(olga, ana);
+    for (Event each : spam) olga.act(new Action.Redact(each.id()));
+    olga.act(new Action.Ban(ana.device.user()));
+    olga.act(new Action.Unban(ana.device.user(), ""));
+    venue.meet(olga, ana);
+    ana.act(new Action.Join());
+    split();
+    Event honest = sayAt(gateway, "Honest");
+    takeAnasRight(Loss.DEMOTION);
+
+    heal();
+
+    assertThat(home.shows(honest)).isTrue();
+  }
+
+  @Test
+  void whatABanWithdrewBeforeAnUpgradeStaysWithdrawn() {
+    split();
+    sayAt(gateway, "Abuse");
+    Event ban = takeAnasRight(Loss.BAN);
+    gateway.restart();
+    // It is still holding its sends, and so only stores the ban, as an earlier release did.
+    olga.disk
+        .events()
+        .stateEvents(venue.creation.id())
+        .forEach(act -> gateway.publish(act.event()));
+    assertThat(gateway.replica().history().placed(ban.id())).isNotNull();
+    gateway.disk.putNote("restoring.bans.after", null);
+    gateway.disk.commit();
+    gateway.restart();
+
+    heal();
+
+    assertThat(home.timeline()).isEmpty();
+  }
+
+  @Test
   void aMessageWhoseLinkIsLostIsReleasedOnlyOnceSomebodyWaitsOnIt() {
     Peer ben = venue.member("ben");
     venue.meet(ana, ben, home, gateway);

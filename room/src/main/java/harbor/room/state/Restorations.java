@@ -25,7 +25,7 @@ final class Restorations {
   /**
    * The times of the latest that list an event, or 0.
    *
-   * @param despiteBan of a member's, or of a server's that lists the ban in force and is no pardon
+   * @param despiteBan the time before which talk is kept even under a ban
    */
   private record Listing(long despiteBan, long unlessBanned) {
     Listing or(Listing other) {
@@ -53,16 +53,38 @@ final class Restorations {
     Body.Keep body = (Body.Keep) keep.roomEvent().body();
     if (body.onlyReleases()) return;
     boolean isPardon = keep.isServersKeep() && body.lists(keep.room());
+    Map<UserId, Long> overrulesUntil = new HashMap<>();
     Map<UserId, Boolean> isInformed = new HashMap<>();
     Function<UserId, Boolean> knewAllActs =
         author -> lastActsAgainst(author, keep.time()).stream().allMatch(body::lists);
     for (EventId id : body.talk()) {
       if (isPardon && !isInformed.computeIfAbsent(id.author(), knewAllActs)) continue;
-      Placed ban = banInForce(id.author());
-      boolean overrules =
-          !keep.isServersKeep() || (!isPardon && ban != null && body.lists(ban.id()));
-      listings.merge(id, new Listing(overrules ? keep.time() : 0, keep.time()), Listing::or);
+      long despiteBan =
+          overrulesUntil.computeIfAbsent(id.author(), author -> overrulesBansUntil(keep, author));
+      listings.merge(id, new Listing(despiteBan, keep.time()), Listing::or);
     }
+  }
+
+  /** A server's word on one ban says nothing of talk after another, of which it had not heard. */
+  private long overrulesBansUntil(Placed keep, UserId author) {
+    if (!keep.isServersKeep()) return keep.time();
+    Body.Keep body = (Body.Keep) keep.roomEvent().body();
+    if (body.lists(keep.room()) || !walk.isBanned(author)) return 0;
+    long until = keep.time();
+    boolean listsAny = false;
+    for (Placed ban : bansOf(author)) {
+      if (body.lists(ban.id())) listsAny = true;
+      else until = Math.min(until, ban.time());
+    }
+    return listsAny ? until : 0;
+  }
+
+  /** Those that stand, whether or not they were lifted. */
+  List<Placed> bansOf(UserId user) {
+    List<Placed> bans = new ArrayList<>();
+    for (Step each : walk.removalsOf(user))
+      if (each.event().kind() == Kind.BAN) bans.add(each.event());
+    return bans;
   }
 
   /**

@@ -22,6 +22,7 @@ import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
@@ -101,7 +102,9 @@ class KeepingTest {
       add(keeping(talk, node), NEW_GATEWAY.key(), story, node);
       Placed ban = outcome.reference.banInForce(sender(talk), talk.room());
       if (ban != null) {
-        Action keep = new Action.Keep(List.of(talk.id(), ban.id()), List.of());
+        List<EventId> listed = new ArrayList<>(List.of(talk.id()));
+        outcome.aboutSender(talk, Kind.BAN).forEach(each -> listed.add(each.id()));
+        Action keep = new Action.Keep(listed, List.of());
         add(
             node.history().compose(NEW_GATEWAY, talk.room(), keep, 0),
             NEW_GATEWAY.key(),

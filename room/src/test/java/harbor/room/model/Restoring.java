@@ -43,10 +43,13 @@ final class Restoring {
   }
 
   private boolean yieldsToTheBan(Placed keep, Placed event) {
-    Placed ban = walk.banInForce(sender(event));
+    List<Placed> bans = walk.bansOf(sender(event));
     List<EventId> listed = Needs.listedBy(keep.event());
     return Needs.isServersKeep(keep.event())
-        && (ban == null || listed.contains(keep.room()) || !listed.contains(ban.id()));
+        && (listed.contains(keep.room())
+            || bans.stream().noneMatch(ban -> listed.contains(ban.id()))
+            || bans.stream()
+                .anyMatch(ban -> !listed.contains(ban.id()) && ban.time() <= event.time()));
   }
 
   private boolean isAnUninformedPardon(Placed keep, Placed event) {
