@@ -18,3 +18,5 @@
 - *Having each server wait until it holds what those behind it have named.* A full server would then never answer. It passes their tips on instead.
 
 **What failed.** A request first waited 5 s, as before, and a silent gateway was given 3 s and two round trips. On a radio that is more than 5 s, so a phone that had walked out of a gateway's range saw its first ban refused. The silence is now capped below the request's wait. The fuzzer's seed 25 then showed a kick, and its author's talk behind it, waiting 20 s for gateways on a radio with 86% loss. A phone's sanction in one room now gives the radio 4 s.
+
+**What it costs in the lab.** A scenario excuses an unanswered step only if its node goes down within 5 s, and a server's ban can now wait longer. Of the fuzzer's seeds 5001 to 5500, that breaks 5054: the home server has waited 8 s for a gateway's answer when its disk is wiped.
