@@ -13,4 +13,4 @@
 
 **Not chosen.** Having a gateway fetch every file, which would fill each hall's line. The readers' ring search was not used either: it floods for 30 s for each file, and a thousand files on phones that are off would keep the others waiting for hours.
 
-**What remains.** The files of a gateway that is gone for good have one copy until any gateway starts.
+**What remains.** The files of a gateway that is gone for good have one copy until any server starts.

@@ -125,7 +125,7 @@ final class BlobCustody {
 
   void heard(Have have, Neighbour from) {
     if (have.distance() == 0 && keepers.serves(from))
-      messages.naming(have.blob()).forEach(audit::confirm);
+      messages.naming(have.blob()).forEach(message -> audit.found(message, from));
     if (messages.naming(have.blob()).stream().anyMatch(id -> isWanted(id) && mayHold(from, id)))
       queue.add(have.blob(), new Route(from, have.distance()));
   }

@@ -22,7 +22,9 @@ final class CopyAudit {
   private static final long POLL_MILLIS = 2_000;
   private static final long SEEK_GAP_MAX_MILLIS = 8_000;
 
-  /** They take 15 s at least, in which the other gateways of a venue that is starting have come. */
+  /** Time for the gateways to dial. */
+  private static final long GATHERING_MILLIS = 30_000;
+
   private static final int SEEKS = 5;
 
   private final Role role;
@@ -41,6 +43,8 @@ final class CopyAudit {
     this.doubted = new Retries(timers, keepers, SEEK_GAP_MAX_MILLIS, this::seek);
     this.poll = timers.alarm(this::tellHomes);
     if (role == Role.GATEWAY) poll.after(POLL_MILLIS);
+    // The last run may have ended in the middle of an audit.
+    if (role == Role.HOME) doubtAllAfter(GATHERING_MILLIS);
   }
 
   private void tellHomes() {
@@ -51,22 +55,28 @@ final class CopyAudit {
   }
 
   void heardStartOf(Neighbour server) {
-    if (role != Role.HOME || !keepers.serves(server)) return;
-    for (Pin pin : store.pins())
-      if (pin.delivery() == Delivery.REACHED_HOME && !doubted.includes(pin.message()))
-        doubted.start(pin.message());
+    if (role == Role.HOME && keepers.serves(server)) doubtAllAfter(0);
   }
 
-  /** Another server has the message's blob. */
-  void confirm(EventId message) {
+  private void doubtAllAfter(long millis) {
+    for (Pin pin : store.pins())
+      if (pin.delivery() == Delivery.REACHED_HOME && !doubted.includes(pin.message()))
+        doubted.startAfter(millis, pin.message());
+  }
+
+  /** A server has the message's blob, but perhaps only in its cache. So it is to sign for it. */
+  void found(EventId message, Neighbour holder) {
+    if (!doubted.includes(message)) return;
     doubted.stop(message);
+    handover.repeat(message, holder);
   }
 
   private boolean seek(EventId message, int triesBefore) {
     Pin pin = store.pinOf(message);
     if (pin == null) return false;
     List<Neighbour> servers = keepers.servers();
-    if (triesBefore == SEEKS) handover.repeat(message);
+    if (servers.isEmpty()) doubted.startAfter(GATHERING_MILLIS, message);
+    else if (triesBefore == SEEKS) handover.repeat(message, null);
     else servers.forEach(each -> new Seek(pin.blob(), 0, false).sendOn(each.lane));
     return triesBefore < SEEKS;
   }

@@ -4,27 +4,63 @@ import harbor.node.Replica;
 import harbor.node.media.BlobStore.Pin;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
+import harbor.room.History;
 import harbor.room.event.BlobId;
+import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
+import harbor.room.identity.Badge;
 import harbor.room.identity.Role;
 import org.jspecify.annotations.Nullable;
 
 /** How far files have come. A message's mark is never further than its file's. */
-record FileMarks(Replica replica, BlobStore store) {
+final class FileMarks {
+  private final Replica replica;
+  private final BlobStore store;
+  private @Nullable Boolean knowsAnotherServer;
+
+  FileMarks(Replica replica, BlobStore store) {
+    this.replica = replica;
+    this.store = store;
+  }
+
   /** Null if this node does not keep the message's file. Any thread may call this. */
   @Nullable Delivery of(EventId message) {
     Pin pin = store.pinOf(message);
     if (pin == null) return null;
-    boolean isHome = replica.device().enrolment().badge().role() == Role.HOME;
     boolean hasTwoCopies = pin.delivery() != Delivery.ONLY_ON_THIS_DEVICE;
-    return isHome && hasTwoCopies ? Delivery.REACHED_HOME : pin.delivery();
+    return role() == Role.HOME && hasTwoCopies ? Delivery.REACHED_HOME : pin.delivery();
+  }
+
+  private Role role() {
+    return replica.device().enrolment().badge().role();
+  }
+
+  void placed(Placed placed) {
+    if (placed.event() instanceof Enrolment enrolment && isAnotherServer(enrolment.badge()))
+      knowsAnotherServer = true;
+  }
+
+  /** A file at a home server, or at a venue's only server, has come as far as its message can. */
+  private boolean isLastStop() {
+    if (role() != Role.GATEWAY) return role() == Role.HOME;
+    History history = replica.history();
+    if (knowsAnotherServer == null)
+      knowsAnotherServer =
+          history.users().stream().anyMatch(each -> isAnotherServer(history.badgeOf(each)));
+    return !knowsAnotherServer;
+  }
+
+  private boolean isAnotherServer(@Nullable Badge badge) {
+    return badge != null
+        && Keepers.isServer(badge.role())
+        && !badge.user().equals(replica.device().user());
   }
 
   OwnEvent limit(OwnEvent own) {
     if (own.delivery() == Delivery.ONLY_ON_THIS_DEVICE) return own;
     Placed message = replica.history().placed(own.id());
-    if (message == null || BlobId.in(message.event()) == null) return own;
+    if (message == null || BlobId.in(message.event()) == null || isLastStop()) return own;
     Delivery known = of(own.id());
     Delivery file = known == null ? Delivery.ONLY_ON_THIS_DEVICE : known;
     if (file.compareTo(own.delivery()) >= 0 || replica.history().erasures().isDeleted(own.id()))

@@ -75,10 +75,10 @@ final class Handover {
     offers.start(message);
   }
 
-  /** The server that had signed for it seems to have lost it. The mark stays as it is. */
-  void repeat(EventId message) {
+  /** The server that had signed for it may have lost it. The mark stays as it is. */
+  void repeat(EventId message, @Nullable Neighbour holder) {
     repeated.add(message);
-    offers.start(message);
+    pinned(message, holder);
   }
 
   private boolean isOwed(Pin pin) {

@@ -108,6 +108,7 @@ public final class Media implements Listener {
   /** Only on the node's thread. */
   @Override
   public void placed(Placed placed) {
+    marks.placed(placed);
     custody.placed(placed);
   }
 

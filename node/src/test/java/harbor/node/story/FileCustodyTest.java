@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A confirmed file stays where it was sent, and ends at every home server, whatever fails. */
 class FileCustodyTest extends FileStory {
@@ -94,6 +95,7 @@ class FileCustodyTest extends FileStory {
     conference.pass(60_000);
     assertThat(home.holds(message)).isTrue();
     assertThat(told).isEmpty();
+    assertThat(ana.deliveryOf(message)).isEqualTo(Delivery.ONLY_ON_THIS_DEVICE);
     diskBytes.clear();
     conference.pass(60_000);
 
@@ -124,6 +126,35 @@ class FileCustodyTest extends FileStory {
     loseDisk(home);
 
     conference.within(120_000, () -> keeps(home, message));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondCopyIsMadeAgainThoughAReaderHasOneOrTheHomeServerRestarts(boolean restarts) {
+    Peer home = home("home");
+    Peer east = dialling(open(conference.gateway("east")), home);
+    Peer west = dialling(open(conference.gateway("west")), home);
+    east.act(new Action.Join());
+    byte[] blob = draw(100_000);
+    RoomEvent message = sendHome(east, blob);
+    if (!restarts) millisToFetch(west, blob, false);
+
+    loseDisk(east);
+    conference.pass(8_000);
+    if (restarts) kill(home);
+
+    conference.within(120_000, () -> keeps(east, message) || keeps(west, message));
+  }
+
+  @Test
+  void aMessageThatWasSentAtTheOnlyServerWaitsForNoSecondOne() {
+    Peer home = home("home");
+    dialling(open(conference.member("ana")), home);
+    home.act(new Action.Join());
+
+    RoomEvent message = send(home, draw(1_000));
+
+    conference.within(60_000, () -> home.deliveryOf(message) == Delivery.REACHED_HOME);
   }
 
   @Test
@@ -178,7 +209,7 @@ class FileCustodyTest extends FileStory {
     blobs.forEach(each -> sendHome(ana, each));
 
     diskBytes.put(ben, 100 * MEGABYTE);
-    assertThatThrownBy(want(ben, blobs.get(0), false)::join)
+    assertThatThrownBy(() -> want(ben, blobs.get(0), false).getNow(0))
         .hasCauseInstanceOf(BlobStore.Full.class);
     diskBytes.put(ben, 400 * MEGABYTE);
     blobs.forEach(each -> millisToFetch(ben, each, false));
