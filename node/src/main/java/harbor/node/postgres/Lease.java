@@ -103,20 +103,19 @@ final class Lease {
   }
 
   /**
-   * Returns the bytes that the events take, or null if the lease has run out.
+   * Returns false if the lease has run out.
    *
    * @param settled whether the holder has stopped doubting that the database is up to date
-   * @param measuring false to get 0, and not wait for a migration's lock on the events
    */
-  @Nullable Long renew(Grant grant, boolean settled, boolean measuring) {
-    return database.first(
-        ("UPDATE lease SET expires = " + EXPIRY)
-            + (", settled_in = CASE WHEN ? THEN " + INCARNATION + " END" + MINE)
-            + (" RETURNING " + (measuring ? "pg_total_relation_size('events')" : "0")),
-        row -> row.number(0),
-        settled,
-        grant.epoch(),
-        grant.holder());
+  boolean renew(Grant grant, boolean settled) {
+    int rows =
+        database.update(
+            ("UPDATE lease SET expires = " + EXPIRY)
+                + (", settled_in = CASE WHEN ? THEN " + INCARNATION + " END" + MINE),
+            settled,
+            grant.epoch(),
+            grant.holder());
+    return rows == 1;
   }
 
   void release(Grant grant) {

@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -149,15 +150,48 @@ ALTER TABLE notes ALTER value SET STATISTICS 0
 
   /**
    * A plain {@code VACUUM} frees a row's room without overwriting it. A backup under way makes this
-   * fail.
+   * fail. So does any transaction of the whole server that is older than the erasure, for whose
+   * sake the erased rows are copied too.
    */
   @Override
   public final void purge(List<String> tables, boolean eventsHaveMoved) {
+    String now = first("SELECT txid_current() % 4294967296", row -> String.valueOf(row.number(0)));
+    awaitTransactionsBefore(String.valueOf(now));
     update("SET lock_timeout = '1s'");
     try {
       withoutTimeout(() -> update("VACUUM FULL " + String.join(", ", tables)));
     } finally {
       update("RESET lock_timeout");
+    }
+    // The rewrite has frozen each table up to the oldest transaction that it had to allow for.
+    String isHeldBack =
+        "SELECT 1 FROM pg_class WHERE oid = ?::regclass AND age(relfrozenxid) > age(?::text::xid)";
+    for (String table : tables)
+      if (first(isHeldBack, row -> true, table, String.valueOf(now)) != null)
+        throw new StorageException(Reason.FAILED, url + " has an older transaction open", null);
+  }
+
+  /** For two seconds at most. Most are as short as the lease's renewals. */
+  private void awaitTransactionsBefore(String transaction) {
+    String older =
+        "SELECT pg_sleep(0.05) FROM pg_stat_activity WHERE age(backend_xid) >= age(?::text::xid)"
+            + " OR (datname = current_database() AND age(backend_xmin) >= age(?::text::xid)) LIMIT 1";
+    for (int tries = 0; tries < 40; tries++)
+      if (first(older, row -> true, transaction, transaction) == null) return;
+  }
+
+  /** Empty while their table is locked, as by a purge. */
+  final OptionalLong bytesOfEvents() {
+    // Until the end of this one statement. CASE sees to the order.
+    String sql =
+        "SELECT CASE WHEN set_config('lock_timeout', '50ms', true) IS NOT NULL"
+            + " THEN pg_total_relation_size('events') END";
+    try {
+      Long bytes = first(sql, row -> row.number(0));
+      return bytes == null ? OptionalLong.empty() : OptionalLong.of(bytes);
+    } catch (StorageException e) {
+      if (e.reason() != Reason.FAILED) throw e;
+      return OptionalLong.empty();
     }
   }
 

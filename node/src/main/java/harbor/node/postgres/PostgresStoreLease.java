@@ -91,11 +91,11 @@ final class PostgresStoreLease implements StoreLease {
     if (!nodeAnswers.getAsBoolean()) lose("the node's own thread does not answer");
     long askedAtNanos = System.nanoTime();
     boolean savesSettlement = settled;
-    Long bytes = holds() ? lease.renew(grant, savesSettlement, migrated) : null;
+    boolean isRenewed = holds() && lease.renew(grant, savesSettlement);
     if (savesSettlement) settlementSaved.countDown();
-    if (bytes == null || !holds()) return false;
-    usedBytes = bytes;
+    if (!isRenewed || !holds()) return false;
     sureUntilNanos = askedAtNanos + SURE_NANOS;
+    if (migrated) usedBytes = control.bytesOfEvents().orElse(usedBytes);
     return true;
   }
 

@@ -1,13 +1,21 @@
 package harbor.node.store;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harbor.node.postgres.Keys;
 import harbor.node.postgres.Postgres;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 class PostgresPurgeTest extends PurgeContract {
   private final ScratchPostgres database = new ScratchPostgres();
@@ -34,6 +42,36 @@ class PostgresPurgeTest extends PurgeContract {
     Path data = Path.of(database.run("SHOW data_directory"));
     String number = database.run("SELECT oid FROM pg_database WHERE datname = current_database()");
     return List.of(data.resolve("base").resolve(number), data.resolve("pg_wal"));
+  }
+
+  @Test
+  void aPurgeDoesNotCountWhileAnOlderTransactionIsOpen() throws SQLException {
+    try (Store store = open()) {
+      try (Connection other = database.connect();
+          Statement statement = other.createStatement()) {
+        statement.execute("BEGIN; SELECT txid_current()");
+        store.putNote("text", "erased");
+        store.commit();
+
+        assertThatThrownBy(() -> store.purge(false)).hasMessageContaining("older transaction");
+      }
+    }
+  }
+
+  @Test
+  void theLeaseOutlastsALockOnTheEvents() throws Exception {
+    try (Store unused = open();
+        Connection purge = database.connect();
+        Statement statement = purge.createStatement()) {
+      statement.execute("BEGIN; LOCK TABLE events");
+      Set<String> expiries = new HashSet<>();
+
+      while (expiries.size() < 5) {
+        assertThat(requireNonNull(storeLease).lost()).isNotDone();
+        expiries.add(database.run("SELECT expires FROM lease"));
+        Thread.sleep(100);
+      }
+    }
   }
 
   @AfterEach
