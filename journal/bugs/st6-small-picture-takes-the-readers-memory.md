@@ -12,3 +12,5 @@
 **Fix.** The app loads a picture without drawing it, and shows a card if it has more pixels than 4,096 by 4,096.
 
 **Not chosen.** Reading the heads of five formats in the app. A file on which that parser and the browser's disagree would get through.
+
+**What remains.** An archive's page still shows such a picture, unless it has been deleted.

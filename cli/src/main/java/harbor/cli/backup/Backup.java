@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
@@ -37,6 +38,9 @@ import java.util.zip.ZipOutputStream;
  * made.
  */
 final class Backup {
+  private static final List<String> SMALL_FILES =
+      Stream.concat(DataFolder.KEYS.stream(), Stream.of(DataFolder.DESK_LEDGER)).toList();
+
   private Backup() {}
 
   /** Returns how many events it holds. The file appears whole or not at all. */
@@ -53,7 +57,7 @@ final class Backup {
           file,
           out -> {
             ZipOutputStream zip = new ZipOutputStream(out);
-            for (String key : DataFolder.KEYS) {
+            for (String key : SMALL_FILES) {
               if (Files.exists(data.resolve(key))) add(zip, data, key);
             }
             add(zip, copy, DataFolder.DATABASE);
@@ -88,7 +92,7 @@ final class Backup {
     try (ZipFile zip = new ZipFile(file.toFile())) {
       checkDirectory(zip, file);
       // Only the names that we know are read, so no entry can lead out of the folder.
-      for (String key : DataFolder.KEYS) extract(zip, key, data);
+      for (String key : SMALL_FILES) extract(zip, key, data);
       extract(zip, DataFolder.DATABASE, data);
       for (String name : zip.stream().map(ZipEntry::getName).toList())
         if (name.matches(DataFolder.FILES + "/[0-9a-f][-.0-9a-f]+")) extract(zip, name, data);
@@ -97,6 +101,8 @@ final class Backup {
       throw new IOException(file + " is not a backup, or is damaged", e);
     }
     DataFolder.venueOf(data);
+    if (Files.exists(data.resolve(DataFolder.DESK_LEDGER)))
+      PrivateFiles.write(data.resolve(DataFolder.DESK_RESTORED), new byte[0]);
     return check(data);
   }
 

@@ -25,13 +25,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -91,7 +91,7 @@ public final class RestoreCommand implements Callable<Integer> {
     if (!finds.hasAllOwn())
       for (Event event : finds.events()) records.put(event.id(), OwnEvent.carried(event.id()));
     for (OwnEvent own : finds.own()) records.put(own.id(), own);
-    handOver(finds.events(), records.values(), finds.notes(), isOwnStore(finds));
+    handOver(finds.events()::forEach, records.values(), finds.notes(), isOwnStore(finds));
     out.printf("Handed the %d events that could be read to the node.%n", finds.events().size());
     StrandedMessages.print(finds.events(), records, out);
   }
@@ -122,16 +122,12 @@ public final class RestoreCommand implements Callable<Integer> {
     Device device = DataFolder.deviceOf(data);
     Device saved = DataFolder.deviceOf(unpacked);
     if (!device.venue().equals(saved.venue())) throw new IOException(file + " is of another venue");
-    List<Event> events = new ArrayList<>();
-    List<OwnEvent> records;
-    Map<String, Set<String>> notes;
     try (DataFolder folder = new DataFolder(unpacked);
         Store store = folder.openStore(Sqlite.NO_QUOTA)) {
-      store.events().forEachEvent(events::add);
-      records = store.ownUnderway();
-      notes = RestoredDevices.notesIn(store, events);
+      Bundle.Source events = store.events()::forEachEvent;
+      Map<String, Set<String>> notes = RestoredDevices.notesIn(store, enrolmentsIn(events));
+      handOver(events, store.ownUnderway(), notes, device.id().equals(saved.id()));
     }
-    handOver(events, records, notes, device.id().equals(saved.id()));
     RestoredFiles.handOver(unpacked.resolve(DataFolder.FILES), data.resolve(DataFolder.FILES));
   }
 
@@ -139,7 +135,7 @@ public final class RestoreCommand implements Callable<Integer> {
    * @param isOwnStore whether the events and their records come from this very node
    */
   private void handOver(
-      List<Event> all,
+      Bundle.Source all,
       Collection<OwnEvent> records,
       Map<String, Set<String>> notes,
       boolean isOwnStore)
@@ -162,21 +158,34 @@ public final class RestoreCommand implements Callable<Integer> {
       if (own.delivery() != Delivery.ONLY_ON_THIS_DEVICE) continue;
       (isOwnStore && !own.isCarried() ? unsent : carried).add(own.id());
     }
-    // No signature can be checked before its device's enrolment.
-    List<Event> events = new ArrayList<>(all);
-    events.sort(Comparator.comparing(event -> !(event instanceof Enrolment)));
     // The node takes any other event to have a second holder, so these are handed over apart.
-    moveApart(unsent, events, venue, unsentBundle);
-    moveApart(carried, events, venue, carriedBundle);
-    new Bundle(venue, events).write(bundle);
+    if (!unsent.isEmpty()) write(all, unsent::contains, venue, unsentBundle);
+    if (!carried.isEmpty()) write(all, carried::contains, venue, carriedBundle);
+    write(all, id -> !unsent.contains(id) && !carried.contains(id), venue, bundle);
   }
 
-  private static void moveApart(Set<EventId> ids, List<Event> events, Venue venue, Path bundle)
-      throws IOException {
-    if (ids.isEmpty()) return;
-    List<Event> apart = new ArrayList<>(events);
-    apart.removeIf(event -> !(event instanceof Enrolment) && !ids.contains(event.id()));
-    new Bundle(venue, apart).write(bundle);
-    events.removeIf(event -> !(event instanceof Enrolment) && ids.contains(event.id()));
+  /** All enrolments come first, since no signature can be checked before its device's. */
+  private static void write(
+      Bundle.Source all, Predicate<EventId> isChosen, Venue venue, Path bundle) throws IOException {
+    List<Event> enrolments = enrolmentsIn(all);
+    Bundle.writeEach(
+        bundle,
+        venue,
+        out -> {
+          enrolments.forEach(out);
+          all.forEach(
+              each -> {
+                if (!(each instanceof Enrolment) && isChosen.test(each.id())) out.accept(each);
+              });
+        });
+  }
+
+  private static List<Event> enrolmentsIn(Bundle.Source events) {
+    List<Event> enrolments = new ArrayList<>();
+    events.forEach(
+        each -> {
+          if (each instanceof Enrolment) enrolments.add(each);
+        });
+    return enrolments;
   }
 }

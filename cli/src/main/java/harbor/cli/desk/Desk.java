@@ -7,6 +7,7 @@ import harbor.cli.venue.plan.Shortening;
 import harbor.matrix.http.MatrixError;
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.node.folder.DataFolder;
 import harbor.room.History;
 import harbor.room.event.JoinRule;
 import harbor.room.identity.Badge;
@@ -56,6 +57,7 @@ final class Desk {
   private final Path path;
   private final Venue venue;
   private final Random random = new SecureRandom();
+  private final boolean isRestored;
   private FileTime readAt;
   private DeskFile file;
   private GuestList guests = new GuestList();
@@ -65,7 +67,8 @@ final class Desk {
     this.path = path;
     this.venue = venue;
     this.node = node;
-    ledger = new Ledger(data.resolve("desk-ledger.json"));
+    ledger = new Ledger(data.resolve(DataFolder.DESK_LEDGER));
+    isRestored = Files.exists(data.resolve(DataFolder.DESK_RESTORED));
     readAt = Files.getLastModifiedTime(path);
     file = DeskFile.read(path);
     if (!file.certified().isIssuedBy(venue))
@@ -167,6 +170,9 @@ final class Desk {
   @Nullable String obstacle() {
     if (ask(replica -> replica.history().end() != null)) return "The event is over.";
     String remedy = " Ask an organiser to add a desk with another name to the venue file.";
+    if (isRestored)
+      return "This desk comes from a backup, and cannot know which numbers it has issued since."
+          + remedy;
     if (hasTwin)
       return "Another copy of this desk has issued badges, so two people could get one number."
           + remedy;

@@ -39,7 +39,8 @@ final class ArchiveFiles {
   String add(Item item) throws IOException {
     Attachment file = item.attachment();
     if (file == null) return "";
-    Matcher picture = PICTURE.matcher(file.mediaType());
+    // A browser tells pictures apart by their bytes, so any type serves for one that names none.
+    Matcher picture = PICTURE.matcher(file.mediaType().replace("*", "jpeg"));
     String given = file.name().isEmpty() ? String.valueOf(item.text()) : file.name();
     Matcher named = HARMLESS.matcher(given);
     String name =

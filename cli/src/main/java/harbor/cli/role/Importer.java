@@ -7,19 +7,25 @@ import harbor.room.Erasures;
 import harbor.room.Refused;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +36,10 @@ final class Importer {
 
   /** The node serves its clients and its links between batches. */
   private static final int BATCH = 200;
+
+  /** Those that {@link Erasures#ordersFirst} moves ahead. */
+  private static final Set<Kind> ORDERING_KINDS =
+      Set.of(Kind.REVOCATION, Kind.ENROLMENT, Kind.RETIRE, Kind.REDACTION);
 
   /** A way into the node, such as {@link Replica#publish}. */
   interface Intake {
@@ -75,10 +85,41 @@ final class Importer {
   /** A full disk is no failure: the node can still be read. */
   private void load() throws IOException {
     String version = version();
-    List<Event> events = read();
-    if (!publishAll(events)) return;
-    List<Event> again = ofOverdrawnBadges(events);
+    List<Event> first = ordersAheadOfStubs();
+    Batches batches = new Batches();
+    first.forEach(batches::add);
+    Map<UserId, EventId> oneOfEachAuthor = new HashMap<>();
+    Bundle.readEach(
+        file,
+        event -> {
+          oneOfEachAuthor.put(event.id().author(), event.id());
+          if (first.isEmpty() || !ORDERING_KINDS.contains(event.kind())) batches.add(event);
+        });
+    if (!batches.finish()) return;
+    List<Event> again = ofOverdrawnBadges(oneOfEachAuthor.values());
     if (again != null && publishAll(citingFirst(again))) imported = version;
+  }
+
+  /** Publishes events as they are read, since the file may hold a whole history. */
+  private final class Batches {
+    private final List<Event> batch = new ArrayList<>();
+    private boolean hasFailed;
+
+    void add(Event event) {
+      batch.add(event);
+      if (batch.size() == BATCH) flush();
+    }
+
+    private void flush() {
+      hasFailed = hasFailed || !publishAll(batch);
+      batch.clear();
+    }
+
+    /** Returns false if it must be tried again. */
+    boolean finish() {
+      flush();
+      return !hasFailed;
+    }
   }
 
   /** Returns false if it must be tried again. */
@@ -97,13 +138,24 @@ final class Importer {
    * A node stores an overdrawn badge's event only once it holds one that retains it, and the file
    * may be the only copy. So these are offered again. Null if the node has stopped.
    */
-  private @Nullable List<Event> ofOverdrawnBadges(List<Event> events) {
-    CompletableFuture<List<Event>> answer =
+  private @Nullable List<Event> ofOverdrawnBadges(Collection<EventId> oneOfEachAuthor)
+      throws IOException {
+    CompletableFuture<Set<UserId>> answer =
         node.ask(
             replica ->
-                events.stream().filter(each -> replica.history().isOverdrawn(each.id())).toList());
+                oneOfEachAuthor.stream()
+                    .filter(replica.history()::isOverdrawn)
+                    .map(EventId::author)
+                    .collect(Collectors.toSet()));
     CompletableFuture.anyOf(answer, end).exceptionally(died -> answer).join();
-    return answer.isDone() && !answer.isCompletedExceptionally() ? answer.join() : null;
+    if (!answer.isDone() || answer.isCompletedExceptionally()) return null;
+    List<Event> events = new ArrayList<>();
+    Bundle.readEach(
+        file,
+        each -> {
+          if (answer.join().contains(each.id().author())) events.add(each);
+        });
+    return events;
   }
 
   /** Each before those that it would retain, by Kahn's topological sort. */
@@ -153,10 +205,21 @@ final class Importer {
     return attributes.size() + " " + attributes.lastModifiedTime();
   }
 
-  private List<Event> read() throws IOException {
-    Bundle bundle = Bundle.read(file);
-    if (!bundle.venue().equals(venue)) throw new IOException(file + " is of another venue");
-    return Erasures.ordersFirst(bundle.events());
+  /** Checks the whole file. Empty if it has no stub. */
+  private List<Event> ordersAheadOfStubs() throws IOException {
+    List<Event> events = new ArrayList<>();
+    AtomicBoolean hasStub = new AtomicBoolean();
+    Venue theirs =
+        Bundle.readEach(
+            file,
+            each -> {
+              boolean isFirstStub = each.isStub() && !hasStub.getAndSet(true);
+              if (isFirstStub || ORDERING_KINDS.contains(each.kind())) events.add(each);
+            });
+    if (!theirs.equals(venue)) throw new IOException(file + " is of another venue");
+    return Erasures.ordersFirst(events).stream()
+        .filter(each -> hasStub.get() && ORDERING_KINDS.contains(each.kind()))
+        .toList();
   }
 
   /** Waits until all are durable, and returns the refusals. */

@@ -83,6 +83,17 @@ class BackupTest {
   }
 
   @Test
+  void aDesksLedgerComesBackAndIsMarkedAsOld(@TempDir Path again) throws IOException {
+    Files.writeString(data.resolve("desk-ledger.json"), "[]");
+    Backup.make(data, backups.resolve("saved.zip"));
+
+    Backup.unpack(backups.resolve("saved.zip"), again);
+
+    assertThat(again.resolve("desk-ledger.json")).hasContent("[]");
+    assertThat(again.resolve("desk-restored")).exists();
+  }
+
+  @Test
   void damageToTheDirectoryOfABackupIsReportedOrHarmless() throws IOException {
     Path file = backups.resolve("saved.zip");
     Backup.make(data, file);

@@ -93,6 +93,17 @@ class DeskTest {
   }
 
   @Test
+  void aRestoredDeskFindsItsWalkInsAndRisksNoNumber() throws IOException {
+    desk.admit("Wanda", "");
+    Files.createFile(organiser.folder().resolve("desk-restored"));
+
+    desk = new Desk(file, organiser.folder(), olga.venue(), node);
+
+    assertThat(desk.find("Wanda", 1)).hasSize(1);
+    assertThatThrownBy(() -> desk.admit("Walter", "")).hasMessageContaining("from a backup");
+  }
+
+  @Test
   void aBadgeThatCannotBeRecordedIsNotIssued() throws IOException {
     Files.createDirectories(organiser.folder().resolve("desk-ledger.json.new/obstacle"));
 

@@ -13,6 +13,26 @@ class TemporaryFolderIT {
   private static final String MOUNT_AND_RUN =
       "mount -t tmpfs -o noexec none tmp && HARBOR_JAVA_OPTS=-Djava.io.tmpdir=$PWD/tmp exec \"$@\"";
 
+  /** A node whose disk is full could not unpack it. */
+  @Test
+  void sqliteIsUnpackedOnceAndForAllWithNoToolButJava(@TempDir Path folder) throws Exception {
+    Path java =
+        Files.createSymbolicLink(
+            folder.resolve("java"), Path.of(System.getProperty("java.home"), "bin/java"));
+    Path script = Path.of(Shell.HARBOR).resolveSibling("scripts/tune-nodes");
+    Path options = folder.resolve("options");
+
+    new Shell(folder)
+        .run(
+            script.toString(),
+            java.toString(),
+            System.getProperty("harbor.jar"),
+            options.toString());
+
+    assertThat(folder.resolve("libsqlitejdbc.so")).isNotEmptyFile();
+    assertThat(options).content().contains("-Dorg.sqlite.lib.path=" + folder);
+  }
+
   @Test
   void commandsReadAStoreThoughNothingInItMayBeRun(@TempDir Path folder) throws Exception {
     SmallVenue venue = new SmallVenue(folder);

@@ -44,6 +44,11 @@ public final class DataFolder implements Closeable {
 
   public static final String STORE = "store";
   public static final String FILES = "files";
+  public static final String DESK_LEDGER = "desk-ledger.json";
+
+  /** Is there if the ledger comes from a backup, and so may lack its last lines. */
+  public static final String DESK_RESTORED = "desk-restored";
+
   public static final String QUOTA = "quota";
   public static final String PASSWORD = "keys/password";
   public static final String METRICS_TOKEN = "keys/metrics";
