@@ -8,9 +8,11 @@ import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -35,13 +37,16 @@ final class CopyAudit {
   private final Timers.Alarm poll;
   private final Set<DeviceId> told = new HashSet<>();
 
+  /** A gateway that has lost its keys is a new device, whose word comes ahead of its enrolment. */
+  private final Map<DeviceId, Neighbour> starters = new BoundedMap<>(256);
+
   CopyAudit(Role role, Timers timers, Keepers keepers, BlobStore store, Handover handover) {
     this.role = role;
     this.keepers = keepers;
     this.store = store;
     this.handover = handover;
     this.doubted = new Retries(timers, keepers, SEEK_GAP_MAX_MILLIS, this::seek);
-    this.poll = timers.alarm(this::tellHomes);
+    this.poll = timers.alarm(role == Role.HOME ? this::reviewStarts : this::tellHomes);
     if (role == Role.GATEWAY) poll.after(POLL_MILLIS);
     // The last run may have ended in the middle of an audit.
     if (role == Role.HOME) doubtAllAfter(GATHERING_MILLIS);
@@ -55,7 +60,14 @@ final class CopyAudit {
   }
 
   void heardStartOf(Neighbour server) {
-    if (role == Role.HOME && keepers.serves(server)) doubtAllAfter(0);
+    if (role != Role.HOME) return;
+    starters.put(server.device, server);
+    poll.within(POLL_MILLIS);
+  }
+
+  private void reviewStarts() {
+    if (starters.values().removeIf(keepers::serves)) doubtAllAfter(0);
+    if (!starters.isEmpty()) poll.after(POLL_MILLIS);
   }
 
   private void doubtAllAfter(long millis) {

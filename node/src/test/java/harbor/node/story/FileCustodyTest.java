@@ -147,6 +147,21 @@ class FileCustodyTest extends FileStory {
   }
 
   @Test
+  void aGatewaysStartCountsThoughItsEnrolmentComesLater() {
+    Peer home = home("home");
+    Peer old = dialling(open(conference.gateway("old")), home);
+    old.act(new Action.Join());
+    RoomEvent message = sendHome(old, draw(100_000));
+    lines.get(0).cut();
+
+    home.disk.setFull(true);
+    Peer fresh = dialling(open(conference.gateway("fresh")), home);
+    home.disk.setFull(false);
+
+    conference.within(180_000, () -> keeps(fresh, message));
+  }
+
+  @Test
   void aMessageThatWasSentAtTheOnlyServerWaitsForNoSecondOne() {
     Peer home = home("home");
     dialling(open(conference.member("ana")), home);
