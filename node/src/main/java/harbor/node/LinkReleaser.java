@@ -18,9 +18,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Has a server release a message whose link cannot be fetched, if another person's talk waits on
@@ -34,6 +36,11 @@ final class LinkReleaser implements BackgroundWriter {
   private static final long HOME_WAIT_MILLIS = 30_000;
 
   private static final long REVIEW_MILLIS = 5_000;
+
+  /** For the last part of the wait, each review asks the neighbours for what is missing. */
+  private static final long ASKING_MILLIS = 40_000;
+
+  private static final int ASKED_MAX = 16;
   private static final int WAITERS_PER_AUTHOR = 16;
   private static final int STEPS_MAX = 64;
 
@@ -78,7 +85,10 @@ final class LinkReleaser implements BackgroundWriter {
     if (!maySign || dueAt() > clock.steadyMillis()) return;
     reviewedAt = clock.steadyMillis();
     caughtUp.runIf(!readiness.isCatchingUp());
-    waiters.forEach(this::review);
+    Set<Integer> sought = new LinkedHashSet<>();
+    waiters.forEach((author, own) -> review(author, own, sought));
+    List<Integer> hints = sought.stream().limit(ASKED_MAX).collect(Collectors.toList());
+    if (!hints.isEmpty()) storage.group().answers.add(() -> sync.askFor(hints));
     waiters.values().removeIf(Map::isEmpty);
     if (waiters.isEmpty()) caughtUp.runIf(false);
   }
@@ -95,7 +105,7 @@ final class LinkReleaser implements BackgroundWriter {
     return talk.blockingNeeds().stream().anyMatch(id -> !id.author().equals(talk.sender()));
   }
 
-  private void review(UserId author, Map<EventId, Long> own) {
+  private void review(UserId author, Map<EventId, Long> own, Set<Integer> sought) {
     long wait = WAIT_MILLIS + (sync.progress().homeLag().hearsHome() ? HOME_WAIT_MILLIS : 0);
     Map<EventId, List<EventId>> byRoom = new HashMap<>();
     for (Iterator<Map.Entry<EventId, Long>> all = own.entrySet().iterator(); all.hasNext(); ) {
@@ -106,6 +116,8 @@ final class LinkReleaser implements BackgroundWriter {
         waiter.setValue(caughtUp.millis());
         for (Placed stuck : stuckUnder(waiter.getKey()))
           byRoom.computeIfAbsent(stuck.room(), same -> new ArrayList<>()).add(stuck.id());
+      } else if (caughtUp.millis() - waiter.getValue() >= wait - ASKING_MILLIS) {
+        for (Placed stuck : stuckUnder(waiter.getKey())) sought.addAll(missingBefore(stuck));
       }
     }
     byRoom.forEach((room, ids) -> signer.release(room, author, ids));
@@ -127,6 +139,20 @@ final class LinkReleaser implements BackgroundWriter {
       else if (!id.author().equals(waiter.author()) && mayList(released)) stuck.add(released);
     }
     return stuck;
+  }
+
+  /** The link itself may be held, and wait for an earlier one. */
+  private Set<Integer> missingBefore(Placed stuck) {
+    Event event = stuck.event();
+    for (int step = 0; step < STEPS_MAX; step++) {
+      Set<Integer> missing = storage.history().missingNeeds(event);
+      EventId link = event instanceof RoomEvent talk ? talk.link() : null;
+      List<Event> held =
+          link == null ? List.of() : storage.store.events().heldWithHint(link.hint());
+      if (!missing.isEmpty() || held.isEmpty()) return missing;
+      event = held.get(0);
+    }
+    return Set.of();
   }
 
   private boolean mayList(Placed talk) {

@@ -1,0 +1,44 @@
+package harbor.node.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.room.Action;
+import harbor.room.event.Event;
+import harbor.sync.frame.Item;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A server releases a message from its sender's earlier ones only if no neighbour has them. */
+class SlowLinkTest {
+  private final Conference venue = new Conference(1);
+
+  @Test
+  void aGatewayAsksForALinkBeforeItGivesUpOnIt() {
+    Peer ana = venue.member("ana");
+    Peer ben = venue.member("ben");
+    Peer gateway = venue.gateway("gateway");
+    venue.meet(ana, ben, gateway);
+    List<Event> talk = new ArrayList<>();
+    for (int i = 0; i < 4; i++) talk.add(ana.post("number " + i));
+    venue.meet(ana, ben);
+    talk.add(ben.act(new Action.Post("Reply", talk.get(3).id())));
+    venue.meet(ana, ben);
+    // In a busy venue stores are not compared, and cargo can take minutes.
+    venue.air.jam(
+        item ->
+            item instanceof Item.Summary
+                || item instanceof Item.Query
+                || item instanceof Item.Cargo
+                || item instanceof Item.Span);
+    venue.air.hall(ben, gateway);
+    venue.pass(300_000);
+    assertThat(gateway.timeline()).isEmpty();
+
+    talk.subList(3, 5).forEach(gateway::publish);
+    venue.within(180_000, () -> !gateway.timeline().isEmpty());
+
+    assertThat(talk).startsWith(gateway.timeline().toArray(Event[]::new));
+    venue.within(60_000, () -> gateway.timeline().equals(talk));
+  }
+}
