@@ -31,6 +31,8 @@ final class RequestPipeline {
 
   private static final long BACKFILL_STALL_MILLIS = 25_000;
 
+  private static final long DROPPED_MILLIS = 3_000;
+
   /** A source must not hold an event back for ever by bringing others. */
   private static final int STALLS_PER_EVENT = 4;
 
@@ -184,6 +186,13 @@ final class RequestPipeline {
             : 2 * TRIES_MAX;
     int backOffMax = hasDelivered ? 2 : triesMax;
     boolean hasEnded = !isMending && !source.gaveCatchUpWithin(roundTrip / 2);
+    // A stream loses nothing, but a server that is short of memory drops what is on order.
+    long droppedMillis = DROPPED_MILLIS + TRIES_MAX * roundTrip;
+    boolean wereDropped =
+        lane.isStream()
+            && timers.since(progressAt) > droppedMillis
+            && !source.gaveCatchUpWithin(droppedMillis)
+            && lane.silentMillis() < DROPPED_MILLIS;
     owed.forEach(
         (hint, request) -> {
           long waited = timers.since(request.askedAt);
@@ -197,7 +206,8 @@ final class RequestPipeline {
               lane.isBroadcast()
                   && waited > patience
                   && (isQuiet || (!isMending && request.askedAt + roundTrip < answeredUpTo));
-          if (isLost && hasEnded && isDiverted.test(hint)) hopeless.add(hint);
+          if (wereDropped && waited > DROPPED_MILLIS * request.tries) lost.add(hint);
+          else if (isLost && hasEnded && isDiverted.test(hint)) hopeless.add(hint);
           else if (waited > STALLS_PER_EVENT * stall || (isLost && request.tries >= triesMax))
             hopeless.add(hint);
           else if (isLost
