@@ -1,5 +1,6 @@
 package harbor.sync;
 
+import harbor.sync.link.Demand;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Root;
 import harbor.sync.held.HeldRooms;
@@ -27,6 +28,7 @@ final class GatewayRoute implements Routes {
 
   private final SyncContext context;
   private final Ports ports;
+  private final SpareAir spareAir;
 
   /** For each broadcast lane, the hub in earshot that is nearest to where its partition begins. */
   private final Map<Lane, Beacon> nearest = new HashMap<>();
@@ -35,7 +37,8 @@ final class GatewayRoute implements Routes {
 
   private long connectedAt;
 
-  GatewayRoute(SyncContext context, Ports ports) {
+  GatewayRoute(SyncContext context, Ports ports, SpareAir spareAir) {
+    this.spareAir = spareAir;
     this.context = context;
     this.ports = ports;
     this.connectedAt = context.timers.now();
@@ -115,6 +118,18 @@ final class GatewayRoute implements Routes {
       if (air.lane.isSpeaker() || (up != null && up.lane.isStream())) lanes.add(air.lane);
     }
     return lanes;
+  }
+
+  @Override
+  public Demand wanted() {
+    Demand all = new Demand();
+    for (Port port : ports.all()) all.add(port.mesh.wanted());
+    return all;
+  }
+
+  @Override
+  public boolean reachesNetwork() {
+    return spareAir.reachesNetwork();
   }
 
   @Override

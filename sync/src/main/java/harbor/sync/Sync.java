@@ -66,7 +66,7 @@ public final class Sync {
     exchanges = new Exchanges(new SideChannel(ports, context.timers));
     SpareAir air = new SpareAir(ports);
     reconciliationPolicy = new ReconciliationPolicy(context, air);
-    GatewayRoute gatewayRoute = new GatewayRoute(context, ports);
+    GatewayRoute gatewayRoute = new GatewayRoute(context, ports, air);
     eventReceiver =
         new EventReceiver(
             context, notary, this::stationOf, reconciliationPolicy, air, gatewayRoute);
@@ -115,6 +115,7 @@ public final class Sync {
 
   /** From now on it compares this time with its neighbours'. */
   public void share(TimeExchange.Source time) {
+    context.eventAges.readTimeFrom(time::nowMillis);
     context.eventAges.keepTimeBy(millis -> time.isConfirmed() && time.nowMillis() > millis);
     exchanges.timeExchange = new TimeExchange(context, reachability, time);
     exchanges.badgeCheck =

@@ -22,6 +22,8 @@ final class PullCodec {
   private static final int SURPLUS = 4;
   private static final int BARE_COMPARE = 5;
   private static final int INTRODUCTION = 9;
+  private static final int WANTED = 12;
+  private static final int MAIL = 13;
 
   private static final int NAMES_DEVICE = 0x80;
   private static final int URGENT = 0x40;
@@ -112,6 +114,9 @@ final class PullCodec {
               FieldCodec.hint(in));
       case INTRODUCTION -> new Question.Introduction(FieldCodec.hint(in), FieldCodec.hints(in));
       case SURPLUS -> new Question.Surplus(FieldCodec.hint(in), FieldCodec.hints(in));
+      case WANTED -> new Question.Wanted(DeviceId.read(in), in.varint());
+      case MAIL ->
+          new Question.Mail(DeviceId.read(in), FieldCodec.range(0, in).from(), FieldCodec.hints(in));
       default -> throw new Malformed(Flaw.UNKNOWN_KIND);
     };
   }
@@ -149,6 +154,13 @@ final class PullCodec {
       FieldCodec.hints(news.hints(), out.u8(INTRODUCTION).fixed(4, news.topic()));
     } else if (question instanceof Question.Surplus surplus) {
       FieldCodec.hints(surplus.hints(), out.u8(SURPLUS).fixed(4, surplus.topic()));
+    } else if (question instanceof Question.Wanted wanted) {
+      wanted.ferry().write(out.u8(WANTED));
+      out.varint(wanted.secondsCutOff());
+    } else if (question instanceof Question.Mail mail) {
+      mail.ferry().write(out.u8(MAIL));
+      FieldCodec.range(0, new Range(mail.from(), Long.MAX_VALUE), out);
+      FieldCodec.hints(mail.rooms(), out);
     }
   }
 

@@ -112,6 +112,29 @@ public sealed interface Question {
     }
   }
 
+  /** What a phone asks that goes between the servers and a group that is cut off. */
+  sealed interface Ferrying extends Question {
+    @Override
+    default int topic() {
+      return PEOPLE;
+    }
+  }
+
+  /**
+   * If you have been cut off for longer than I, name your cargo. Give the rooms that are wanted
+   * here as what you lack, and the position from which they are.
+   */
+  record Wanted(DeviceId ferry, int secondsCutOff) implements Ferrying {}
+
+  /** Name the events of these rooms from this position on. */
+  record Mail(DeviceId ferry, long from, List<Integer> rooms) implements Ferrying {
+    public static final int ROOMS_MAX = 40;
+
+    public Mail {
+      Malformed.unless(rooms.size() <= ROOMS_MAX, Flaw.TOO_MANY);
+    }
+  }
+
   /**
    * A comparison has shown that you lack these. Get them from me. A hint that two of my events
    * share is given twice. With none, from a parent: I have got a backlog, so compare again.

@@ -1,5 +1,6 @@
 package harbor.sync.held;
 
+import java.util.function.LongSupplier;
 import harbor.room.event.Event;
 import harbor.room.event.RoomEvent;
 import harbor.sync.time.BoundedMap;
@@ -22,6 +23,7 @@ public final class EventAges {
   /** For each room that has had an event from the future: its order clock less the timers'. */
   private final Map<Integer, Long> offsets = new BoundedMap<>(ROOMS_MAX);
 
+  private LongSupplier now = () -> 0;
   private LongPredicate isPast = millis -> false;
 
   EventAges(Timers timers) {
@@ -33,6 +35,15 @@ public final class EventAges {
    */
   public void keepTimeBy(LongPredicate isPast) {
     this.isPast = isPast;
+  }
+
+  public void readTimeFrom(LongSupplier venueTime) {
+    now = venueTime;
+  }
+
+  /** The venue's time, as well as this node knows it. */
+  public long nowMillis() {
+    return now.getAsLong();
   }
 
   /** For every new event. */

@@ -59,6 +59,7 @@ public final class Pull {
   private final Transfers transfers;
   private final Responder responder;
   private final LossAlerts alerts;
+  private final Ferry ferry;
   private final Round.Means means;
   private final Timers.Alarm tick;
   private final Timers.Alarm tidy;
@@ -111,6 +112,7 @@ public final class Pull {
     this.searchRelay = new SearchRelay(means);
     this.searches = new OwnSearches(means, searchRelay);
     this.mine = new Interest(means, HeldRooms.PEOPLE, null, this::askForMine);
+    this.ferry = new Ferry(means, responder.ferries, () -> tick.within(BUSY_TICK_MILLIS));
     if (context.isServer) return;
     interests.add(mine);
     keep(HeldRooms.VENUE, null);
@@ -177,6 +179,7 @@ public final class Pull {
   public void look() {
     if (context.isServer) return;
     if (!wantedPages().isEmpty() || searches.isBusy()) tick.within(BUSY_TICK_MILLIS);
+    ferry.look();
     if (tick.isSet() || context.timers.since(lookedAt) < BUSY_TICK_MILLIS) return;
     lookedAt = context.timers.now();
     if (pullContext.isPartial() || roomsChanged) tick.within(0);

@@ -81,8 +81,7 @@ final class QueryEvaluator {
    * @param whole this node keeps the topic, and knows of nothing in it that it lacks
    */
   @Nullable Answer answer(Question question, boolean whole) {
-    if (steps.count() > STEPS_MAX * (context.isServer ? SERVERS_MULTIPLE : 1)) return null;
-    if (!context.isServer && reads.count() > READS_AT_ONCE_MAX) return null;
+    if (isSpent()) return null;
 
     if (question instanceof Question.Compare compare) return compare(compare, whole);
     if (question instanceof Question.PageOf page) return page(page.page(), whole);
@@ -95,6 +94,11 @@ final class QueryEvaluator {
       }
     }
     return Answer.bare(Answer.Form.SAME, whole, 0);
+  }
+
+  boolean isSpent() {
+    return steps.count() > STEPS_MAX * (context.isServer ? SERVERS_MULTIPLE : 1)
+        || (!context.isServer && reads.count() > READS_AT_ONCE_MAX);
   }
 
   private @Nullable Answer compare(Question.Compare theirs, boolean whole) {
@@ -204,7 +208,7 @@ final class QueryEvaluator {
    * The enrolments and acts that these events rest on, the deepest first. Only a holder can know
    * them: to find them by asking would take a round trip for each. Talk is left to its own listing.
    */
-  private List<Integer> needsOf(List<Integer> names) {
+  List<Integer> needsOf(List<Integer> names) {
     Set<Integer> seen = new HashSet<>(names);
     Set<DeviceId> devices = new LinkedHashSet<>();
     List<Integer> needs = new ArrayList<>();

@@ -92,6 +92,7 @@ final class Responder {
   private final Transfers transfers;
   private final QueryEvaluator queryEvaluator;
   private final StoreAnswers store;
+  final FerryService ferries;
   private final Map<Key, Case> cases = new BoundedMap<>(CASES_MAX);
   private final Map<Passage, ForwardedQuery<Case>> forwarded = new LinkedHashMap<>();
   private final Map<Seen, Boolean> seen = new BoundedMap<>(256);
@@ -114,6 +115,7 @@ final class Responder {
     this.transfers = transfers;
     this.queryEvaluator = new QueryEvaluator(context, keeper::knowsThatItLacks);
     this.store = new StoreAnswers(context, queryEvaluator);
+    this.ferries = new FerryService(context, routes, queryEvaluator);
   }
 
   boolean isIdle() {
@@ -139,7 +141,10 @@ final class Responder {
     if (keeper.spreads(query, asker, answer -> reply(fresh, answer, false))) return;
     boolean isTaken =
         query.question() instanceof Question.Surplus surplus && keeper.accepts(surplus, asker);
-    List<Neighbour> next = isTaken ? List.of() : nextFor(query, asker);
+    List<Neighbour> next =
+        isForAllMembers(query)
+            ? towardsMembers(query, asker)
+            : isTaken ? List.of() : nextFor(query, asker);
     if (next.isEmpty()) {
       answerHere(fresh);
     } else if (seen.put(new Seen(query.tag(), query.question()), true) == null) {
@@ -167,6 +172,23 @@ final class Responder {
       if (context.timers.since(each.askedAt) > MEMORY_MILLIS) close(each);
       else answerHere(each);
     }
+  }
+
+  /** An offer of the widest reach, as a {@link Ferry} makes, where no server could pass it on. */
+  private boolean isForAllMembers(Item.Query query) {
+    return query.question() instanceof Question.Surplus
+        && query.reach() == Item.Query.REACH_MAX
+        && query.hops() < Item.Query.HOPS_MAX
+        && !HeldRooms.isOfTheVenue(query.question().topic())
+        && !routes.reachesNetwork();
+  }
+
+  private List<Neighbour> towardsMembers(Item.Query query, Neighbour asker) {
+    List<Neighbour> next = new ArrayList<>(routes.subscribers(query.question().topic()));
+    Neighbour up = routes.upstream();
+    if (up != null && !next.contains(up)) next.add(up);
+    next.removeIf(each -> !isWorthAsking(each, query, asker));
+    return next;
   }
 
   /** Whom to pass a query to. None if this node is to answer it. */
@@ -224,7 +246,7 @@ final class Responder {
     Item.Query query = first.query;
     if (query.question() instanceof Question.Surplus surplus)
       transfers.noteSource(surplus.hints(), first.asker);
-    int reach = Math.max(0, query.reach() - (next.size() > 1 ? 1 : 0));
+    int reach = Math.max(0, query.reach() - (next.size() > 1 && !isForAllMembers(query) ? 1 : 0));
     Passage passage = new Passage(next, query.question(), query.urgent(), reach);
     ForwardedQuery<Case> search =
         forwarded.computeIfAbsent(
@@ -320,7 +342,9 @@ final class Responder {
     boolean whole = keeper.keepsWhole(question.topic()) && !isTooSoon;
     Question.Compare ofStore = open.query.ofStore();
     Answer answer =
-        ofStore != null
+        question instanceof Question.Ferrying ferrying
+            ? ferries.answer(ferrying, open.asker, holders.keySet())
+            : ofStore != null
             ? store.answer(ofStore, open.asker, whole)
             : queryEvaluator.answer(question, whole);
     if (answer == null) waiting.add(open);

@@ -1,5 +1,6 @@
 package harbor.sync.pull;
 
+import harbor.sync.link.Demand;
 import harbor.sync.frame.Root;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
@@ -19,6 +20,12 @@ public interface Routes {
 
   /** The lanes on which others get their talk from this node. */
   List<Lane> downstream();
+
+  /** What this node and its subtrees want. The caller may change it. */
+  Demand wanted();
+
+  /** Whether its neighbours lead to Wi-Fi or the internet, and so most likely to a server. */
+  boolean reachesNetwork();
 
   /** Whoever else can be asked. */
   List<Neighbour> peers();

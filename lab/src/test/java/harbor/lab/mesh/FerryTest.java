@@ -1,0 +1,38 @@
+package harbor.lab.mesh;
+
+import static harbor.lab.mesh.Plan.all;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import java.util.List;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The venue says far more than spare air carries, and only strangers walk to the field. */
+@Execution(CONCURRENT)
+class FerryTest {
+  @ParameterizedTest(name = "{0} in the field, seed {1}")
+  @CsvSource({"40, 1", "40, 2", "8, 1", "8, 2"})
+  void twoStrangersFerryTalkBothWaysBetweenAFieldAndABusyVenue(int campers, int seed) {
+    Plan plan = new Plan(1_200, seed);
+    plan.nodes("home", "home", 1);
+    List<String> online = plan.nodes("o", "phone", 8);
+    List<String> gateway = plan.nodes("g", "gateway", 1, -10, 0);
+    List<String> lobby = plan.nodes("p", "phone", 20, 0, 10);
+    List<String> walkers = plan.nodes("w", "phone", 2, 8, 2);
+    List<String> field = plan.nodes("f", "phone", campers, 300, campers / 2.0);
+    plan.cell("net", Plan.INTERNET, all(gateway, online));
+    plan.cell("floor", Plan.ANDROID, all(gateway, lobby, walkers, field));
+    plan.otherRooms(online, 5, 800, 6);
+    for (int i = 0; i < campers; i++) {
+      List<String> pair = List.of(field.get(i), online.get(i % online.size()));
+      plan.room("chat" + i, pair);
+      plan.talk("chat" + i, pair, 5, 505, 0.8 / campers);
+    }
+    for (int leg = 0; leg < 10; leg++)
+      plan.walk(100 + 100 * leg, walkers.subList(leg % 2, leg % 2 + 1), leg % 4 < 2 ? 300 : 8);
+    plan.expectCaughtUp(505, 500);
+    plan.assertHolds();
+  }
+
+}
