@@ -1,12 +1,12 @@
 package harbor.sync;
 
-import harbor.sync.link.Demand;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Root;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.link.Demand;
 import harbor.sync.link.Link;
 import harbor.sync.pull.Routes;
 import java.util.ArrayList;
@@ -24,6 +24,7 @@ final class GatewayRoute implements Routes {
   private static final long DIALLING_MILLIS = 20_000;
 
   private static final int FEW = 4;
+  private static final int FLOODED_MAX = 7;
   private static final long HUB_MEMORY_MILLIS = 25_000;
 
   private final SyncContext context;
@@ -112,6 +113,9 @@ final class GatewayRoute implements Routes {
     // Every child subscribes to the sanctions.
     for (Port port : ports.all()) lanes.addAll(port.mesh.subscribersOf(HeldRooms.VENUE));
     Neighbour up = upstream();
+    for (Neighbour peer : fewPeers())
+      if (!peer.lane.isBroadcast() && !peer.lane.isStream() && !lanes.contains(peer.lane))
+        lanes.add(peer.lane);
     for (Link.Medium medium : FASTEST_FIRST) {
       LaneHandler air = ports.broadcastOn(medium);
       if (air == null || air.isIgnored()) continue;
@@ -147,6 +151,17 @@ final class GatewayRoute implements Routes {
       else if (other != null) peers.add(other);
       else peers.addAll(air.lane.neighbourTable.latest(1, each -> true));
     }
+    return peers;
+  }
+
+  @Override
+  public List<Neighbour> fewPeers() {
+    List<Neighbour> peers = peers();
+    Neighbour hub = lastResort();
+    if (hub != null && peers.stream().noneMatch(peer -> peer.device.equals(hub.device)))
+      peers.add(hub);
+    if (peers.size() > FLOODED_MAX
+        || ports.all().stream().anyMatch(port -> port.link.isInDenseCrowd())) peers.clear();
     return peers;
   }
 

@@ -34,5 +34,4 @@ class FerryTest {
     plan.expectCaughtUp(505, 500);
     plan.assertHolds();
   }
-
 }

@@ -116,7 +116,8 @@ final class PullCodec {
       case SURPLUS -> new Question.Surplus(FieldCodec.hint(in), FieldCodec.hints(in));
       case WANTED -> new Question.Wanted(DeviceId.read(in), in.varint());
       case MAIL ->
-          new Question.Mail(DeviceId.read(in), FieldCodec.range(0, in).from(), FieldCodec.hints(in));
+          new Question.Mail(
+              DeviceId.read(in), FieldCodec.range(0, in).from(), FieldCodec.hints(in));
       default -> throw new Malformed(Flaw.UNKNOWN_KIND);
     };
   }

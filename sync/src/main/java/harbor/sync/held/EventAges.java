@@ -1,12 +1,12 @@
 package harbor.sync.held;
 
-import java.util.function.LongSupplier;
 import harbor.room.event.Event;
 import harbor.room.event.RoomEvent;
 import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.Map;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 
 /**
  * Tells talk from events that were written long ago. Neither of an event's two times shows that

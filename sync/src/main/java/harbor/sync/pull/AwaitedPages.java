@@ -1,6 +1,7 @@
 package harbor.sync.pull;
 
 import harbor.room.window.PageQuery;
+import harbor.sync.frame.Item;
 import harbor.sync.frame.Question;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
@@ -15,6 +16,7 @@ import java.util.function.ObjIntConsumer;
 final class AwaitedPages {
   private static final long RETRY_MILLIS = 2_000;
   private static final int DOUBLINGS_MAX = 5;
+  private static final int TRIES_PER_FLOOD = 3;
 
   /** A page that takes longer has most likely lost its source. */
   private static final long PRECEDENCE_MILLIS = 20_000;
@@ -79,6 +81,9 @@ final class AwaitedPages {
       return;
     int tries = failures + before;
     Neighbour source = means.sourceForTry(tries);
-    if (source != null) fetch(means, page, source, 1 + Math.min(tries, 2));
+    boolean floods =
+        tries % TRIES_PER_FLOOD == TRIES_PER_FLOOD - 1 && !means.routes().fewPeers().isEmpty();
+    if (source != null)
+      fetch(means, page, source, floods ? Item.Query.REACH_MAX : 1 + Math.min(tries, 2));
   }
 }

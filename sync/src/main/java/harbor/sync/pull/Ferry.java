@@ -7,8 +7,8 @@ import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
 import harbor.sync.frame.Root;
 import harbor.sync.held.HeldSet;
-import harbor.sync.held.SyncContext;
 import harbor.sync.held.RoomHints;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Demand;
 import harbor.sync.time.Timers;
@@ -110,7 +110,8 @@ final class Ferry {
 
   /** For every turn of the node. It sets no alarm while there is nothing to do. */
   void look() {
-    if (!tick.isSet() && context.timers.since(service.lookedAt()) >= IDLE_TICK_MILLIS) tick.within(0);
+    if (!tick.isSet() && context.timers.since(service.lookedAt()) >= IDLE_TICK_MILLIS)
+      tick.within(0);
   }
 
   private void tick() {

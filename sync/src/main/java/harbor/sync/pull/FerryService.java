@@ -1,16 +1,16 @@
 package harbor.sync.pull;
 
-import harbor.sync.time.BoundedMap;
 import harbor.room.event.Event;
 import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Answer;
 import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
 import harbor.sync.held.HeldRooms;
-import harbor.sync.held.SyncContext;
 import harbor.sync.held.RoomHints;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Demand;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -144,6 +144,13 @@ final class FerryService {
   private Answer listing(List<Integer> all, List<Integer> rooms, long from) {
     List<Integer> names = all.subList(0, Math.min(all.size(), NAMES_MAX));
     return new Answer(
-        Answer.Form.LISTING, true, all.size(), queryEvaluator.needsOf(names), names, rooms, from, null);
+        Answer.Form.LISTING,
+        true,
+        all.size(),
+        queryEvaluator.needsOf(names),
+        names,
+        rooms,
+        from,
+        null);
   }
 }

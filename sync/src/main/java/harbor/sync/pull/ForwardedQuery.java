@@ -43,6 +43,7 @@ final class ForwardedQuery<T> {
 
   final List<Neighbour> asked;
   private final Question question;
+  private final boolean isFlood;
   private final List<Neighbour> silent;
   private final Reputation reputation;
   private final Timers timers;
@@ -54,6 +55,7 @@ final class ForwardedQuery<T> {
 
   ForwardedQuery(Item.Query query, List<Neighbour> sides, Reputation reputation, Timers timers) {
     this.question = query.question();
+    this.isFlood = query.reach() == Item.Query.REACH_MAX;
     this.asked = new ArrayList<>(sides);
     this.silent = new ArrayList<>(sides);
     this.reputation = reputation;
@@ -100,11 +102,17 @@ final class ForwardedQuery<T> {
   @Nullable Found best() {
     return found.stream()
         .max(
-            Comparator.comparing((Found each) -> each.answer.whole())
+            Comparator.comparing(this::isNewsOfAFlood)
+                .thenComparing(each -> each.answer.whole())
                 .thenComparing(this::hasNews)
                 .thenComparing(each -> reputation.rank(each.side), Comparator.reverseOrder())
                 .thenComparingInt(Found::worth))
         .orElse(null);
+  }
+
+  /** A flood is a search for what the nearest keepers lack, so there news outranks their word. */
+  boolean isNewsOfAFlood(Found each) {
+    return isFlood && hasNews(each);
   }
 
   private boolean hasNews(Found each) {

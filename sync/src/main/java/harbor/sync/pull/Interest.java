@@ -207,6 +207,11 @@ final class Interest {
     return wasVouchedFor && unvouched == 0 && !hasOffered;
   }
 
+  /** Whether its last round has found no keeper. */
+  boolean lacksKeeper() {
+    return unvouched > 0;
+  }
+
   boolean wasVouchedFor() {
     return wasVouchedFor;
   }
@@ -267,6 +272,13 @@ final class Interest {
     return room != null && context.holdings.paging().hasGap(room);
   }
 
+  /** One beside its own, whose end says nothing of whether the topic is whole. */
+  Round extraRound(Neighbour source, int reach) {
+    Round extra = starter.start(source, reach, false);
+    extra.followsLostOrphans = true;
+    return extra;
+  }
+
   private void start() {
     Neighbour source = choose();
     if (source == null || !context.canStore()) return;
@@ -296,7 +308,9 @@ final class Interest {
     if (unvouched == 0) return (!compared || hastenedAt > startedAt) && isRoomy ? 1 : 0;
     if (misses == 0 && !isRoomy) return 0;
     int ring = Integer.SIZE - Integer.numberOfLeadingZeros(unvouched);
-    return isRoomy || Integer.bitCount(unvouched) == 1 ? Math.min(ring, Item.Query.REACH_MAX) : 0;
+    return isRoomy || Integer.bitCount(unvouched) == 1
+        ? Math.min(ring, Item.Query.REACH_MAX - 1)
+        : 0;
   }
 
   private @Nullable Neighbour choose() {

@@ -60,6 +60,7 @@ public final class Pull {
   private final Responder responder;
   private final LossAlerts alerts;
   private final Ferry ferry;
+  private final FloodedSweeps floods;
   private final Round.Means means;
   private final Timers.Alarm tick;
   private final Timers.Alarm tidy;
@@ -87,6 +88,7 @@ public final class Pull {
   /** By how many events each neighbour was last ahead of this node. */
   private final Map<DeviceId, Long> leads = new BoundedMap<>(64);
 
+  private final Map<DeviceId, Long> peersSeenAt = new BoundedMap<>(64);
   private List<Root> roots = List.of();
   private @Nullable Neighbour upstream;
   private boolean roomsChanged = true;
@@ -109,6 +111,7 @@ public final class Pull {
     this.tidy = context.timers.alarm(this::tidy);
     this.memberSync = new MemberSync(means, () -> tick.within(BUSY_TICK_MILLIS));
     this.sanctions = new WaitingSanctions(means);
+    this.floods = new FloodedSweeps(means);
     this.searchRelay = new SearchRelay(means);
     this.searches = new OwnSearches(means, searchRelay);
     this.mine = new Interest(means, HeldRooms.PEOPLE, null, this::askForMine);
@@ -134,16 +137,22 @@ public final class Pull {
     } else if (!context.isServer) {
       // Phones that hold the same as each other may not know that they lack anything.
       interests.forEach(Interest::doubt);
-      interests.forEach(Interest::hasten);
-      if (from == routes.upstream() || from.lane.isBroadcast()) alerts.passOn(query);
+      hasten();
+      if (from == routes.upstream() || from.lane.isBroadcast() || !routes.fewPeers().isEmpty())
+        alerts.passOn(query);
     }
   }
 
   /** Talk may have passed this node by, in its own rooms or in those of the nodes behind it. */
   public void suspectLoss() {
     if (context.isServer || !pullContext.isPartial()) return;
-    interests.forEach(Interest::hasten);
+    hasten();
     alerts.raise();
+  }
+
+  private void hasten() {
+    interests.forEach(Interest::hasten);
+    floods.hasten();
   }
 
   /** An event was named as due to this node, and has not come. Its room is unknown. */
@@ -172,7 +181,7 @@ public final class Pull {
     // What this node has pulled meanwhile may hide what it has missed, so a smaller lead counts
     // too.
     if (from == routes.upstream() || from.saysServer()) suspectLoss();
-    else if (before == null || before < lead) interests.forEach(Interest::hasten);
+    else if (before == null || before < lead) hasten();
   }
 
   /** For every turn of the node, which may have become partial, or have a user waiting. */
@@ -403,6 +412,7 @@ public final class Pull {
             || !responder.isIdle()
             || !pages.isIdle()
             || searches.isBusy()
+            || floods.isRunning()
             || (sanctions.isRunning() && pullContext.isPartial())
             || !storeSweeps.isEmpty();
     boolean isWatchful = !context.isServer && (pullContext.isPartial() || isBehind());
@@ -426,6 +436,7 @@ public final class Pull {
       context.openInbox();
       interests.forEach(Interest::doubt);
       followUpstream();
+      noteNewPeers();
       sanctions.advance();
     }
     pages.advance(
@@ -443,6 +454,8 @@ public final class Pull {
     pagedCounts.keySet().removeIf(topics::containsKey);
     if (interests.stream().anyMatch(Interest::isDue)) interests.forEach(Interest::keepCompany);
     interests.forEach(Interest::advance);
+    floods.advance(
+        topics.values(), pullContext.isPartial() && (upstream == null || mine.lacksKeeper()));
     searches.advance();
     memberSync.advance(room -> Objects.requireNonNull(topics.get(room)).isWhole());
     topics.forEach(
@@ -468,6 +481,16 @@ public final class Pull {
     }
     upstream = now;
     roots = rootsNow;
+  }
+
+  /** Among a few, one new connection may join two groups, and no root changes to tell of that. */
+  private void noteNewPeers() {
+    if (upstream != null && !mine.lacksKeeper()) return;
+    for (Neighbour peer : routes.fewPeers()) {
+      if (peer.lane.isBroadcast()) continue;
+      Long before = peersSeenAt.put(peer.device, context.timers.now());
+      if (before == null || context.timers.since(before) > CUT_OFF_MILLIS) suspectLoss();
+    }
   }
 
   /** A room's newest page is not needed where nothing is missing, and its own sweep fetches it. */

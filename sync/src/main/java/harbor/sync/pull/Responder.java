@@ -142,9 +142,11 @@ final class Responder {
     boolean isTaken =
         query.question() instanceof Question.Surplus surplus && keeper.accepts(surplus, asker);
     List<Neighbour> next =
-        isForAllMembers(query)
-            ? towardsMembers(query, asker)
-            : isTaken ? List.of() : nextFor(query, asker);
+        isFlooded(query)
+            ? allBut(asker)
+            : isForAllMembers(query)
+                ? towardsMembers(query, asker)
+                : isTaken ? List.of() : nextFor(query, asker);
     if (next.isEmpty()) {
       answerHere(fresh);
     } else if (seen.put(new Seen(query.tag(), query.question()), true) == null) {
@@ -172,6 +174,26 @@ final class Responder {
       if (context.timers.since(each.askedAt) > MEMORY_MILLIS) close(each);
       else answerHere(each);
     }
+  }
+
+  /** See {@link FloodedSweeps}. A server, or a keeper that has more to give, ends the search. */
+  private boolean isFlooded(Item.Query query) {
+    Question question = query.question();
+    if (query.reach() < Item.Query.REACH_MAX
+        || query.hops() == Item.Query.HOPS_MAX
+        || context.isServer
+        || question.topic() == Question.STORE
+        || HeldRooms.isOfTheVenue(question.topic())) return false;
+    boolean canServe =
+        question instanceof Question.PageOf
+            || (question instanceof Question.Compare theirs && holdsMore(theirs, theirs.count()));
+    return !(canServe && keeper.keepsWhole(question.topic())) && !routes.fewPeers().isEmpty();
+  }
+
+  private List<Neighbour> allBut(Neighbour asker) {
+    List<Neighbour> peers = routes.fewPeers();
+    peers.removeIf(each -> each.device.equals(asker.device));
+    return peers;
   }
 
   /** An offer of the widest reach, as a {@link Ferry} makes, where no server could pass it on. */
@@ -246,7 +268,8 @@ final class Responder {
     Item.Query query = first.query;
     if (query.question() instanceof Question.Surplus surplus)
       transfers.noteSource(surplus.hints(), first.asker);
-    int reach = Math.max(0, query.reach() - (next.size() > 1 && !isForAllMembers(query) ? 1 : 0));
+    boolean narrows = next.size() > 1 && !isForAllMembers(query) && !isFlooded(query);
+    int reach = Math.max(0, query.reach() - (narrows ? 1 : 0));
     Passage passage = new Passage(next, query.question(), query.urgent(), reach);
     ForwardedQuery<Case> search =
         forwarded.computeIfAbsent(
@@ -319,6 +342,7 @@ final class Responder {
     else for (Neighbour asked : search.asked) holders.remove(topic, asked);
     if (found == null
         || (!found.isFinal()
+            && !search.isNewsOfAFlood(found)
             && (keeper.keepsWhole(topic) || holdsMore(passage.question, found.worth())))) {
       search.askers.forEach(this::answerHere);
       return;
@@ -345,8 +369,8 @@ final class Responder {
         question instanceof Question.Ferrying ferrying
             ? ferries.answer(ferrying, open.asker, holders.keySet())
             : ofStore != null
-            ? store.answer(ofStore, open.asker, whole)
-            : queryEvaluator.answer(question, whole);
+                ? store.answer(ofStore, open.asker, whole)
+                : queryEvaluator.answer(question, whole);
     if (answer == null) waiting.add(open);
     else reply(open, answer, false);
   }

@@ -4,6 +4,7 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.RoomEvent;
 import harbor.sync.frame.Answer;
+import harbor.sync.frame.Item;
 import harbor.sync.frame.Question;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
@@ -160,7 +161,7 @@ abstract class Round {
             return;
           }
           answeredAt = context.timers.now();
-          if (answer.whole()) reach = Math.min(reach, 1);
+          if (answer.whole() && reach < Item.Query.REACH_MAX) reach = Math.min(reach, 1);
           whole &= answer.whole() || question instanceof Question.Surplus;
           then.accept(answer);
         });

@@ -1,9 +1,9 @@
 package harbor.sync.pull;
 
-import harbor.sync.link.Demand;
 import harbor.sync.frame.Root;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.link.Demand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +29,9 @@ public interface Routes {
 
   /** Whoever else can be asked. */
   List<Neighbour> peers();
+
+  /** The peers and the last resort, if they are so few that a query may go to all. Or else none. */
+  List<Neighbour> fewPeers();
 
   /** A hub whose broadcasts are too slow to be used while any of those might serve. */
   @Nullable Neighbour lastResort();
