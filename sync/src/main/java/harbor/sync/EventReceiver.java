@@ -5,6 +5,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.Notary;
 import harbor.room.event.RoomEvent;
+import harbor.room.identity.DeviceId;
 import harbor.room.wire.Malformed;
 import harbor.sync.coding.Reassembler;
 import harbor.sync.coding.WindowDecoder;
@@ -15,6 +16,7 @@ import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Priority;
 import harbor.sync.parcel.FecReceiver;
 import harbor.sync.pull.Pull;
 import harbor.sync.pull.PullContext;
@@ -23,6 +25,7 @@ import harbor.sync.reconcile.AntiEntropy;
 import harbor.sync.reconcile.ReconciliationPolicy;
 import harbor.sync.time.BoundedMap;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -346,6 +349,16 @@ final class EventReceiver implements FecReceiver.Recipient {
     @Override
     public void dropOrphan(int hint) {
       arrivalQueue.orphans.drop(hint);
+    }
+
+    @Override
+    public void askWhoSigned(Collection<Integer> orphans, Neighbour source) {
+      Set<DeviceId> devices = new LinkedHashSet<>();
+      for (int hint : orphans)
+        if (devices.size() < BURST_MAX && arrivalQueue.withHint(hint) instanceof RoomEvent orphan)
+          devices.add(orphan.device());
+      if (!devices.isEmpty() && !source.lane.isCongested())
+        source.lane.send(Priority.CONTROL, new Item.WhoIs(source.address(), List.copyOf(devices)));
     }
 
     @Override

@@ -30,7 +30,6 @@ import harbor.sync.relay.BroadcastRelay;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
@@ -459,14 +458,6 @@ public final class Sync {
     long forTime =
         exchanges.timeExchange == null ? Timers.LONG_AGO : exchanges.timeExchange.holdsUntil();
     return Math.max(ownEventQuery.holdsUntil(), forTime);
-  }
-
-  /** When any neighbour's frame last came, on a lane that is still open. */
-  public OptionalLong lastHeardAt() {
-    return lanes().stream()
-        .filter(lane -> lane.neighbourTable.lastHeard() != null)
-        .mapToLong(lane -> context.timers.now() - lane.silentMillis())
-        .max();
   }
 
   /** Cheap enough to be asked after every frame. */

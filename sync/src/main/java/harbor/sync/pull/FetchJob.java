@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The events that one node has ordered for one purpose, until each is stored or given up. */
 final class FetchJob {
@@ -23,6 +24,7 @@ final class FetchJob {
   private final Set<Integer> awaited = new LinkedHashSet<>();
   private final Set<Integer> leftToHost = new HashSet<>();
   private List<Neighbour> nearby = List.of();
+  private @Nullable Neighbour lastSource;
   private long stuckAt = Timers.NEVER;
   private int turn;
   private int gained;
@@ -43,6 +45,7 @@ final class FetchJob {
   void add(int hint, Neighbour source, boolean urgent, boolean spreads) {
     if (context.refusedIds.contains(hint)) return;
     awaited.add(hint);
+    lastSource = source;
     if (urgent && context.timers.since(context.startedAt) < RECOVERY_MILLIS)
       pullContext.noteGap(hint, source);
     if (!pullContext.isAtHand(hint)) transfers.want(hint, source, urgent, spreads);
@@ -72,7 +75,7 @@ final class FetchJob {
 
   /** How many have yet to be stored. */
   int review() {
-    dropOrphansIfStuck();
+    seeToOrphansIfStuck();
     for (Iterator<Integer> each = awaited.iterator(); each.hasNext(); ) {
       int hint = each.next();
       boolean isAtHand = pullContext.isAtHand(hint);
@@ -115,15 +118,15 @@ final class FetchJob {
 
   /**
    * A relay may have passed on another event with the same hint. Nobody sends that one's enrolment,
-   * and it would stand in for the right one for as long as orphans are kept.
+   * and it would stand in for the right one for as long as orphans are kept. Many are no twins, and
+   * the first search for their signers has been given up.
    */
-  private void dropOrphansIfStuck() {
-    boolean isStuck =
-        !awaited.isEmpty()
-            && awaited.size() <= ORPHANS_DROPPED_MAX
-            && awaited.stream().allMatch(pullContext::isAtHand);
+  private void seeToOrphansIfStuck() {
+    boolean isStuck = !awaited.isEmpty() && awaited.stream().allMatch(pullContext::isAtHand);
     stuckAt = isStuck ? Math.min(stuckAt, context.timers.now()) : Timers.NEVER;
-    if (isStuck && context.timers.since(stuckAt) > ORPHAN_PATIENCE_MILLIS)
-      awaited.forEach(pullContext::dropOrphan);
+    if (!isStuck || context.timers.since(stuckAt) <= ORPHAN_PATIENCE_MILLIS) return;
+    stuckAt = context.timers.now();
+    if (awaited.size() <= ORPHANS_DROPPED_MAX) awaited.forEach(pullContext::dropOrphan);
+    else if (lastSource != null) pullContext.askWhoSigned(awaited, lastSource);
   }
 }

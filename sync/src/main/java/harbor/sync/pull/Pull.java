@@ -1,6 +1,7 @@
 package harbor.sync.pull;
 
 import harbor.room.event.Body;
+import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
@@ -572,6 +573,9 @@ public final class Pull {
       List<Integer> lacking = new ArrayList<>(surplus.hints());
       if (mine == null) lacking.removeIf(context.held::hasHint);
       else lacking.removeAll(mine.among(Range.ALL, lacking));
+      // Enrolments come with the events that they sign, and are in no room's topic.
+      lacking.removeIf(
+          hint -> context.withHint(hint).stream().anyMatch(Enrolment.class::isInstance));
       for (int hint : surplus.hints())
         if (Collections.frequency(surplus.hints(), hint) > 1 && !context.held.isShared(hint))
           lacking.add(hint);

@@ -2,6 +2,7 @@ package harbor.sync.pull;
 
 import harbor.room.event.Event;
 import harbor.sync.lane.Neighbour;
+import java.util.Collection;
 import java.util.List;
 
 /** What the pull needs of the rest of its node's sync. */
@@ -26,6 +27,9 @@ public interface PullContext {
 
   /** Forgets the event, if it is at hand only as one whose device is unknown. */
   void dropOrphan(int hint);
+
+  /** Asks once for the enrolments that some of these orphans lack. */
+  void askWhoSigned(Collection<Integer> orphans, Neighbour source);
 
   /** Whether the event is being asked for outside the pull. */
   boolean isFetching(int hint);

@@ -168,14 +168,17 @@ final class Transfers {
     Lane lane = asker.lane;
     List<Integer> forParcels = new ArrayList<>();
     List<Integer> lacking = new ArrayList<>();
-    for (int hint : new LinkedHashSet<>(get.hints())) {
+    Set<Integer> hints = new LinkedHashSet<>(get.hints());
+    // Twins are rare, so whoever asks for many again has lost them in a jam.
+    boolean isForAFew = hints.size() < Pull.BEHIND_FROM;
+    for (int hint : hints) {
       if (!lane.hintLog.mayServe(hint, lane.roundTripMillis())) continue;
       Neighbour source = sources.get(hint);
       boolean canForward = source != null && source.lane.isOpen() && source != asker;
       // Whoever asks again where nothing is lost was sent another event with that hint.
       boolean wasWrong =
           canForward
-              && (standIns.takeRejection(hint, asker)
+              && ((standIns.takeRejection(hint, asker) && isForAFew)
                   || (lane.isStillDelivering(hint)
                       && lane.hintLog.wasServed(hint)
                       && !context.held.isShared(hint)));
