@@ -1,6 +1,6 @@
 # Ferries
 
-**Built, but not merged.** It is kept as [a patch](ferries.patch), since [no narrow form of it](#why-it-is-not-merged) was found. The figures are from before a last change to when a phone acts as a ferry.
+Ferries bring talk in to a group that is cut off. The figures are from before they were [narrowed and merged](#who-becomes-a-ferry), and the scenario `walkers` has not been run since.
 
 **The problem.** In a busy venue a stranger brought a cut-off group's talk out, but not the answers in. Nobody at the venue knew which rooms the group wanted, and spare air cannot carry them all.
 The scenario `walkers` shows it: four walkers go between a field of 300 and a venue that says ten messages a second.
@@ -35,13 +35,14 @@ Everyone has everything 454 s after the last word. The connections and the compa
 
 **The aim was a p90 of 900 s, and inwards that is missed.** The first walk out is wasted, since the walker has no list yet. The model that reached 900 s had every phone in the field hold one.
 
-## Why it is not merged
+## Who becomes a ferry
 
-Every phone that has lost its network for a minute asks its root what is wanted. The root sends its companions away, but a run that only logged such questions found them in about 20 tests. The ration above acts in large crowds that are cut off, with or without a ferry.
+At first, every phone that had lost its network for a minute asked its root what is wanted. The root sends its companions away, but a run that only logged such questions found them in about 20 tests. The ration above acts in large crowds that are cut off, with or without a ferry.
 
 A narrow form was tried: only a partial phone that has been alone for 40 s asks, and only phones that have heard a ferry keep to the ration. Of 324 fuzzed records four then changed, and all other tests of sync, node and lab passed, as did the Summit.
 But the ferry's own four tests failed. Their walkers cross in 10 s, so they are most likely never alone for long enough. Nor would people be who walk together.
-The next thing to try is to ask only when none of a phone's peers is one that it had near the server.
+As merged, only a partial phone asks, and only if most of its peers are not ones that it had near a server. The four tests pass with that.
+The ration of offers was left out, so a large field may again spend much air on them. It is in [the first patch](ferries.patch), with the scenario `walkers`.
 
 ## What is left
 

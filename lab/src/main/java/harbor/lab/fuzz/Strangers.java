@@ -22,7 +22,7 @@ public final class Strangers {
   /** With this seed's keys, these texts give the first messages of two rooms the same hint. */
   static final long SEED_OF_TWINS = 1;
 
-  static final List<String> TWINS = List.of("one 63861", "two 131653");
+  private static final List<String> TWINS = List.of("one 63861", "two 131653");
 
   private record Room(String id, List<String> members) {}
 

@@ -1,5 +1,6 @@
 package harbor.node.story;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.Action;
@@ -191,6 +192,42 @@ class PartialPhoneTest {
     goOnline(ana);
 
     assertThat(ana.replica().history().displayName(olga.user())).isEqualTo("Olga Lindqvist");
+  }
+
+  @Test
+  @ExpectedToFail("A phone is sent no attendee with whom it shares no room")
+  void andWhoElseBearsTheNameOfSomeoneInItsRooms() {
+    Device zoe = venue.enrol("Zoe Okafor", Role.ATTENDEE);
+    home.publish(zoe.enrolment());
+    venue.pass(600_000);
+    Peer mal = venue.member("mal");
+    mal.actIn(EventId.VENUE, new Action.Rename("Zoe Okafor"));
+    goOnline(mal);
+    venue.pass(600_000);
+
+    goOnline(ana);
+
+    assertThat(ana.holds(zoe.enrolment())).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("Only the room's later events could show that the kick is withdrawn")
+  void aPhoneStopsFetchingARoomLongAfterItsUserWasKicked() {
+    EventId lunch = newRoom(home);
+    goOnline(ana);
+    ana.actIn(lunch, new Action.Join());
+    venue.pass(60_000);
+    home.actIn(lunch, new Action.Kick(ana.device.user(), ""));
+    venue.pass(60_000);
+    ana.switchOff();
+    venue.pass(2 * 3_600_000);
+    Event said = say(home, lunch);
+    venue.pass(600_000);
+
+    ana.restart();
+    venue.pass(60_000);
+
+    assertThat(ana.holds(said)).isFalse();
   }
 
   /** Eve has written in Ana's room, and has acted in twelve others. */

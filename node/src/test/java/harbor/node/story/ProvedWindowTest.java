@@ -1,5 +1,6 @@
 package harbor.node.story;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -204,6 +205,20 @@ class ProvedWindowTest {
     Page page = requireNonNull(latecomer.replica().backfill().page(newest()));
 
     assertThat(page.end().holder()).isEqualTo(PageEnd.Holder.STRANGER);
+  }
+
+  @Test
+  @ExpectedToFail("For ten minutes only a server's word counts")
+  void withNoServerAMembersPageOfARecentRushIsShown() {
+    talk(speakers, 100);
+    List<Event> rush = rush(60);
+    Peer member = speakers.get(0);
+    copy(keeper, member);
+    conference.pass(120_000);
+
+    take(newest(), requireNonNull(member.replica().backfill().page(newest())), true);
+
+    assertThat(window()).containsAll(rush);
   }
 
   /** So many people say their first words at once, and none hears another. */

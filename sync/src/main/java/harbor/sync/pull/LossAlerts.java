@@ -16,6 +16,9 @@ import java.util.Map;
 final class LossAlerts {
   private static final long GAP_MILLIS = 20_000;
 
+  /** No alert makes a phone in a crowd sweep more often than this. */
+  private static final long CROWD_GAP_MILLIS = 60_000;
+
   private final SyncContext context;
   private final Routes routes;
   private final Timers.Alarm send;
@@ -24,7 +27,7 @@ final class LossAlerts {
   private final Map<Integer, Boolean> tags = new BoundedMap<>(16);
 
   private int tag;
-  private long sentAt = Timers.LONG_AGO;
+  private long quietUntil = Timers.LONG_AGO;
 
   LossAlerts(SyncContext context, Routes routes) {
     this.context = context;
@@ -42,14 +45,14 @@ final class LossAlerts {
 
   private void schedule(int nextTag) {
     tag = nextTag;
-    send.within(Math.max(0, GAP_MILLIS - context.timers.since(sentAt)));
+    send.within(Math.max(0, quietUntil - context.timers.now()));
   }
 
   private void send() {
     Item alert = new Item.Query(null, tag, Item.Query.HOPS_MAX, false, 0, Question.LOSS_ALERT);
     tags.put(tag, true);
     for (Lane lane : routes.downstream()) {
-      sentAt = context.timers.now();
+      quietUntil = context.timers.now() + (lane.link.isInDenseCrowd() ? CROWD_GAP_MILLIS : GAP_MILLIS);
       lane.send(Priority.CONTROL, alert);
       lane.sendAgain(alert);
     }

@@ -136,8 +136,8 @@ public final class Pull {
     if (!query.question().equals(Question.LOSS_ALERT)) {
       responder.heard(query, from);
     } else if (!context.isServer) {
-      // Phones that hold the same as each other may not know that they lack anything.
-      interests.forEach(Interest::doubt);
+      // A few phones that hold the same as each other may not know that they lack anything.
+      if (!routes.fewPeers().isEmpty()) interests.forEach(Interest::doubt);
       hasten();
       if (from == routes.upstream() || from.lane.isBroadcast() || !routes.fewPeers().isEmpty())
         alerts.passOn(query);
