@@ -160,7 +160,9 @@ final class GatewayRoute implements Routes {
     Neighbour hub = lastResort();
     if (hub != null && peers.stream().noneMatch(peer -> peer.device.equals(hub.device)))
       peers.add(hub);
+    LaneHandler air = ports.broadcastOn(Link.Medium.BLUETOOTH);
     if (peers.size() > FLOODED_MAX
+        || (air != null && (air.lane.isBusy() || air.lane.isCongested()))
         || ports.all().stream().anyMatch(port -> port.link.isInDenseCrowd())) peers.clear();
     return peers;
   }

@@ -1,6 +1,5 @@
 package harbor.node.story;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.Action;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** So much has been said elsewhere that phones hold only their own rooms. */
 class PartialPhoneTest {
@@ -204,6 +204,8 @@ class PartialPhoneTest {
     mal.actIn(EventId.VENUE, new Action.Rename("Zoe Okafor"));
     goOnline(mal);
     venue.pass(600_000);
+    // Spare air would bring this venue's few enrolments, and not a real one's thousands.
+    venue.internet.jam(item -> item instanceof Item.Query query && query.ofStore() != null);
 
     goOnline(ana);
 

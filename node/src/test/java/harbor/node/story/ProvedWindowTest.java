@@ -1,6 +1,5 @@
 package harbor.node.story;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Holders that are behind, or lie, give a phone its pages. The test carries them, as sync would.

@@ -154,6 +154,8 @@ final class Interest {
   /** An event of the topic has come unasked. */
   void heard(Event event, Lane lane, boolean isLate) {
     if (isLate) lateEvents.add(1);
+    // It voids the last sweep's word, and only another can close the gap.
+    if (isLate && round == null && misses == 0 && hasGap()) prompt();
     if (stranded != null || context.holdings.isPlaced(event.id())) return;
     stranded = event.id();
     strandedAt = context.timers.now() + SUSPICION_MILLIS + 2L * lane.roundTripMillis();

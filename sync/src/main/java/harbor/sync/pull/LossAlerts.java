@@ -52,7 +52,8 @@ final class LossAlerts {
     Item alert = new Item.Query(null, tag, Item.Query.HOPS_MAX, false, 0, Question.LOSS_ALERT);
     tags.put(tag, true);
     for (Lane lane : routes.downstream()) {
-      quietUntil = context.timers.now() + (lane.link.isInDenseCrowd() ? CROWD_GAP_MILLIS : GAP_MILLIS);
+      quietUntil =
+          context.timers.now() + (lane.link.isInDenseCrowd() ? CROWD_GAP_MILLIS : GAP_MILLIS);
       lane.send(Priority.CONTROL, alert);
       lane.sendAgain(alert);
     }
