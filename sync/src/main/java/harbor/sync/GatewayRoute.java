@@ -160,11 +160,17 @@ final class GatewayRoute implements Routes {
     Neighbour hub = lastResort();
     if (hub != null && peers.stream().noneMatch(peer -> peer.device.equals(hub.device)))
       peers.add(hub);
-    LaneHandler air = ports.broadcastOn(Link.Medium.BLUETOOTH);
-    if (peers.size() > FLOODED_MAX
-        || (air != null && (air.lane.isBusy() || air.lane.isCongested()))
-        || ports.all().stream().anyMatch(port -> port.link.isInDenseCrowd())) peers.clear();
+    if (peers.size() > FLOODED_MAX || ports.all().stream().anyMatch(GatewayRoute::isBusy))
+      peers.clear();
     return peers;
+  }
+
+  private static boolean isBusy(Port port) {
+    LaneHandler air = port.cell() == null ? null : port.stations.get(Link.EVERYONE);
+    return port.link.isInDenseCrowd()
+        || port.mesh.isHeavy()
+        || port.channel.wasLatelyFull()
+        || (air != null && (air.lane.isBusy() || air.lane.isCongested()));
   }
 
   /** A dense crowd always has others to dial, and its broadcasts have no air to spare. */

@@ -1,5 +1,6 @@
 package harbor.lab.sim;
 
+import harbor.node.Listener;
 import harbor.node.Replica;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
@@ -17,6 +18,7 @@ import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Range;
 import harbor.sync.frame.SignedIds;
+import harbor.sync.lane.Arrival;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,6 +44,11 @@ final class NodeAudit implements Audit {
   /** Since the last advance. */
   private final List<Frame> heard = new ArrayList<>();
 
+  /** An event may be evicted while its name waits to be sent. */
+  private final Set<Integer> onceSynced = new HashSet<>();
+
+  private final List<Integer> syncing = new ArrayList<>();
+  private @Nullable Replica watched;
   private final Fragments outgoing = new Fragments();
   private boolean destroyed;
   private @Nullable Device device;
@@ -80,7 +87,7 @@ final class NodeAudit implements Audit {
             && receipt.ids().signer().equals(device.id())
             && !keepsAll(receipt.ids()))
           breach("signs a receipt for an event that is not synced, with all it needs");
-      } else if (item instanceof Item.Have have && lacksAny(durable(), have.hints())) {
+      } else if (item instanceof Item.Have have && lacksAny(have.hints())) {
         breach("offers an event that is not synced");
       }
     }
@@ -98,6 +105,7 @@ final class NodeAudit implements Audit {
   public void advanced(Replica replica) {
     Device self = replica.device();
     device = self;
+    if (replica != watched) watch(replica);
     boolean behind =
         heard.stream()
             .filter(
@@ -111,6 +119,20 @@ final class NodeAudit implements Audit {
       breach("has been told of events that it lacks, and does not say that it is catching up");
     }
     heard.clear();
+  }
+
+  private void watch(Replica started) {
+    watched = started;
+    syncing.clear();
+    onceSynced.clear();
+    durable().forEachHeld((clock, id) -> onceSynced.add(id.hint()));
+    started.listen(
+        new Listener() {
+          @Override
+          public void stored(List<Arrival> arrivals, long tookMillis) {
+            for (Arrival each : arrivals) syncing.add(each.event().id().hint());
+          }
+        });
   }
 
   @Override
@@ -188,8 +210,14 @@ final class NodeAudit implements Audit {
     auditor.breach(node, what);
   }
 
-  private static boolean lacksAny(EventStore events, List<Integer> hints) {
-    return hints.stream().anyMatch(hint -> events.heldWithHint(hint).isEmpty());
+  private boolean lacksAny(List<Integer> hints) {
+    if (!disk.isSyncing()) {
+      onceSynced.addAll(syncing);
+      syncing.clear();
+    }
+    EventStore events = durable();
+    return hints.stream()
+        .anyMatch(hint -> !onceSynced.contains(hint) && events.heldWithHint(hint).isEmpty());
   }
 
   /** Whether the event could be shown from this disk alone. */

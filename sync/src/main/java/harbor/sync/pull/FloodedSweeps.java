@@ -49,6 +49,7 @@ final class FloodedSweeps {
     running.entrySet().removeIf(each -> isOver(each.getKey(), each.getValue()));
     if (isRunning()) return;
     if (sources.isEmpty() && areNeeded && dueAt <= timers.now()) {
+      if (topics.stream().anyMatch(topic -> topic.isRunning() && topic.isBehind())) return;
       sources.addAll(means.routes().fewPeers());
       if (sources.isEmpty()) return;
       begunAt = timers.now();

@@ -30,7 +30,7 @@ public interface Routes {
   /** Whoever else can be asked. */
   List<Neighbour> peers();
 
-  /** The peers and the last resort, if they are so few that a query may go to all. Or else none. */
+  /** The peers and the last resort, if they are so few and idle that a query may go to all. */
   List<Neighbour> fewPeers();
 
   /** A hub whose broadcasts are too slow to be used while any of those might serve. */
