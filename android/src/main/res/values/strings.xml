@@ -6,6 +6,7 @@
   <string name="channel_mentions">Mentions, replies and announcements</string>
   <string name="channel_urgent">Urgent announcements</string>
   <string name="channel_messages">Other messages</string>
+  <string name="invites_you">Invites you to talk</string>
   <string name="sender_in_room">%1$s in %2$s</string>
   <string name="nothing_unsent">No messages are waiting</string>
   <plurals name="unsent">

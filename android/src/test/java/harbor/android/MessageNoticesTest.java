@@ -95,6 +95,27 @@ public class MessageNoticesTest {
   }
 
   @Test
+  public void tellsOfAnInvitationAndOfWhatIsWrittenBeforeSheAccepts() {
+    room =
+        ben.must("POST", "createRoom", "{\"is_direct\":true,\"invite\":[\"@u7:harbor\"]}")
+            .get("room_id")
+            .asText();
+    awaitTold("mentions: Ben | Invites you to talk");
+
+    ben.say(room, "Just us");
+
+    awaitTold("mentions: Ben | Just us");
+  }
+
+  private void awaitTold(String notice) {
+    phone.await(
+        () -> {
+          phone.pass(MessageNotices.GATHER_MILLIS);
+          return told().equals(List.of(notice));
+        });
+  }
+
+  @Test
   public void tellsOfADirectMessageWithItsDecryptedText() {
     room =
         ben.must("POST", "createRoom", "{\"is_direct\":true,\"invite\":[\"@u7:harbor\"]}")

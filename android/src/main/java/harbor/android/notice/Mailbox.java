@@ -43,6 +43,10 @@ public final class Mailbox implements harbor.node.Listener {
   @Override
   public void placed(Placed placed) {
     names.placed(placed);
+    // No change is told of a room that nobody has opened yet.
+    if (placed.kind() != Kind.INVITE || !owner.equals(placed.subject())) return;
+    Room room = replica.room(placed.room());
+    if (room != null) consider(placed, room);
   }
 
   @Override
@@ -82,6 +86,7 @@ public final class Mailbox implements harbor.node.Listener {
         Sealing.of(replica.history()).opener.open(replica.device(), room, room.entry(placed));
     boolean isDirect = room.isSealed() && room.setting(RoomView.DIRECT) != null;
     if (isDirect
+        || room.membership(owner) == Membership.INVITED
         || Mentions.areFor(owner, message, room, names)
         || RoomView.isAnnouncements(room, replica)) {
       tell(message, room, Importance.MENTION);
@@ -97,7 +102,9 @@ public final class Mailbox implements harbor.node.Listener {
             Ids.room(room.id()),
             Objects.toString(room.shownSetting(Body.Setting.NAME), ""),
             Mentions.nameOf(message.placed().roomEvent().sender(), names),
-            Mentions.textOf(message),
+            message.placed().kind() == Kind.INVITE
+                ? notices.wordsOfAnInvitation()
+                : Mentions.textOf(message),
             importance));
   }
 
@@ -114,8 +121,10 @@ public final class Mailbox implements harbor.node.Listener {
     if (replica.followers().onlyFollows(room, owner))
       return placed.event().clock() >= preferences.ownedSinceMillis();
     Member member = room.member(owner);
-    return member != null
-        && member.membership() == Membership.JOINED
+    if (member == null) return false;
+    boolean isInvited = member.membership() == Membership.INVITED;
+    if (placed.kind() == Kind.INVITE) return isInvited && member.since().id().equals(placed.id());
+    return (member.membership() == Membership.JOINED || (isInvited && room.isSealed()))
         && placed.key().compareTo(member.since().key()) > 0;
   }
 }

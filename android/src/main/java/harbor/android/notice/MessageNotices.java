@@ -11,8 +11,13 @@ import harbor.android.R;
 import harbor.android.power.WakeLocks;
 import harbor.android.screen.MainActivity;
 import harbor.room.event.EventId;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * One notification for each room's urgent news, one for its mentions, and one for the rest. A
@@ -21,6 +26,10 @@ import java.util.Map;
  */
 public final class MessageNotices {
   public static final long GATHER_MILLIS = 2_000;
+
+  /** Android drops an app's further ones at 25 or 50, depending on the phone. */
+  private static final int SHOWN_MAX = 20;
+
   private static final String MENTIONS = "mentions";
   private static final String MESSAGES = "messages";
   private static final String URGENT = "urgent";
@@ -39,6 +48,10 @@ public final class MessageNotices {
 
   record Message(
       EventId id, String room, String roomName, String sender, String text, Importance importance) {
+    String slot() {
+      return room + noticeId();
+    }
+
     int noticeId() {
       return StatusNotice.ID + 1 + importance.ordinal();
     }
@@ -48,8 +61,8 @@ public final class MessageNotices {
   private final WakeLocks wakeLocks;
   private final NotificationManager manager;
   private final Handler main = new Handler(Looper.getMainLooper());
-  private final Map<String, Message> gathered = new HashMap<>();
-  private final Map<String, Message> shown = new HashMap<>();
+  private final Map<String, Message> gathered = new LinkedHashMap<>();
+  private final Map<String, Message> shown = new LinkedHashMap<>();
 
   public MessageNotices(Context context, WakeLocks wakeLocks) {
     this.context = context;
@@ -85,7 +98,7 @@ public final class MessageNotices {
       wakeLocks.stayAwakeFor(GATHER_MILLIS);
       main.postDelayed(this::flush, GATHER_MILLIS);
     }
-    gathered.put(message.room() + message.noticeId(), message);
+    gathered.put(message.slot(), message);
   }
 
   /** What was deleted or withdrawn must not stay on the screen. */
@@ -98,11 +111,33 @@ public final class MessageNotices {
 
   private synchronized void flush() {
     if (!HarborApp.of(context).isOnScreen()) {
-      for (Message message : gathered.values())
-        manager.notify(message.room(), message.noticeId(), notice(message));
+      shown.keySet().removeAll(gathered.keySet());
       shown.putAll(gathered);
+      makeRoom();
+      List<Message> news = new ArrayList<>(gathered.values());
+      news.sort(Comparator.comparing(Message::importance).reversed());
+      for (Message message : news)
+        manager.notify(message.room(), message.noticeId(), notice(message));
     }
     gathered.clear();
+  }
+
+  /** The least important go, and of those the oldest. */
+  private void makeRoom() {
+    Set<String> waiting = new HashSet<>(gathered.keySet());
+    for (var each : manager.getActiveNotifications()) waiting.add(each.getTag() + each.getId());
+    shown.keySet().retainAll(waiting);
+    List<Message> all = new ArrayList<>(shown.values());
+    all.sort(Comparator.comparing(Message::importance));
+    for (Message message : all.subList(0, Math.max(0, all.size() - SHOWN_MAX))) {
+      manager.cancel(message.room(), message.noticeId());
+      shown.remove(message.slot());
+      gathered.remove(message.slot());
+    }
+  }
+
+  String wordsOfAnInvitation() {
+    return context.getString(R.string.invites_you);
   }
 
   private Notification notice(Message message) {
