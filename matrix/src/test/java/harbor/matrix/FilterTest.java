@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.room.Action;
+import harbor.room.event.Attachment;
+import harbor.room.event.BlobId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.MessageOptions;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,6 +38,25 @@ class FilterTest {
   @AfterEach
   void stop() {
     phone.close();
+  }
+
+  @Test
+  void aFileIsFoundByItsUrlAndItsName() {
+    Attachment file =
+        new Attachment(BlobId.of(new byte[99]), "", "00".repeat(16), 0, 0, "", "keynote.pdf");
+    MessageOptions options =
+        new MessageOptions(MessageOptions.Type.TEXT, null, List.of(), false, file);
+    ben.does(room, new Action.Post("My slides", null, options));
+    ben.says(room, "Only words");
+    ben.tells(phone);
+    String filtered = messages + "dir=b&filter=";
+    String search = "{'search_categories': {'room_events': {'search_term': 'keynote'}}}";
+
+    assertThat(ana.get(filtered + encode("{'contains_url': true}")).findValuesAsText("body"))
+        .containsExactly("My slides");
+    assertThat(ana.get(filtered + encode("{'contains_url': false}")).findValuesAsText("body"))
+        .containsExactly("Only words");
+    assertThat(ana.post("/search", search).findValuesAsText("body")).containsExactly("My slides");
   }
 
   @Test

@@ -61,6 +61,18 @@ class TimelineTest {
   }
 
   @Test
+  void aReplyKeepsTheWordsThatDirectlyFollowThatCopy() {
+    ana.send(
+        room,
+        "m.room.message",
+        "{'msgtype': 'm.text', 'body': '> <@u17:harbor> Where?\\nRoom 9.\\n\\nBye', "
+            + "'m.relates_to': {'m.in_reply_to': {'event_id': '%s'}}}"
+                .formatted(ana.say(room, "Where?")));
+
+    assertThat(ana.texts(room)).containsExactly("Where?", "Room 9.\n\nBye");
+  }
+
+  @Test
   void aContextIsTheOrderAroundAnEvent() {
     List<String> ids = Stream.of("a", "b", "c", "d", "e").map(text -> ana.say(room, text)).toList();
 

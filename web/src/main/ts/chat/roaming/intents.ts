@@ -135,7 +135,7 @@ export function wordsIn(content: any): string {
   if (rel_type === "m.annotation") return key;
   if (rel_type === "m.replace") return content["m.new_content"].body;
   // A node takes off the copy of what is answered, which older Matrix clients put first.
-  return answered ? content.body.replace(/^> (\* )?<@.*?\n\n/s, "") : content.body;
+  return answered ? content.body.replace(/^(?=> (\* )?<@)(>( [^\n]*)?\n)+\n?/, "") : content.body;
 }
 
 function post(room: string, content: any): Intent {

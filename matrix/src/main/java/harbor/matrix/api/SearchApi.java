@@ -80,7 +80,7 @@ final class SearchApi {
                   exchange.session().reader(),
                   rooms,
                   before,
-                  entry -> filter.passes(entry.placed()) && words.areIn(entry),
+                  entry -> filter.passes(entry.placed(), () -> entry) && words.areIn(entry),
                   limit);
             })
         .thenCompose(search -> finish(search, exchange))

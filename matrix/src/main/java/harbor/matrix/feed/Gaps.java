@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * page in each sync. No step waits for anything.
  */
 final class Gaps {
+  /** Between two stays lie a few events, such as a ban, its end and an invitation. */
+  private static final int STEPS_BACK_MAX = 16;
+
   private final StockSync sync;
   private final TimelineReloads timelineReloads;
   private final UnsentMarks marks;
@@ -76,6 +79,9 @@ final class Gaps {
     // The news of a room that is behind is dropped if the room has no turn in this sync.
     if (gap || (owed.containsKey(id) && !news.returned().isEmpty()))
       sync.gapStarts.add(sync.cursor.number());
+    if (gap) searchWhatCameWhileOut(id);
+    else if (hidesTalkSinceTheJoin(news))
+      owed.merge(id, sync.arrivals.arrivalOf(sync.ownMembership(id).id()), Math::min);
     // nheko takes any limited timeline for a reading.
     if (gap && sync.query.clientKind() != ClientKind.NHEKO) {
       long from = owed.merge(id, lastArrivalGiven(id), Math::min);
@@ -94,6 +100,47 @@ final class Gaps {
       if (gap) timelineReloads.readInTheNextSync(id);
     }
     if (spoilsTheOrder) timelineReloads.readWhenQuiet(id);
+  }
+
+  /** Of a room that is new to it a client is given the end, which may not reach back that far. */
+  private boolean hidesTalkSinceTheJoin(RoomBatch news) {
+    if (sync.query.since() == null || !news.limited()) return false;
+    // One that has set a limit expects a gap.
+    if (sync.query.filter().timeline().limit() != Integer.MAX_VALUE) return false;
+    return news.timeline().isEmpty()
+        || news.timeline().get(0).placed().key().compareTo(sync.ownMembership(news.id()).key()) > 0;
+  }
+
+  private void searchWhatCameWhileOut(EventId room) {
+    Placed departure = sync.isNew(sync.ownMembership(room)) ? lastDeparture(room) : null;
+    if (departure != null && !sync.isNew(departure))
+      sync.toSearch.merge(room, sync.arrivals.arrivalOf(departure.id()), Math::min);
+  }
+
+  /** What was written while the user was a member, and arrived when syncs passed the room over. */
+  private Predicate<Placed> cameWhileOut(EventId room) {
+    Placed departure = lastDeparture(room);
+    if (departure == null) return placed -> false;
+    long left = sync.arrivals.arrivalOf(departure.id());
+    long back = sync.arrivals.arrivalOf(sync.ownMembership(room).id());
+    return placed -> {
+      if (placed.key().compareTo(departure.key()) >= 0) return false;
+      long came = sync.arrivals.arrivalOf(placed.id());
+      return left < came && came < back && !sync.gapStarts.subSet(came, back).isEmpty();
+    };
+  }
+
+  /** The event that ended the stay before the present one. */
+  private @Nullable Placed lastDeparture(EventId room) {
+    RoomView view = sync.view(room);
+    Placed departure = null;
+    ClientEvent at = view.line(view.entry(sync.ownMembership(room).id())).previous();
+    for (int steps = 0; at != null && steps < STEPS_BACK_MAX; steps++) {
+      if (at.placed().kind() == Kind.JOIN || at.placed().kind() == Kind.CREATE) return departure;
+      departure = at.placed();
+      at = view.line(at.entry()).previous();
+    }
+    return null;
   }
 
   private void giveOther(RoomBatch news) {
@@ -196,7 +243,8 @@ final class Gaps {
       long reached = each.getValue();
       if (left > 0 && bytesLeft > 0 && !sync.staysBehind(room)) {
         List<EventId> page = sync.arrivals.arrivedAfter(room, reached, left);
-        Predicate<Placed> wasRejected = page.isEmpty() ? placed -> false : wasRejectedAtAGap(room);
+        Predicate<Placed> wasMissed =
+            page.isEmpty() ? placed -> false : wasRejectedAtAGap(room).or(cameWhileOut(room));
         List<EventId> returned = new ArrayList<>();
         List<Placed> own = new ArrayList<>();
         int count = 0;
@@ -205,7 +253,7 @@ final class Gaps {
           Verdict verdict = sync.history.verdict(placed);
           withdrawals.addWithdrawal(placed, verdict);
           if (verdict.isAccepted() && marks.isOwnMessage(placed)) own.add(placed);
-          if (!verdict.isAccepted() || !(wasRejected.test(placed) || wasLockedAtAGap(placed)))
+          if (!verdict.isAccepted() || !(wasMissed.test(placed) || wasLockedAtAGap(placed)))
             continue;
           returned.add(placed.id());
           bytesLeft -= weightBytes(sync.view(room), placed.id());

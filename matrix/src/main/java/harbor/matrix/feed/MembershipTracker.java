@@ -7,6 +7,7 @@ import harbor.node.Replica;
 import harbor.room.Room;
 import harbor.room.event.EventId;
 import harbor.room.identity.UserId;
+import harbor.room.state.Member;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,16 +15,27 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where each user stands in each room, and since which position in the feed. Membership is compared
  * and not inferred from events, since a ban of someone else or a revocation can change it too.
  */
 final class MembershipTracker {
-  record Tracked(Membership membership, long position) {}
+  /**
+   * @param invitation the open one, if any. No timeline would tell of a second
+   */
+  record Tracked(Membership membership, @Nullable EventId invitation, long position) {
+    boolean holdsFor(UserId user, Room room, Replica replica) {
+      return membership == RoomView.membershipOf(user, room, replica)
+          && (membership != Membership.INVITED
+              || Objects.equals(invitation, invitationOf(user, room)));
+    }
+  }
 
   private final Feed feed;
   private final Map<UserId, Map<EventId, Tracked>> byUser = new HashMap<>();
@@ -53,8 +65,8 @@ final class MembershipTracker {
       Tracked known = memberships.get(id);
       if (known == null) byRoom.computeIfAbsent(id, same -> new HashSet<>()).add(user);
       Membership membership = RoomView.membershipOf(user, room, replica);
-      if (membership != (known == null ? Membership.NONE : known.membership())) {
-        changes.put(id, new Tracked(membership, feed.mark()));
+      if (known == null ? membership != Membership.NONE : !known.holdsFor(user, room, replica)) {
+        changes.put(id, new Tracked(membership, invitationOf(user, room), feed.mark()));
       }
     }
     if (!changes.isEmpty()) {
@@ -64,6 +76,11 @@ final class MembershipTracker {
     }
     byUser.put(user, memberships);
     return memberships;
+  }
+
+  private static @Nullable EventId invitationOf(UserId user, Room room) {
+    Member member = room.member(user);
+    return member != null && member.membership() == Membership.INVITED ? member.since().id() : null;
   }
 
   /** As of the last {@link #refresh}. */
@@ -115,9 +132,7 @@ final class MembershipTracker {
     Room room = replica.room(id);
     for (UserId user : users) {
       Tracked known = byUser.getOrDefault(user, Map.of()).get(id);
-      if (room == null
-          || known == null
-          || known.membership() != RoomView.membershipOf(user, room, replica))
+      if (room == null || known == null || !known.holdsFor(user, room, replica))
         doubtedUsers.add(user);
     }
   }

@@ -45,7 +45,8 @@ final class TimelineReloads {
   /** The reading that is due in place of this news, if any. */
   @Nullable Batch insteadOf(Batch news) {
     races.noteSync(sync.query.client(), reloads, nowMillis);
-    if (reloads.waitMillis(nowMillis) > 0) return null;
+    // A client asks for the full state only once, so that cannot wait for the next sync.
+    if (reloads.waitMillis(nowMillis) > 0 || sync.query.fullState()) return null;
     List<Room> rooms = sync.joinedRooms(reloads::covers);
     // matrix-js-sdk keeps a reaction through a reading, but can no longer redact it afterwards.
     if (!news.deliveries().isEmpty() || rooms.stream().anyMatch(marks::mayHoldAMark)) {

@@ -88,8 +88,13 @@ public final class Actions {
    */
   private static String withoutQuote(String reply) {
     if (!reply.startsWith("> <@") && !reply.startsWith("> * <@")) return reply;
-    int end = reply.indexOf("\n\n");
-    return end < 0 ? reply : reply.substring(end + 2);
+    int start = 0;
+    while (reply.startsWith("> ", start) || reply.startsWith(">\n", start)) {
+      int end = reply.indexOf('\n', start);
+      if (end < 0) break;
+      start = end + 1;
+    }
+    return reply.substring(reply.startsWith("\n", start) ? start + 1 : start);
   }
 
   private static String text(Fields content) {

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
+import harbor.room.Entry;
+import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Matrix's {@code RoomEventFilter}: which events a client wants, by room, sender and type. */
@@ -23,7 +26,7 @@ public final class EventFilter {
   private final Predicate<String> rooms;
   private final Predicate<String> senders;
   private final Predicate<String> types;
-  private final boolean needsUrl;
+  private final @Nullable Boolean containsUrl;
   private final boolean passesAll;
   private final boolean lazyMembers;
   private final int limit;
@@ -32,9 +35,9 @@ public final class EventFilter {
     rooms = selection(json, "rooms", name -> oneOf(json.texts(name), "!"));
     senders = selection(json, "senders", name -> oneOf(json.texts(name), "@"));
     types = selection(json, "types", name -> matchesAny(json.texts(name)));
-    needsUrl = json.flag("contains_url");
+    containsUrl = json.has("contains_url") ? json.flag("contains_url") : null;
     passesAll =
-        !needsUrl
+        containsUrl == null
             && json.names().stream()
                 .noneMatch(
                     name ->
@@ -91,20 +94,34 @@ public final class EventFilter {
     return passesAll || rooms.test(Ids.room(room));
   }
 
-  public boolean passes(Placed placed) {
-    return passesAll || passes(placed, ClientEvent.typeOf(placed, StateKey.of(placed)));
+  /**
+   * @param opened the event as the reader is given it. Few filters need that
+   */
+  public boolean passes(Placed placed, Supplier<Entry> opened) {
+    return passesAll || passes(placed, ClientEvent.typeOf(placed, StateKey.of(placed)), opened);
   }
 
   public boolean passes(ClientEvent event) {
-    return passesAll || passes(event.placed(), event.type());
+    return passesAll || passes(event.placed(), event.type(), event::entry);
   }
 
-  private boolean passes(Placed placed, String type) {
-    return passes(Ids.room(placed.room()), Ids.user(placed.roomEvent().sender()), type);
+  private boolean passes(Placed placed, String type, Supplier<Entry> opened) {
+    return selects(Ids.room(placed.room()), Ids.user(placed.roomEvent().sender()), type)
+        && (containsUrl == null || containsUrl == hasUrl(opened.get()));
   }
 
-  /** No event has a URL. */
+  /** For what has no URL. */
   public boolean passes(String room, String sender, String type) {
-    return !needsUrl && rooms.test(room) && senders.test(sender) && types.test(type);
+    return !Boolean.TRUE.equals(containsUrl) && selects(room, sender, type);
+  }
+
+  private boolean selects(String room, String sender, String type) {
+    return rooms.test(room) && senders.test(sender) && types.test(type);
+  }
+
+  private static boolean hasUrl(Entry entry) {
+    return entry.redaction() == null
+        && entry.placed().roomEvent().body() instanceof Body.Message message
+        && message.options().attachment() != null;
   }
 }

@@ -3,6 +3,7 @@ package harbor.matrix.view;
 import harbor.matrix.http.MatrixError;
 import harbor.room.Entry;
 import harbor.room.TextFolding;
+import harbor.room.event.Attachment;
 import harbor.room.event.Body;
 import harbor.room.event.Legibility;
 import java.util.ArrayList;
@@ -49,8 +50,11 @@ public record SearchTerms(List<String> all) {
         (entry.edit() == null ? entry.placed() : entry.edit()).roomEvent().legibility();
     if (legibility != null && legibility != Legibility.OPENED) return null;
     if (!(entry.placed().roomEvent().body() instanceof Body.Message message)) return null;
-    return entry.edit() == null
-        ? message.text()
-        : ((Body.Edit) entry.edit().roomEvent().body()).text();
+    String text =
+        entry.edit() == null
+            ? message.text()
+            : ((Body.Edit) entry.edit().roomEvent().body()).text();
+    Attachment file = message.options().attachment();
+    return file == null ? text : text + " " + file.name();
   }
 }
