@@ -818,3 +818,20 @@ for (const [flaw, spoil] of Object.entries({
     assert.deepEqual([east.shownTexts(), west.shownTexts()], [[], ["Good morning"]]);
   });
 }
+
+test("with round trips of 3.2 s a page keeps one stream", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  let streams = 0;
+  east.delay = west.delay = (path, signal) => {
+    if (path.includes("/sync?")) streams++;
+    return new Promise((done, fail) => {
+      setTimeout(done, 3_200);
+      signal.addEventListener("abort", fail);
+    });
+  };
+  const { lines } = openTab();
+  await pass(120_000);
+
+  assert.equal(streams, 1);
+  assert.ok(lines.length > 60);
+});

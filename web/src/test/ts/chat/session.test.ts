@@ -1,9 +1,19 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { gistOf } from "../../../main/ts/chat/conversation/useMessage";
-import { chooseInterest } from "../../../main/ts/chat/roaming/sharedSettings";
+import { chooseInterest, setMuted } from "../../../main/ts/chat/roaming/sharedSettings";
 import { MEMBERS, open, whole } from "./app";
-import { ANA, BEN, editOf, eventAt, idAt, memberAt, memoryStorage, roomSync } from "./fakes";
+import {
+  ANA,
+  BEN,
+  editOf,
+  eventAt,
+  idAt,
+  memberAt,
+  memoryStorage,
+  roomSync,
+  settle,
+} from "./fakes";
 
 test("one stream brings every sync", async () => {
   const { paths, sync, room } = await open([]);
@@ -153,4 +163,51 @@ test("a message that the next node only lacks is not called withdrawn", async ()
   await sync(whole([eventAt(10)]), { "chat.harbor.afresh": true });
 
   assert.equal(gistOf(room.message(idAt(11)), room), "Not available");
+});
+
+test("a block on another device unblocks nobody, and an unblock there only that person", async () => {
+  const { session, sync } = await open([]);
+  const [CY, later] = ["@u3:harbor", Date.now() + 60_000];
+  const blockedAfter = async (times: object) => {
+    const content = {
+      ignored_users: { [CY]: {} },
+      "chat.harbor.changed_at": later,
+      "chat.harbor.times": times,
+    };
+    await sync(undefined, { account_data: { events: [{ type: "m.ignored_user_list", content }] } });
+    return session.blocked.all().map(([user]) => user);
+  };
+  session.blocked.block(BEN, "Ben");
+
+  assert.deepEqual(await blockedAfter({ [CY]: later }), [BEN, CY]);
+  assert.deepEqual(await blockedAfter({ [CY]: later, [BEN]: later }), [CY]);
+});
+
+test("rooms that two devices have muted apart are all muted, until one is unmuted", async () => {
+  const notify = { muted: ["!theirs"], chosenAt: 5 };
+  const { session } = await open([], memoryStorage(), { "chat.harbor.app": { notify } });
+  setMuted(session, "!own", true);
+  await settle();
+  assert.deepEqual(session.muted.value, ["!own", "!theirs"]);
+
+  setMuted(session, "!theirs", false);
+  await settle();
+  assert.deepEqual(session.muted.value, ["!own"]);
+});
+
+test("of six tabs only the three that were used last keep a stream, and the others ask", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const [storage, tabs] = [memoryStorage(), [] as Awaited<ReturnType<typeof open>>[]];
+  while (tabs.length < 6) tabs.push(await open([], storage));
+  tabs[5]!.session.lease.seize();
+  for (const { session } of tabs) session.reload();
+  for (const place of [10, 11]) {
+    await settle();
+    t.mock.timers.tick(3_000);
+    for (const { sync } of tabs) await sync(roomSync([eventAt(place)]));
+  }
+
+  const streams = tabs.map(({ paths }) => paths.filter((path) => path.includes("/sync")).length);
+  assert.deepEqual(streams, [1, 1, 3, 3, 3, 2]);
+  for (const { room } of tabs) assert.equal(room.messages.value.length, 2);
 });

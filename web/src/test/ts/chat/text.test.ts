@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { clockOf, dayOf } from "../../../main/ts/chat/conversation/words";
 import { NameIndex } from "../../../main/ts/chat/text/names";
 import { piecesOf } from "../../../main/ts/chat/text/pieces";
-import { isBlank, shortened } from "../../../main/ts/chat/text/scripts";
+import { isBlank, shortened, LEADING_NAME } from "../../../main/ts/chat/text/scripts";
 import { spansOf } from "../../../main/ts/chat/text/spans";
 import { ANA, seeded } from "./fakes";
 
@@ -139,4 +139,15 @@ test("a text of which nothing shows is blank", () => {
   for (const text of ["", " \n", "\u200b\u2060", "\u3164", "\u2800", "\u00ad\ufe0f"])
     assert.ok(isBlank(text));
   for (const text of [".", "\u200b林", "😀"]) assert.ok(!isBlank(text));
+});
+
+test("a word after a fence is dropped only if it names a language", () => {
+  assert.deepEqual(styled("```SELECT\n a FROM t```"), ["block:SELECT\n a FROM t"]);
+});
+
+test("a name that begins an English sentence is set apart, and an Arabic sentence is not", () => {
+  const nameIn = (line: string) => LEADING_NAME.exec(line)?.[0];
+  assert.equal(nameIn("محمد علي, are you in room 4?"), "محمد علي");
+  for (const line of ["جرب npm install", "هل جربت the new Harbor app اليوم؟", "الرقم 12 34 56"])
+    assert.equal(nameIn(line), undefined);
 });

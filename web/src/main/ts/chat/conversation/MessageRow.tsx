@@ -4,7 +4,8 @@ import { FileView } from "../files/FileView";
 import { PollView } from "../stage/Poll";
 import { pollIn } from "../stage/polls";
 import { isReadable, type Message } from "../model/messages";
-import type { Room } from "../model/Room";
+import { replacementOf } from "../model/pins";
+import { isAnnouncements, type Room } from "../model/Room";
 import { UNEXPLAINED } from "../model/Timeline";
 import { Avatar, tintOf } from "../ui/Avatar";
 import { Icon } from "../ui/Icon";
@@ -105,6 +106,9 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
             <span class="meta">
               {late && !message.isRestored && <span class="late">Arrived late</span>}
               {message.isAbsent && <AbsentMark room={room} id={id} />}
+              {isAnnouncements(room) && replacementOf(room, id) && (
+                <span class="late">Replaced by a correction</span>
+              )}
               {message.isRestored && <span class="late">Restored</span>}
               {edit && <span>edited</span>}
               <time>{clockOf(message.time)}</time>

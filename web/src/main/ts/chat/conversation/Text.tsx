@@ -1,6 +1,7 @@
 import type { Wording } from "../model/Mentions";
 import type { Room } from "../model/Room";
 import { piecesOf, type Piece } from "../text/pieces";
+import { LEADING_NAME } from "../text/scripts";
 import { isCode, spansOf } from "../text/spans";
 
 /** Each line takes its direction from its own prose, so code, addresses and names are set apart. */
@@ -41,5 +42,5 @@ function draw({ text, kind, users }: Piece, reader: string) {
     );
   }
   // A line may begin with the name of someone whom the page does not know.
-  return text.split(/^(@[^\s,:]+)/m).map((part, i) => (i % 2 ? <bdi>{part}</bdi> : part));
+  return text.split(LEADING_NAME).map((part, i) => (i % 2 ? <bdi>{part}</bdi> : part));
 }

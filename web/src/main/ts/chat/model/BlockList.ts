@@ -1,4 +1,5 @@
 import { signal } from "@preact/signals";
+import { allAt, type Choices, choose, laterIn, merged } from "./choices";
 import type { Sync } from "./events";
 import type { Request } from "./requests";
 import type { Shelf } from "./Shelf";
@@ -9,15 +10,22 @@ const TYPE = "m.ignored_user_list";
 interface Content {
   ignored_users?: Record<string, { name?: string } | null>;
   "chat.harbor.changed_at"?: number;
+  "chat.harbor.times"?: Choices["times"];
 }
 
 const usersIn = (content: Content) => Object.keys(content.ignored_users ?? {});
 const timeOf = (content: Content) => content["chat.harbor.changed_at"] ?? 0;
 
+/** @param others those whom a list without a time for each person has left out on purpose */
+const choicesIn = (content: Content, others: readonly string[] = []): Choices => ({
+  chosen: usersIn(content),
+  times: content["chat.harbor.times"] ?? allAt([...usersIn(content), ...others], timeOf(content)),
+});
+
 /**
  * The people whom the user has blocked. The list is kept in this browser, so that a block holds at
- * once and on any host, and is copied to the host, which then sends nothing of theirs. Of two
- * copies the later wins. It never goes into the mesh.
+ * once and on any host, and is copied to the host, which then sends nothing of theirs. For each
+ * person the latest choice wins. It never goes into the mesh.
  */
 export class BlockList {
   private readonly own = signal<Content>({});
@@ -64,18 +72,32 @@ export class BlockList {
     if (told && !timeOf(told)) {
       // A stock client's list has no time. Unless it has just been written, it may be the older.
       this.change({ ...told.ignored_users, ...(afresh && this.own.value.ignored_users) });
-    } else if (timeOf(this.hosts) > timeOf(this.own.value)) this.keep(this.hosts);
-    else if (timeOf(this.hosts) < timeOf(this.own.value)) this.upload();
+    } else this.merge();
     return !afresh && before.some((user) => !usersIn(this.hosts).includes(user));
   }
 
-  private change(users: Content["ignored_users"]) {
+  private merge() {
+    const own = choicesIn(this.own.value);
+    const hosts = choicesIn(this.hosts, own.chosen);
+    if (laterIn(hosts, own).length > 0) {
+      const names = { ...this.hosts.ignored_users, ...this.own.value.ignored_users };
+      this.keep(merged(own, hosts), names, Math.max(timeOf(this.hosts), timeOf(this.own.value)));
+    }
+    if (laterIn(own, hosts).length > 0) this.upload();
+  }
+
+  private change(users: Content["ignored_users"] = {}) {
     const time = Math.max(Date.now(), timeOf(this.own.value) + 1);
-    this.keep({ ignored_users: users, "chat.harbor.changed_at": time });
+    this.keep(choose(choicesIn(this.own.value), Object.keys(users), time), users, time);
     this.upload();
   }
 
-  private keep(content: Content) {
+  private keep({ chosen, times }: Choices, names: Content["ignored_users"], time: number) {
+    const content: Content = {
+      ignored_users: Object.fromEntries(chosen.map((user) => [user, names?.[user] ?? {}])),
+      "chat.harbor.changed_at": time,
+      "chat.harbor.times": times,
+    };
     this.own.value = content;
     this.shelf.put("blocked", content);
   }

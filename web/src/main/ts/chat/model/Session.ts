@@ -14,16 +14,19 @@ import { joiningFirst } from "./following";
 import { Mentions } from "./Mentions";
 import { isMessage, isReadable, loneMessage, type Message } from "./messages";
 import { fileOf, type Kept, Outbox } from "./Outbox";
-import { pauseAfter, type Request } from "./requests";
+import { pause, pauseAfter, type Request } from "./requests";
 import { Roll } from "./Roll";
 import { Room } from "./Room";
 import { Shelf } from "./Shelf";
 import { type Line, SLOW_HEARTBEAT_MILLIS, streamPath, syncOf } from "./stream";
+import { StreamLease } from "./StreamLease";
 import { tableOf } from "./Table";
 import { UrgentNews } from "./UrgentNews";
 
 /** What the node has taken comes back on the stream within this time, if it ever does. */
 const ECHO_MILLIS = 10_000;
+/** Between the syncs of a tab that may keep no stream. */
+const POLL_MILLIS = 3_000;
 
 /** Between this page and its node. `refused` is for good: the login no longer holds. */
 export type Connection = "connecting" | "live" | "lost" | "refused";
@@ -54,12 +57,14 @@ export class Session {
   readonly outbox: Outbox;
   readonly files: Files;
   readonly urgent: UrgentNews;
+  readonly lease: StreamLease;
   /** For whatever is to be kept for this user in this browser. */
   readonly shelf: Shelf;
   private readonly listeners = new Set<MessageListener>();
   private readonly readers = new Map<string, Readers>();
   private stopped = false;
   private stream = new AbortController();
+  private keepsStream = false;
   private since: string | undefined;
   private showsSavedHistory = false;
   private hasSynced = false;
@@ -83,6 +88,7 @@ export class Session {
     if (hosts) hosts.signer.sealer.witnessOf = (room) => this.readersOf(room);
     this.deliveries = hosts?.signer.log.deliveries ?? new Deliveries();
     this.shelf = shelfOf(user, storage);
+    this.lease = new StreamLease(new Shelf(storage, "harbor."));
     this.blocked = new BlockList(user, request, this.shelf);
     this.muted.value = this.shelf.get("muted") ?? [];
     this.urgent = new UrgentNews(this);
@@ -127,6 +133,7 @@ export class Session {
     for (let failures = 0; !this.stopped;) {
       const { signal } = (this.stream = new AbortController());
       try {
+        if (this.since && !this.lease.hold()) await pause(POLL_MILLIS);
         if (!this.since) await this.identify();
         if (!signal.aborted) await this.follow(signal, () => (failures = 0));
       } catch (failure) {
@@ -166,7 +173,8 @@ export class Session {
       if (sync) onSync();
       for (const room of this.rooms.value) void room.absences.askWhatIsDue();
       this.since = unblocked ? undefined : (line.next_batch ?? this.since);
-      if (unblocked) this.reconnect();
+      this.keepsStream = this.lease.hold();
+      if (unblocked || (sync && !this.keepsStream)) this.reconnect();
     };
     const heartbeatMillis = this.hosts?.heartbeatMillis() ?? SLOW_HEARTBEAT_MILLIS;
     const path = streamPath(this.since, heartbeatMillis);
@@ -175,12 +183,14 @@ export class Session {
 
   /** Opens a new stream, which goes on where this one was. */
   reconnect() {
+    this.keepsStream = false;
     this.stream.abort();
   }
 
   stop() {
-    this.stopped = true;
+    [this.stopped, this.keepsStream] = [true, false];
     this.stream.abort();
+    this.lease.release();
     this.outbox.stop();
     this.files.stop();
     this.hosts?.stop();
@@ -204,6 +214,7 @@ export class Session {
 
   /** Another tab has changed the storage. */
   reload() {
+    if (this.keepsStream && !this.lease.hold()) this.reconnect();
     this.blocked.reload();
     this.muted.value = this.shelf.get("muted") ?? [];
     this.urgent.reload();

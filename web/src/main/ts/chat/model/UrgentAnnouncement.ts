@@ -1,6 +1,6 @@
 import { signal } from "@preact/signals";
 import type { RoomEvent } from "./events";
-import { setPin } from "./pins";
+import { replacementOf, replacePin, setPin } from "./pins";
 import { roomPath, Unconfirmed } from "./requests";
 import type { Room } from "./Room";
 
@@ -42,7 +42,17 @@ export class UrgentAnnouncement {
     await setPin(this.room, id, "urgent").catch((failure) => {
       throw failure instanceof Unconfirmed && this.replaced ? new Unconfirmed(true) : failure;
     });
-    if (this.replaced) await setPin(this.room, this.replaced);
+    if (this.replaced) await replacePin(this.room, this.lastBefore(id, this.replaced), id);
+  }
+
+  /** Another organiser may have corrected it while this one was typing. */
+  private lastBefore(own: string, first: string): string {
+    const wordings = [first];
+    for (const each of wordings) {
+      const next = replacementOf(this.room, each);
+      if (next && next !== own && !wordings.includes(next)) wordings.push(next);
+    }
+    return wordings.pop()!;
   }
 
   /** A transaction keeps the first wording that got through, and a failed try may have. */

@@ -38,8 +38,23 @@ export const pinEventOf = (room: Room, message: string) =>
 export const mayPin = (room: Room) =>
   room.membership.value === "join" && room.state.may(room.session.user, "state_default");
 
+/** The announcement that has corrected this one, and so ended it. */
+export function replacementOf(room: Room, message: string): string | undefined {
+  const value = room.state.setting(PREFIX + message.slice(1));
+  return value?.startsWith("$") ? value : undefined;
+}
+
+export const isReplacement = (room: Room, message: string) =>
+  room.state.settingsUnder(PREFIX).some(({ content }) => content.value === message);
+
 /** Without a kind, it unpins. */
-export function setPin(room: Room, message: string, kind?: PinKind) {
+export const setPin = (room: Room, message: string, kind?: PinKind) =>
+  put(room, message, kind ?? "");
+
+/** Unpins an announcement, and names the one that takes its place. */
+export const replacePin = (room: Room, message: string, by: string) => put(room, message, by);
+
+function put(room: Room, message: string, value: string) {
   const path = roomPath(room.id, "state", "chat.harbor.setting", PREFIX + message.slice(1));
-  return room.session.request("PUT", path, { value: kind ?? "" });
+  return room.session.request("PUT", path, { value });
 }

@@ -27,6 +27,8 @@ const SPARE_PATIENCE_MILLIS = 600;
 const SPARE_HEAD_START_MILLIS = 1_000;
 /** A server that is about to stop gives its pages this long, so that they do not move at once. */
 const LEAVING_MILLIS_MAX = 2_000;
+/** A new stream may need a new connection: TCP, TLS, and then the request. */
+const OPENING_ROUND_TRIPS = 3;
 const JOIN_PATIENCE_MILLIS = 15_000;
 const ASKING_PATIENCE_MILLIS = 3_000;
 const TEND_EVERY_MILLIS = 2_000;
@@ -108,6 +110,10 @@ export class Hosts {
   /** While a stream is open: how long its host may be silent, and the timer for that. */
   private silence: { millis: number; timer?: ReturnType<typeof setTimeout> } | undefined;
   private isSilent = false;
+  /** Counts what has come from the host in use while a stream was open. */
+  private signsOfLife = 0;
+  /** As it was when the host in use was joined. */
+  private roundTripMillis = 0;
   private searching = false;
   private stopped = false;
   /** Since when the host in use has not been well, or since the others were last asked. */
@@ -201,7 +207,7 @@ export class Hosts {
     };
     const patience = this.homes.spare ? SPARE_PATIENCE_MILLIS : HEARTBEAT_PATIENCE_MILLIS;
     this.silence = { millis: follower.heartbeatMillis + patience };
-    this.heard(to);
+    this.awaitSign(Math.max(this.silence.millis, OPENING_ROUND_TRIPS * this.roundTripMillis));
     try {
       await request("GET", path, undefined, { ...follower, take });
     } finally {
@@ -213,12 +219,17 @@ export class Hosts {
   /** A part of any answer counts, since on a thin line a heartbeat waits behind those. */
   private heard(from: Connection) {
     if (from !== this.last || !this.silence) return;
+    this.signsOfLife++;
+    this.awaitSign(this.silence.millis);
+  }
+
+  private awaitSign(millis: number) {
     this.isSilent = false;
-    clearTimeout(this.silence.timer);
-    this.silence.timer = setTimeout(() => {
+    clearTimeout(this.silence!.timer);
+    this.silence!.timer = setTimeout(() => {
       this.isSilent = true;
       this.search();
-    }, this.silence.millis);
+    }, millis);
   }
 
   private noteCondition(connection: Connection, condition: Line["chat.harbor.host"]) {
@@ -335,6 +346,7 @@ export class Hosts {
           else await pause(spare ? SPARE_HEAD_START_MILLIS : HEAD_START_MILLIS);
         }
         for (let failures = 0; !over && !this.stopped; failures++) {
+          const signs = this.signsOfLife;
           try {
             const patience = ASKING_PATIENCE_MILLIS * (1 + (failures % 3));
             const token = await this.knock(address, patience);
@@ -356,9 +368,10 @@ export class Hosts {
                 Promise.reject(new Refusal(401, errcode, message, undefined, undefined, body)),
               );
             }
-            // One that sends its pages away still serves their streams.
-            if (address === preferred && !(spare && failure instanceof Refusal))
-              this.abort(({ isStream }) => isStream);
+            // One that sends its pages away still serves their streams, and so does a slow one.
+            const serves =
+              failure instanceof Refusal ? spare : this.signsOfLife > signs && !this.isSilent;
+            if (address === preferred && !serves) this.abort(({ isStream }) => isStream);
             if (address === spare) noteSpareFailed();
             untried.delete(address);
             if (untried.size === 0) failed(new Error("No host can be reached."));
@@ -396,7 +409,9 @@ export class Hosts {
     const connection = token === this.last?.token ? this.last : { address, token };
     // A host with a full disk can still be read from.
     await this.signer.uploader.uploadAll(joining(connection), address).catch(unlessDiskFull);
+    const askedAt = Date.now();
     this.current.value = await this.describe(address, token, JOIN_PATIENCE_MILLIS);
+    this.roundTripMillis = Math.min(since(askedAt), JOIN_PATIENCE_MILLIS);
     this.homes.arrive(address, this.current.value, this.addresses());
     if (token !== this.last?.token) this.abort(() => true);
     // The host answers, so it is the stream's connection that has died.

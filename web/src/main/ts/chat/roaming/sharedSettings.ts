@@ -1,3 +1,4 @@
+import { allAt, type Choices, choose, laterIn, merged } from "../model/choices";
 import { keepTrying, pause } from "../model/requests";
 import type { Session } from "../model/Session";
 
@@ -7,7 +8,12 @@ const EVERY_MILLIS = 20_000;
 interface Shared {
   /** For each room, the order key up to which all was read. */
   read?: Record<string, string>;
-  notify?: { interest?: string; muted?: readonly string[]; chosenAt: number };
+  notify?: {
+    interest?: string;
+    muted?: readonly string[];
+    mutedAt?: Choices["times"];
+    chosenAt: number;
+  };
 }
 
 /**
@@ -35,14 +41,24 @@ export function chooseInterest(session: Session, interest: string) {
 /** The node is told at once, since a phone's notifies by itself. */
 export function setMuted(session: Session, room: string, isMuted: boolean) {
   const others = session.muted.value.filter((each) => each !== room);
-  keepMuted(session, isMuted ? [...others, room] : others);
-  noteChoice(session);
+  const before = mutedIn(session);
+  const time = Math.max(Date.now(), (before.times[room] ?? 0) + 1);
+  keepMuted(session, choose(before, isMuted ? [...others, room] : others, time));
   keepTrying(async () => session.isStopped || merge(session));
 }
 
-function keepMuted(session: Session, rooms: readonly string[]) {
-  session.muted.value = rooms;
-  session.shelf.put("muted", rooms);
+function mutedIn({ muted, shelf }: Session): Choices {
+  const times = shelf.get<Choices["times"]>("mutedAt");
+  return {
+    chosen: muted.value,
+    times: times ?? allAt(muted.value, shelf.get("notifyChosenAt") ?? 0),
+  };
+}
+
+function keepMuted(session: Session, { chosen, times }: Choices) {
+  session.muted.value = chosen;
+  session.shelf.put("muted", chosen);
+  session.shelf.put("mutedAt", times);
 }
 
 function noteChoice({ shelf }: Session) {
@@ -63,18 +79,20 @@ async function merge(session: Session) {
     if (reading.readThrough) read[id] = reading.readThrough;
   }
   let { notify } = theirs;
+  const own = mutedIn(session);
   const chosenAt = session.shelf.get<number>("notifyChosenAt") ?? 0;
   if (chosenAt > (notify?.chosenAt ?? 0)) {
-    notify = {
-      interest: session.shelf.get<string>("notify"),
-      muted: session.muted.value,
-      chosenAt,
-    };
+    notify = { ...notify, interest: session.shelf.get<string>("notify"), chosenAt };
   } else if (notify && notify.chosenAt > chosenAt) {
     if (notify.interest) session.shelf.put("notify", notify.interest);
-    keepMuted(session, notify.muted ?? []);
     session.shelf.put("notifyChosenAt", notify.chosenAt);
   }
+  const { muted = [], mutedAt, chosenAt: theirTime = 0 } = theirs.notify ?? {};
+  const hosts = { chosen: muted, times: mutedAt ?? allAt(muted, theirTime) };
+  const all = merged(own, hosts);
+  if (laterIn(hosts, own).length > 0) keepMuted(session, all);
+  if (laterIn(own, hosts).length > 0)
+    notify = { chosenAt, ...notify, muted: all.chosen, mutedAt: all.times };
   const same =
     JSON.stringify([read, notify]) === JSON.stringify([theirs.read ?? {}, theirs.notify]);
   if (!same) await session.request("PUT", path, { read, notify });

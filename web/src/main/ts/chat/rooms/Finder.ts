@@ -115,7 +115,7 @@ export class Finder {
       const gap = room.timeline.missing.value;
       if (gap) this.gaps.value = { ...this.gaps.value, [room.id]: gap };
       for (const message of room.messages.value) {
-        const text = spaced(message.text);
+        const text = spaced(searchedTextOf(message));
         if (!message.isLocked && text && words.every((word) => text.includes(word)))
           hits.push({ room: room.id, message });
       }
@@ -125,6 +125,10 @@ export class Finder {
 }
 
 const latestFirst = (a: Hit, b: Hit) => (a.message.order < b.message.order ? 1 : -1);
+
+/** A file with a caption is found by its name too. */
+export const searchedTextOf = ({ text, file }: Message) =>
+  file?.name && file.name !== text ? `${text} ${file.name}` : text;
 
 const spaced = (text: string) => plain(text).replace(/\s+/g, " ");
 

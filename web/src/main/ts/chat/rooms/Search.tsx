@@ -8,7 +8,7 @@ import { Avatar } from "../ui/Avatar";
 import { reasonOf } from "../ui/FormDialog";
 import { plain, SearchBox } from "../ui/SearchBox";
 import { briefTime, counted } from "../ui/words";
-import { Finder, type Hit } from "./Finder";
+import { Finder, type Hit, searchedTextOf } from "./Finder";
 import { Unsearched } from "./Unsearched";
 import { StaffMark } from "../members/StaffMark";
 
@@ -164,7 +164,7 @@ function Result({ session, hit: { room, message }, term, named }: ResultProps) {
             </span>
             <time>{briefTime(message.time)}</time>
           </span>
-          <Excerpt text={message.text} term={term} />
+          <Excerpt text={searchedTextOf(message)} term={term} />
         </span>
       </a>
     </li>

@@ -2,6 +2,7 @@ import { attempt, toggleReaction } from "../conversation/Reactions";
 import { Text } from "../conversation/Text";
 import type { Message } from "../model/messages";
 import type { Room } from "../model/Room";
+import { ownVoteOn } from "../stage/ownVote";
 import { ANSWERED, leads, marksOn, PAGE, useQuestions } from "../stage/questions";
 import { ActionButton } from "../ui/ActionButton";
 import { Bar, Blank, IconLink } from "../ui/Pane";
@@ -10,6 +11,34 @@ import { briefTime } from "../ui/words";
 import { VOTE } from "./ranking";
 
 const SHOWN_MAX = 100;
+
+const isVote = (key: string) => key.startsWith(VOTE);
+
+/** What waits in the outbox is shown as if it had gone. */
+function VoteButton({
+  room,
+  message,
+  voters,
+}: {
+  room: Room;
+  message: Message;
+  voters: Set<string>;
+}) {
+  const { sent, unsent, isTakenBack } = ownVoteOn(room, message, isVote);
+  const hasVoted = unsent.length > 0 || (sent.length > 0 && !isTakenBack);
+  return (
+    <button
+      type="button"
+      class={hasVoted ? "pill primary" : "pill"}
+      title="Vote"
+      aria-pressed={hasVoted}
+      disabled={!room.mayPost.value}
+      onClick={() => toggleReaction(room, message, VOTE)}
+    >
+      {VOTE} {voters.size - Number(voters.has(room.session.user)) + Number(hasVoted)}
+    </button>
+  );
+}
 
 /** A room's messages with the most votes first, as questions for a speaker. */
 export function Votes({ room }: { room: Room }) {
@@ -20,6 +49,10 @@ export function Votes({ room }: { room: Room }) {
     if (marks.length === 0) attempt(room, { kind: "react", key: ANSWERED, target: message.id });
     for (const { event_id } of marks) attempt(room, { kind: "redact", target: event_id });
   };
+  // Whoever asked cannot take a moderator's mark away.
+  const mayMark = (message: Message) =>
+    leads(room, session.user) ||
+    [message, ...marksOn(room, message)].every(({ sender }) => sender === session.user);
   return (
     <section class="pane" aria-label="By votes">
       <Bar up={hrefOf("room", room.id)}>
@@ -36,24 +69,17 @@ export function Votes({ room }: { room: Room }) {
           <ol class="rows" aria-label="Questions">
             {ranked.map(({ message, voters, answered }) => (
               <li key={message.id} class={answered ? "row question answered" : "row question"}>
-                <button
-                  type="button"
-                  class={voters.has(session.user) ? "pill primary" : "pill"}
-                  title="Vote"
-                  aria-pressed={voters.has(session.user)}
-                  disabled={!room.mayPost.value}
-                  onClick={() => toggleReaction(room, message, VOTE)}
-                >
-                  {VOTE} {voters.size}
-                </button>
+                <VoteButton room={room} message={message} voters={voters} />
                 <div class="lines">
                   <Text room={room} {...message} />
                   <span class="preview">
                     <bdi>{state.nameOf(message.sender)}</bdi> · {briefTime(message.time)}
+                    {message.edit && " · edited"}
                     {answered && " · Answered"}
                   </span>
+                  <span class="preview">{ownVoteOn(room, message, isVote).warning}</span>
                 </div>
-                {leads(room, session.user) && room.mayPost.value && (
+                {mayMark(message) && room.mayPost.value && (
                   <button type="button" class="pill" onClick={() => toggleAnswered(message)}>
                     {answered ? "Reopen" : "Answered"}
                   </button>

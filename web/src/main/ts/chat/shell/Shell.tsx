@@ -17,6 +17,7 @@ import { Blank } from "../ui/Pane";
 import { Reach } from "./Reach";
 import { followRoute, hrefOf, replaceRoute, route } from "../ui/route";
 import { Settings } from "./Settings";
+import { followUse } from "./tabs";
 import { UrgentBanners } from "./Urgent";
 
 interface Props {
@@ -29,6 +30,7 @@ export function Shell({ session, signOut }: Props) {
   useLayoutEffect(followRoute, []);
   useLayoutEffect(followKeyboard, []);
   useEffect(() => session.urgent.follow(), [session]);
+  useEffect(() => followUse(session), [session]);
   useEffect(() => followKeys(session), [session]);
   useEffect(() => notify(session), [session]);
   useEffect(() => loadWhatCountsNeed(session), [session]);

@@ -1,7 +1,7 @@
 import { signal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { clockOf, dayOf } from "../conversation/words";
-import { mayPin, setPin } from "../model/pins";
+import { isReplacement, mayPin, setPin } from "../model/pins";
 import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { UrgentAnnouncement } from "../model/UrgentAnnouncement";
@@ -22,13 +22,21 @@ const writing = signal<{ announcement: UrgentAnnouncement; corrected?: string } 
 export function UrgentBanners({ session }: { session: Session }) {
   return (
     <aside class="urgent" aria-label="Urgent announcements">
-      {session.ready.value &&
-        session.urgent.shown.value.map((each) => (
-          // A new wording is a new alert, to a screen reader too.
-          <Banner key={each.event_id + each.body} session={session} announcement={each} />
-        ))}
+      {session.ready.value && <Banners session={session} />}
       <UrgentForm />
     </aside>
+  );
+}
+
+/** A view that covers the whole screen draws them again. */
+export function Banners({ session }: { session: Session }) {
+  return (
+    <>
+      {session.urgent.shown.value.map((each) => (
+        // A new wording is a new alert, to a screen reader too.
+        <Banner key={each.event_id + each.body} session={session} announcement={each} />
+      ))}
+    </>
   );
 }
 
@@ -41,8 +49,8 @@ function Banner({ session, announcement }: { session: Session; announcement: Ann
       <Icon name="warning" />
       <div class="lines" tabIndex={0}>
         <p class="urgent-source">
-          {edit ? "Urgent, corrected" : "Urgent"} · <bdi>{sender_name}</bdi> · {dayOf(time)},{" "}
-          {clockOf(time)}
+          {edit || (room && isReplacement(room, id)) ? "Urgent, corrected" : "Urgent"} ·{" "}
+          <bdi>{sender_name}</bdi> · {dayOf(time)}, {clockOf(time)}
         </p>
         <p dir="auto">{text}</p>
         {room && <UrgentActions room={room} id={id} text={text} />}

@@ -7,27 +7,19 @@ import { isBlank } from "../text/scripts";
 import { FormDialog, Mistake, mustShow } from "../ui/FormDialog";
 import { Icon } from "../ui/Icon";
 import { counted } from "../ui/words";
+import { ownVoteOn } from "./ownVote";
 import { choiceOf, CHOICES_MAX, type Poll, textOf, voteFor, votesIn } from "./polls";
 
 export function PollView({ room, message, poll }: { room: Room; message: Message; poll: Poll }) {
   const { user, outbox } = room.session;
-  const own = (message.reactions ?? []).filter(
-    ({ sender, content }) => sender === user && choiceOf(content["m.relates_to"]?.key) >= 0,
-  );
+  const own = ownVoteOn(room, message, (key) => choiceOf(key) >= 0);
   const votes = votesIn(message, poll);
   // What waits in the outbox is shown as if it had gone.
-  const unsent: string[] = [];
-  for (const { id, deed, refusal } of room.outgoing.value) {
-    if (refusal) continue;
-    if (deed.kind === "redact" && own.some((each) => each.event_id === deed.target))
-      votes.delete(user);
-    if (deed.kind !== "react" || deed.target !== message.id || choiceOf(deed.key) < 0) continue;
-    votes.set(user, choiceOf(deed.key));
-    unsent.push(id);
-  }
+  if (own.isTakenBack) votes.delete(user);
+  for (const { key } of own.unsent) votes.set(user, choiceOf(key));
   const vote = async (choice: number) => {
-    for (const id of unsent) await outbox.cancel(id);
-    for (const { event_id } of own) attempt(room, { kind: "redact", target: event_id });
+    for (const { id } of own.unsent) await outbox.cancel(id);
+    for (const target of own.sent) attempt(room, { kind: "redact", target });
     if (choice !== votes.get(user))
       attempt(room, { kind: "react", key: voteFor(choice), target: message.id });
   };
@@ -49,8 +41,7 @@ export function PollView({ room, message, poll }: { room: Room; message: Message
         );
       })}
       <span class="quiet">
-        {counted(votes.size, "vote")}.{" "}
-        {unsent.length > 0 ? "Yours is not sent yet." : "Votes are not secret."}
+        {counted(votes.size, "vote")}. {own.warning || "Votes are not secret."}
       </span>
     </div>
   );

@@ -1,6 +1,7 @@
 import { Text } from "../conversation/Text";
 import { isReadable } from "../model/messages";
 import type { Room } from "../model/Room";
+import { Banners } from "../shell/Urgent";
 import { useModal } from "../ui/Dialog";
 import { IconButton } from "../ui/Icon";
 import { goBack, hrefOf } from "../ui/route";
@@ -20,6 +21,7 @@ export function Projector({ room }: { room: Room }) {
     .pop();
   return (
     <dialog class="projector" aria-label="Projector" {...useModal(close)} onClick={undefined}>
+      <Banners session={room.session} />
       <header>
         <h1 dir="auto">{room.state.name.value}</h1>
         <IconButton icon="close" label="Close" onClick={close} />
@@ -36,6 +38,7 @@ export function Projector({ room }: { room: Room }) {
                 {VOTE} {voters.size}
               </span>
               <Text room={room} {...message} />
+              {message.edit && <small class="quiet">edited</small>}
             </li>
           ))}
           {open.length === 0 && <li class="quiet">No open questions</li>}

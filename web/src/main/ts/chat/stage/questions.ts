@@ -23,6 +23,9 @@ export const marksOn = (room: Room, message: Message) =>
 
 export const isAnswered = (room: Room, message: Message) => marksOn(room, message).length > 0;
 
+/** A file without a caption has no `name`, since its text is that. */
+const hasWords = ({ file }: Message) => file?.name !== "";
+
 /** The room's latest messages by their votes, with the answered ones last. */
 export function useQuestions(room: Room) {
   const { timeline, session } = room;
@@ -40,7 +43,7 @@ export function useQuestions(room: Room) {
     };
     return live ? keepTrying(load) : undefined;
   }, [live, timeline.stale.value]);
-  return byVotes(room.messages.value.filter((message) => !pollIn(message) && !message.file))
+  return byVotes(room.messages.value.filter((message) => !pollIn(message) && hasWords(message)))
     .map((question) => ({ ...question, answered: isAnswered(room, question.message) }))
     .sort((a, b) => Number(a.answered) - Number(b.answered));
 }

@@ -32,3 +32,13 @@ export function shortened(text: string, max: number): string {
 
 /** Whether nothing of it would show. Some letters and signs are drawn as empty space. */
 export const isBlank = (text: string) => !/[^\s\p{Z}\p{C}\p{M}\p{DI}\u2800]/u.test(text);
+
+const RIGHT_TO_LEFT = "\\p{scx=Arabic}\\p{sc=Hebrew}";
+const NAME = `[${RIGHT_TO_LEFT}]+(?: [${RIGHT_TO_LEFT}]+){0,2}`;
+const LEFT_TO_RIGHT_SENTENCE = `(?=[,:]?(?: \\S+){3})(?=[^\\n${RIGHT_TO_LEFT}]*$)`;
+
+/** A name that begins a line, and must not give it its direction. */
+export const LEADING_NAME = new RegExp(
+  `^(@[^\\s,:]+|${NAME}${LEFT_TO_RIGHT_SENTENCE}(?=[,:]? \\p{L}))`,
+  "mu",
+);

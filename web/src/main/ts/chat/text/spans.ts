@@ -9,9 +9,16 @@ export const isCode = ({ style }: Span) => style === "code" || style === "block"
 
 const STYLES = ["block", "code", "bold", "italic", "italic"] as const;
 
-// One group for each of STYLES. A word after the opening fence is the code's language.
-const MARKED =
-  /```(?:[\w+#-]*\n(?!```))?([^]+?)\n?```|`([^`\n]+)`|\*\*([^*\n]+)\*\*|\*([^*\n]+)\*|_([^_\n]+)_/g;
+const LANGUAGES =
+  "bash|c|c#|c\\+\\+|console|cpp|csharp|css|diff|go|html|java|javascript|js|json|kotlin|php|py|" +
+  "python|ruby|rust|sh|shell|sql|swift|text|toml|ts|typescript|xml|yaml";
+
+// One group for each of STYLES. A language's name after the opening fence is no part of the code.
+const MARKED = new RegExp(
+  `\`\`\`(?:(?:${LANGUAGES})?\n(?!\`\`\`))?` +
+    /([^]+?)\n?```|`([^`\n]+)`|\*\*([^*\n]+)\*\*|\*([^*\n]+)\*|_([^_\n]+)_/.source,
+  "g",
+);
 
 // Marks count only where prose would have them: around whole words, at most inside a bracket or a
 // quotation, or before the end of a sentence. Anywhere else they belong to what was pasted.

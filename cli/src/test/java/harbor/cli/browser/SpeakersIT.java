@@ -5,8 +5,11 @@ import static com.microsoft.playwright.options.AriaRole.DIALOG;
 import static com.microsoft.playwright.options.AriaRole.IMG;
 import static com.microsoft.playwright.options.AriaRole.LINK;
 import static com.microsoft.playwright.options.AriaRole.MENUITEM;
+import static com.microsoft.playwright.options.AriaRole.TEXTBOX;
 
 import com.microsoft.playwright.Locator;
+import com.microsoft.playwright.Route;
+import com.microsoft.playwright.options.FilePayload;
 import harbor.cli.role.SmallVenue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +68,45 @@ class SpeakersIT extends BrowserTest {
     assertThat(projector).containsText("Tabs or <spaces>?");
     assertThat(projector).not().containsText("Why not both");
     ben.tab().audit("projector");
+  }
+
+  @Test
+  void aVoteSaysHowFarItHasComeAndAnEditedQuestionSaysSo() throws Exception {
+    ben.send("Why tabs?");
+    ben.choose(ben.message("Why tabs"), "Edit");
+    ben.composer().fill("Why spaces?");
+    ben.tab().button("^Save$").click();
+    assertThat(speaker.message("Why spaces")).isVisible();
+    ben.tab().find(LINK, "By votes").click();
+    phone.leaveHall();
+    ben.page().route("**/send/**", Route::abort);
+
+    ben.tab().button("👍 0").click();
+
+    Locator question = ben.page().locator(".question");
+    assertThat(question).containsText("Your vote is not sent yet");
+    assertThat(ben.tab().button("👍 1")).isVisible();
+    ben.page().unroute("**/send/**");
+    assertThat(question).containsText("Your vote is only on this gateway");
+    assertThat(ben.tab().button("Answered")).isVisible();
+    ben.tab().audit("questions-held-up");
+    phone.enterHall();
+    assertThat(question).not().containsText("Your vote");
+    ben.tab().find(LINK, "Projector").click();
+    assertThat(ben.tab().find(DIALOG, "Projector")).containsText("edited");
+  }
+
+  @Test
+  void aFilesCaptionIsAQuestion() {
+    FilePayload file = new FilePayload("graph.pdf", "application/pdf", new byte[99]);
+    ben.page().locator("input[type=file][multiple]").setInputFiles(file);
+    Locator form = ben.page().getByRole(DIALOG);
+    form.getByRole(TEXTBOX).fill("Why the dip?");
+    form.locator(ben.tab().button("^Send$")).click();
+
+    speaker.tab().find(LINK, "By votes").click();
+
+    assertThat(speaker.page().locator(".question")).containsText("Why the dip?");
   }
 
   @Test

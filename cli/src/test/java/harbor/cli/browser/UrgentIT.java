@@ -2,11 +2,13 @@ package harbor.cli.browser;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static com.microsoft.playwright.options.AriaRole.DIALOG;
+import static com.microsoft.playwright.options.AriaRole.LINK;
 import static com.microsoft.playwright.options.AriaRole.TEXTBOX;
 
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Route;
 import harbor.cli.role.SmallVenue;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +39,44 @@ class UrgentIT extends BrowserTest {
     olga.button("End for everyone").click();
     olga.awaitNotice("It will be done as soon as Harbor can be reached");
     assertThat(banner).hasCount(0);
+  }
+
+  @Test
+  void twoCorrectionsLeaveOneBannerAlsoOnTheProjector() throws Exception {
+    venue.addOrganiser("Olga");
+    venue.addAnnouncements();
+    Host gateway = start(SmallVenue.GATEWAY);
+    Tab stage = browsers.open(linkOf(gateway, "u3"));
+    stage.button("Start chatting").click();
+    stage.find(LINK, "^Members$").waitFor();
+    stage.page().evaluate("() => { location.hash = '#/browse' }");
+    stage.button("Join Hall").click();
+    stage.find(LINK, "By votes").click();
+    stage.find(LINK, "Projector").click();
+    Locator banner = stage.find(DIALOG, "Projector").locator(".urgent-banner");
+    Tab phone = browsers.open(linkOf(gateway, "u6"));
+    Tab laptop = browsers.open(linkOf(gateway, "u6"));
+    for (Tab each : List.of(phone, laptop)) each.button("Start chatting").click();
+    phone.button("Send an urgent announcement").click();
+    announce(phone, "Use the NORTH exit");
+    assertThat(banner).containsText("NORTH");
+    for (Tab each : List.of(phone, laptop)) each.button("^Correct$").click();
+
+    announce(phone, "Use the SOUTH exit");
+    assertThat(laptop.page().locator(".urgent-banner p[dir]"))
+        .hasText(new String[] {"Use the SOUTH exit"});
+    announce(laptop, "Use the WEST exit");
+
+    assertThat(banner.locator("p[dir]")).hasText(new String[] {"Use the WEST exit"});
+    assertThat(banner).containsText("Urgent, corrected");
+    assertThat(phone.page().getByText("Replaced by a correction")).hasCount(2);
+    stage.audit("projector-urgent");
+    phone.audit("urgent-replaced");
+  }
+
+  private static void announce(Tab organiser, String text) {
+    organiser.find(TEXTBOX, "^Announcement$").fill(text);
+    organiser.button("Send to everyone").click();
   }
 
   @Test

@@ -1,0 +1,13 @@
+import type { Session } from "../model/Session";
+
+/** Gives the tab a stream whenever it is used. Returns the way to stop. */
+export function followUse(session: Session): () => void {
+  const following = new AbortController();
+  const options = { signal: following.signal, capture: true };
+  const seize = () => document.hidden || session.isStopped || session.lease.seize();
+  for (const use of ["visibilitychange", "pointerdown", "keydown"])
+    addEventListener(use, seize, options);
+  addEventListener("pagehide", () => session.lease.release(), options);
+  seize();
+  return () => following.abort();
+}

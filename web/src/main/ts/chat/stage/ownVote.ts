@@ -1,0 +1,29 @@
+import { nodeOf } from "../conversation/DeliveryMark";
+import type { Message } from "../model/messages";
+import type { Room } from "../model/Room";
+
+/** The user's votes on a message, with what still waits in the outbox. */
+export function ownVoteOn(room: Room, message: Message, isVote: (key: string) => boolean) {
+  const { session } = room;
+  const sent = (message.reactions ?? [])
+    .filter(
+      ({ sender, content }) =>
+        sender === session.user && isVote(content["m.relates_to"]?.key ?? ""),
+    )
+    .map((each) => each.event_id);
+  const outgoing = room.outgoing.value.filter(({ refusal }) => !refusal);
+  const unsent = outgoing.flatMap(({ id, deed }) =>
+    deed.kind === "react" && deed.target === message.id && isVote(deed.key)
+      ? { id, key: deed.key }
+      : [],
+  );
+  const isTakenBack = outgoing.some(
+    ({ deed }) => deed.kind === "redact" && sent.includes(deed.target),
+  );
+  const isHeldUp = session.deliveries.of(...sent) === "only_on_this_device";
+  const warning =
+    unsent.length > 0 || isTakenBack
+      ? "Your vote is not sent yet."
+      : isHeldUp && `Your vote is only on this ${nodeOf(session)}.`;
+  return { sent, unsent, isTakenBack, warning };
+}
