@@ -40,7 +40,13 @@ const { outputFiles } = await build({
 const { minify } = await import("terser");
 const smallest = async ({ path, text, contents }) =>
   ["chat.js", "qr-reader.js"].includes(basename(path))
-    ? (await minify(text, { module: true, ecma: 2020, compress: { passes: 3 } })).code
+    ? (
+        await minify(text, {
+          module: true,
+          ecma: 2020,
+          compress: { passes: 3, lhs_constants: false },
+        })
+      ).code
     : contents;
 
 // Zopfli's gzip is 4% smaller than zlib's.

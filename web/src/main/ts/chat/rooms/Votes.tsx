@@ -77,7 +77,7 @@ export function Votes({ room }: { room: Room }) {
                     {message.edit && " · edited"}
                     {answered && " · Answered"}
                   </span>
-                  <span class="preview">{ownVoteOn(room, message, isVote).warning}</span>
+                  <small class="quiet">{ownVoteOn(room, message, isVote).warning}</small>
                 </div>
                 {mayMark(message) && room.mayPost.value && (
                   <button type="button" class="pill" onClick={() => toggleAnswered(message)}>
