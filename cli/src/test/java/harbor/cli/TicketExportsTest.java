@@ -45,6 +45,8 @@ class TicketExportsTest {
         "Nom;Prénom;Courriel/Öberg;Mara;m@a.example",
         "Nom de l'acheteur,Prénom du participant,Nom du participant/Acme,Mara,Öberg",
         "Nom/Mara Öberg",
+        "First name,Last name,Attendee name/Bea,Buyer,Mara Öberg",
+        "Name,Refunded/Mara Öberg,no/Tom Gone,yes",
         "姓,名/Mara,Öberg",
         "ticket_name,name,approval_status/Early bird,Mara Öberg,approved/Late,Tom Gone,waitlist",
         "Nombre,Apellidos/Mara,Öberg",
@@ -220,6 +222,30 @@ class TicketExportsTest {
         .filteredOn(room -> "Third ".repeat(20).strip().equals(room.setting("topic")))
         .hasSize(1_500);
     assertThat(organiser.badges().get(0).badge().user()).isEqualTo(new UserId(1));
+  }
+
+  @Test
+  void aSheetOfTicketsComesBeforeOneOfOrders() throws IOException {
+    Path file = organiser.folder().resolve("list.xlsx");
+    try (var out = Files.newOutputStream(file);
+        Workbook book = new Workbook(out, "Shop", "1.0")) {
+      fill(book.newWorksheet("Orders"), "Status,Email,Name", "paid,b@a.example,Bea Buyer");
+      fill(book.newWorksheet("Tickets"), "Attendee name", "Mara Öberg");
+    }
+
+    organiser.make(0, VENUE, file);
+
+    assertThat(names()).containsExactly("Mara Öberg");
+  }
+
+  @Test
+  void aNameThatGainsAStrokeKeepsItsBadge() throws IOException {
+    organiser.make(0, VENUE, list("name,email/Michal Soren Duc,m@a.example"));
+    var before = organiser.badges().get(0).badge().user();
+
+    organiser.make(0, VENUE, list("name,email/Michał Søren Đức,m@a.example"));
+
+    assertThat(organiser.badges()).map(each -> each.badge().user()).containsExactly(before);
   }
 
   private static void fill(Worksheet sheet, String... rows) {

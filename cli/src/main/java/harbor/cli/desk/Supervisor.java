@@ -7,6 +7,7 @@ import harbor.cli.venue.Thefts;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.session.Secrets;
 import harbor.node.Answer;
+import harbor.node.Replica;
 import harbor.node.Request;
 import harbor.node.folder.LagFile;
 import harbor.node.time.Clock;
@@ -148,16 +149,21 @@ final class Supervisor {
                     .distinct()
                     .toList());
     for (EventId id : rooms) {
-      for (Action step : desk.ask(replica -> stepsIn(id, replica.history(), earlier, heir)))
+      for (Action step : desk.ask(replica -> stepsIn(id, replica, earlier, heir)))
         sign(request(id, step));
     }
   }
 
-  private List<Action> stepsIn(EventId id, History history, UserId earlier, UserId heir) {
-    Room room = history.room(id);
-    if (room == null || room.joinRule() != JoinRule.PUBLIC) return List.of();
-    return Inheritance.in(room, history, heir, earlier)
-        .stepsFor(requireNonNull(device).user(), room);
+  private List<Action> stepsIn(EventId id, Replica replica, UserId earlier, UserId heir) {
+    UserId signer = requireNonNull(device).user();
+    Room room = replica.history().room(id);
+    if (room == null || (room.joinRule() != JoinRule.PUBLIC && !room.isOfficial(signer)))
+      return List.of();
+    // A leave would also end her following.
+    boolean stays = replica.followers().onlyFollows(room, signer);
+    return Inheritance.in(room, replica.history(), heir, earlier).stepsFor(signer, room).stream()
+        .filter(step -> !(stays && step instanceof Action.Leave))
+        .toList();
   }
 
   private Request request(EventId room, Action action) {

@@ -8,6 +8,11 @@ import java.util.Locale;
  * email. In doubt it is another's: that costs a sheet of paper, and the opposite an identity.
  */
 final class Spelling {
+  /** Unicode does not take these letters apart. */
+  private static final String STROKED = "łøđħŧ";
+
+  private static final String UNSTROKED = "lodht";
+
   private Spelling() {}
 
   /**
@@ -21,6 +26,8 @@ final class Spelling {
   /** Only Latin accents go. In other scripts a mark may be a vowel. */
   static String lettersOf(String name) {
     String bare = Normalizer.normalize(name, Normalizer.Form.NFKD).toLowerCase(Locale.ROOT);
+    for (int i = 0; i < STROKED.length(); i++)
+      bare = bare.replace(STROKED.charAt(i), UNSTROKED.charAt(i));
     return bare.replaceAll("[\\u0300-\\u036f]|[^\\p{L}\\p{M}\\p{N}]", "");
   }
 }

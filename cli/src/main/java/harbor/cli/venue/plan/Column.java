@@ -32,6 +32,11 @@ enum Column {
         .formatted(Vocabulary.anyOf("attendee"), Vocabulary.anyOf("of"), word);
   }
 
+  /** Whether one of these headings is this column, and says that it is the attendee's. */
+  boolean isAttendeesAmong(List<String> headings) {
+    return headings.stream().anyMatch(attendees.asMatchPredicate());
+  }
+
   /**
    * Where it is among these headings, the best first. A ticket shop may list the buyer beside the
    * attendee, so a heading that says whose it is comes before a plain one.

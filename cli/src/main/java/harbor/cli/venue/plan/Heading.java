@@ -9,14 +9,20 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** The row that names a table's columns, and where in it each {@link Column} is. */
-record Heading(Tables.Table table, Row row, Map<Column, List<Integer>> columns) {
+record Heading(
+    Tables.Table table,
+    Row row,
+    Map<Column, List<Integer>> columns,
+    boolean namesAttendees,
+    boolean partsAreBuyers) {
   /** A report may begin with a title, a date and its filters. */
   private static final int ROWS_SEARCHED = 30;
 
+  private static final Set<Column> PARTS = Set.of(Column.FIRST_NAME, Column.LAST_NAME);
   private static final Set<String> PRODUCT = Set.copyOf(Vocabulary.of("product"));
 
   /**
-   * The first of the rows that name the most columns.
+   * The first of the rows that name the most columns. Attendees' names come before any others.
    *
    * @param named the columns that the venue file names
    */
@@ -68,12 +74,16 @@ record Heading(Tables.Table table, Row row, Map<Column, List<Integer>> columns) 
       }
       if (!found.isEmpty()) columns.put(column, found);
     }
-    return new Heading(table, row, columns);
+    boolean hasWhole = !namesNames && Column.NAME.isAttendeesAmong(headings);
+    boolean hasParts =
+        !namesNames && PARTS.stream().anyMatch(part -> part.isAttendeesAmong(headings));
+    boolean partsAreBuyers = hasWhole && !hasParts && columns.keySet().containsAll(PARTS);
+    return new Heading(table, row, columns, hasWhole || hasParts, partsAreBuyers);
   }
 
   private int merit() {
     int found = columns.values().stream().mapToInt(List::size).sum();
-    return hasNames() ? found + Short.MAX_VALUE : found;
+    return hasNames() ? found + (namesAttendees ? 2 : 1) * Short.MAX_VALUE : found;
   }
 
   private boolean hasNames() {

@@ -13,6 +13,7 @@ record Ticket(Heading heading, Row row) {
   /** Beside a first and a last name, a whole one may be the buyer's. */
   String name() {
     String whole = heading.cell(Column.NAME, row);
+    if (heading.partsAreBuyers() && !whole.isEmpty()) return whole;
     String first = heading.part(Column.FIRST_NAME, row);
     String last = heading.part(Column.LAST_NAME, row);
     if (isOtherPart(Column.LAST_NAME, Column.FIRST_NAME) && !begins(whole, first)) last = whole;
