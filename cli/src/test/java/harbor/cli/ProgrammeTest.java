@@ -21,6 +21,7 @@ import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProgrammeTest {
   private static final String XML = "name = Fest\nprogramme = schedule.xml\n";
@@ -141,6 +142,14 @@ class ProgrammeTest {
 
     assertThat(talk("Opening").path("start").asText()).isEqualTo("2027-05-08T10:00+05:30");
     assertThat(talk("Closing").path("start").asText()).isEqualTo("2027-05-10T00:30+05:30");
+  }
+
+  @Test
+  @ExpectedToFail("two digits of days are read as hours")
+  void anExhibitionOfTenDaysIsNotTakenForTenHours() throws IOException {
+    make(0, XML, example.replaceAll("<duration>.*</duration>", "<duration>10:02:00</duration>"));
+
+    assertThat(talk("Opening").path("end").asText()).startsWith("2027-05-18");
   }
 
   @Test

@@ -150,6 +150,16 @@ class SignInKeysTest {
   }
 
   @Test
+  @ExpectedToFail("after 32 sign-ins, someone with no private talk gets the last device again")
+  void aCopyIsANewDeviceHoweverOftenTheBadgeHasSignedIn() {
+    Browser cleo = new Browser(19, "Cleo");
+    for (int i = 0; i < 33; i++) cleo.signIn(gateway);
+    ben.post("/rooms/" + room + "/invite", "{'user_id': '@u19:harbor'}");
+
+    assertThat(deviceCount()).isEqualTo(2 + 33);
+  }
+
+  @Test
   void aNewPasswordReplacesThatOfAnEarlierSignInAndOpensItsOwnDevice() {
     String old = ana.post(Client.HARBOR + "/password", "").path("password").asText();
     String drawn =
