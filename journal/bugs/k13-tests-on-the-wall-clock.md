@@ -42,7 +42,17 @@ The read may now fail too. The node must still exit with 1, and say in one line 
 
 The last was simulated on 500 seeds, with the same faults and the same statistic, and 14 were over 10 s. So the earlier estimate of one build in 300 was ten times too low.
 In most of the twelve worst, a phone missed one message just before its power cut, and the author's next three wait for it. After its start the phone waits for three round trips and a second for a digest before it asks, and asking takes two round trips more.
-Left to try: ask at once where the crowd is under ten. That changes every small simulation's draws, and would mend only about half of these seeds.
+
+Asking at once where the crowd is under ten was tried on 600 seeds, with the power cut at 14 s and the start at 18 s. The rows are from builds that also differ in other ways.
+
+| Build | Seeds over 10 s |
+| --- | --- |
+| `06b0d33a` | 14 |
+| Every node asks at once after its start | 5 |
+| Only one that is restarted on its own store ([the patch](k13-ask-at-once.patch)) | 11 |
+
+The first broke `TrickleTest`, `OtherHubTest` and a case of `DiskTest`, which expect a new node to keep quiet, and the second gains nothing that 600 seeds can show. Neither was kept.
+The test takes its p90 from about 50 waits, so one message that is lost twice can decide it, with the three that wait behind it. Left to try: repeat a request sooner among few, or pool several runs.
 
 `FailoverIT` took 12.5 s over a freeze, against 10, and that had been put down to a busy machine. The record of calls showed another cause. The standby was up after 5.7 s, and then refused its guests as "catching up" about half of the time:
 for ten minutes after a start, any known gap held up each guest's first message, and a gateway's talk opened one ten times a second. Each refusal cost the client a second at the frozen server.
