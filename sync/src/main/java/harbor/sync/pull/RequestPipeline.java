@@ -24,6 +24,7 @@ final class RequestPipeline {
   private static final int HINTS_PER_GET_MAX = 300;
   private static final int TRIES_MAX = 6;
   private static final int SHORT_MAX = 12;
+  private static final int FAINT_FROM_FAILURES = 2;
   private static final int FUTILE_PER_REQUEST_MAX = 4;
 
   /** A connection loses nothing, so silence means a jam further on, or a peer that lies. */
@@ -224,6 +225,7 @@ final class RequestPipeline {
     List<Integer> paying = new ArrayList<>();
     List<Integer> plain = new ArrayList<>();
     int futile = 0;
+    boolean isFaint = false;
 
     for (int hint : hints) {
       Request request = Objects.requireNonNull(owed.get(hint));
@@ -236,6 +238,7 @@ final class RequestPipeline {
       if (!hasDelivered
           && request.failures == FalseIdBackoff.TRIES_BEFORE_FUTILE
           && futile++ < FUTILE_PER_REQUEST_MAX) lane.falseIdBackoff.noteFutile();
+      isFaint |= request.failures >= FAINT_FROM_FAILURES;
       paying.addAll(Collections.nCopies(credit-- > 0 ? COPIES_THAT_PAY : 1, hint));
     }
     credit = Math.max(0, credit);
@@ -253,6 +256,8 @@ final class RequestPipeline {
         plain,
         false,
         some -> new Item.Want(source.address(), some, List.of(), true, Item.Manner.INSISTENT));
-    send(lane, paying, false, get);
+    // Over a faint link most requests are lost, and where nobody talks a second copy costs nothing.
+    boolean isIdle = isShort() && lane.traffic.count() < 1 && !lane.falseIdBackoff.isRaised();
+    send(lane, paying, isFaint && isIdle, get);
   }
 }
