@@ -64,6 +64,24 @@ class StrangersReceiptsTest {
         .hasSize(61);
   }
 
+  @Test
+  void itAlsoBringsWhatOnlyALostGatewayHad() {
+    List<String> gateway = plan.nodes("gateway", "gateway", 1);
+    List<String> stranger = plan.freshPhones("stranger", 1);
+    plan.cell("hall", Plan.CONNECTIONS, all(author, gateway, stranger));
+    plan.cell("net", Plan.INTERNET, List.of());
+    plan.talk("chat", author, 30, 50, 1);
+    plan.befall(250, "destroy", gateway);
+    plan.befall(251, "start", stranger);
+    plan.talk("chat", author, 300, 301, 1);
+    plan.befall(400, "destroy", author);
+    move(420, "enter", "net", stranger);
+    plan.assertHolds();
+
+    assertThat(plan.lines(Line.Shown.class).filter(shown -> shown.node().equals("home0")))
+        .hasSize(21);
+  }
+
   /** The gateway has the message, but is its first holder, so its word must end nothing. */
   @ParameterizedTest(name = "connections: {0}, a restart: {1}")
   @CsvSource({"true, false", "true, true", "false, false", "false, true"})

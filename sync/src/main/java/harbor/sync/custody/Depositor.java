@@ -126,7 +126,9 @@ final class Depositor {
         if (need == null) continue;
         boolean isOnlyHere = id.equals(unconfirmed.get(id.hint()));
         if (!isOnlyHere && context.holdings.isAtHome(need.event())) continue;
-        if (isOnlyHere || context.held.isCargo(need.event()) || spares-- > 0) path.push(visit(id));
+        // The one gateway that has called an own event delivered may have been lost since.
+        boolean isOwn = isOnlyHere || context.holdings.isUnsignedOwn(id);
+        if (isOwn || context.held.isCargo(need.event()) || spares-- > 0) path.push(visit(id));
       }
     }
     return found;
