@@ -143,9 +143,17 @@ final class Promises {
             || outcome
                 .beside(event, KEEP)
                 .filter(outcome::isAccepted)
-                .anyMatch(keep -> !Needs.isServersKeep(keep.event())),
+                .anyMatch(
+                    keep -> !Needs.isServersKeep(keep.event()) || namesABan(keep, event, outcome)),
         event,
         "is restored by a server, against a ban");
+  }
+
+  /** A server overrules a ban only by a {@code KEEP} that lists one, and is no pardon. */
+  private static boolean namesABan(Placed keep, Placed talk, Outcome outcome) {
+    List<EventId> listed = Needs.listedBy(keep.event());
+    return !listed.contains(keep.room())
+        && outcome.aboutSender(talk, BAN).anyMatch(ban -> listed.contains(ban.id()));
   }
 
   private static boolean erases(Placed sanction) {
