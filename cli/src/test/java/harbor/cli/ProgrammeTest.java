@@ -108,6 +108,16 @@ class ProgrammeTest {
   }
 
   @Test
+  void aTalkKeepsItsRoomWhenAnotherTakesItsTitle() throws IOException {
+    make(0, BY_TALK, example);
+    EventId opening = room("Opening").id();
+
+    make(0, BY_TALK, example.replace("Opening", "Welcome").replace("Closing", "Opening"));
+
+    assertThat(room("Welcome").id()).isEqualTo(opening);
+  }
+
+  @Test
   void jsonIsReadAndShownInTheVenuesZoneAcrossAChangeOfTheClocks() throws IOException {
     organiser.write(
         "schedule.json",

@@ -216,6 +216,25 @@ class VenueMakeTest {
   }
 
   @Test
+  void whoeverHasGainedAnEmailLosesNoBadgeToALaterNamesake() throws Exception {
+    Files.writeString(conf, "name = Fest");
+    for (String rows :
+        List.of("Ana Lee,", "Ana Lee,a@a.example", "Ana Lee,a@a.example\nAna Lee,")) {
+      Files.writeString(csv, "name,email\n" + rows);
+      make(0);
+
+      assertThat(
+              new Organiser(requireNonNull(fest.getParent()))
+                  .badges()
+                  .get(0)
+                  .badge()
+                  .user()
+                  .number())
+          .isOne();
+    }
+  }
+
+  @Test
   void aNameIsNoFormulaWhereCellsEndAtSemicolons() throws Exception {
     Files.writeString(conf, "name = Fest");
     Files.writeString(csv, "name,email\nEve;=E2;,\n");

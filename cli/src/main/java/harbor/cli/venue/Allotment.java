@@ -31,6 +31,7 @@ record Allotment(
 
   static Allotment of(Plan plan, VenueFolder venue, Consumer<String> notes) throws IOException {
     List<Holder> holders = plan.holders();
+    venue.rekey(new HolderIndex(venue.register(), holders).changedKeys());
     Register register = venue.register();
     Set<UserId> revoked = venue.revokedBadges();
     Set<Register.Entry> unclaimed = new LinkedHashSet<>();

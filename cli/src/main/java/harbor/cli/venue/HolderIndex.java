@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class HolderIndex {
   private final Map<String, List<Register.Entry>> latestFirst = new HashMap<>();
   private final Map<String, List<Holder>> listed;
+  private final Map<String, String> changedKeys = new HashMap<>();
 
   HolderIndex(Register register, List<Holder> holders) {
     listed = holders.stream().collect(groupingBy(Holder::key));
@@ -37,9 +38,16 @@ final class HolderIndex {
         .forEach(
             (letters, unknown) -> {
               List<List<Register.Entry>> alike = unlisted.getOrDefault(letters, List.of());
-              if (!letters.isEmpty() && unknown.size() == 1 && alike.size() == 1)
+              if (!letters.isEmpty() && unknown.size() == 1 && alike.size() == 1) {
                 latestFirst.put(unknown.get(0).key(), alike.get(0));
+                changedKeys.put(alike.get(0).get(0).holder(), unknown.get(0).key());
+              }
             });
+  }
+
+  /** The register must learn these, or a later namesake would be taken for the holder. */
+  Map<String, String> changedKeys() {
+    return changedKeys;
   }
 
   private boolean isUnlistedName(Register.Entry badge) {

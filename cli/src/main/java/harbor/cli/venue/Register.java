@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Every badge that was ever issued. A badge's number is its place here. */
@@ -74,6 +75,21 @@ record Register(List<Entry> entries) {
 
   Register with(List<Entry> more) {
     return new Register(Stream.concat(entries.stream(), more.stream()).toList());
+  }
+
+  /** With the keys by which their holders are now known, given by the earlier ones. */
+  Register rekeyed(Map<String, String> keys) {
+    return new Register(
+        entries.stream()
+            .map(
+                each ->
+                    new Entry(
+                        each.user(),
+                        each.role(),
+                        each.name(),
+                        keys.getOrDefault(each.holder(), each.holder()),
+                        each.sheet()))
+            .toList());
   }
 
   List<UserId> organisers() {

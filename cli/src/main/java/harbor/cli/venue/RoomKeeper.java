@@ -67,7 +67,10 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
     return rooms.size() - known.size();
   }
 
-  /** Takes the room of each plan out of the unclaimed ones: by its name, or else by its talks. */
+  /**
+   * Takes the room of each plan out of the unclaimed ones: a listed one by its name first, and any
+   * other by its talks.
+   */
   private static Map<String, Room> claim(
       List<RoomPlan> plans, Map<String, EventId> byTalks, Map<EventId, Room> unclaimed) {
     Map<String, Room> claimed = new HashMap<>();
@@ -77,12 +80,15 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
       byName.putIfAbsent(
           isAnnouncements ? ANNOUNCEMENTS : String.valueOf(room.setting(Setting.NAME)), room);
     }
-    for (RoomPlan plan : plans) {
-      Room room = byName.get(plan.isAnnouncements() ? ANNOUNCEMENTS : plan.name());
-      if (room != null && claimed.putIfAbsent(plan.name(), room) == null)
-        unclaimed.remove(room.id());
-    }
+    Consumer<RoomPlan> claimByName =
+        plan -> {
+          Room room = byName.get(plan.isAnnouncements() ? ANNOUNCEMENTS : plan.name());
+          if (room != null)
+            claimed.computeIfAbsent(plan.name(), none -> unclaimed.remove(room.id()));
+        };
+    plans.stream().filter(RoomPlan::isListed).forEach(claimByName);
     byTalks.forEach((name, id) -> claimed.computeIfAbsent(name, none -> unclaimed.remove(id)));
+    plans.forEach(claimByName);
     return claimed;
   }
 

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
@@ -219,6 +220,10 @@ final class VenueFolder implements Closeable {
         .filter(event -> event.kind() == Kind.CREATE)
         .map(event -> Objects.requireNonNull(history.room(event.id())))
         .toList();
+  }
+
+  void rekey(Map<String, String> keys) {
+    register = register.rekeyed(keys);
   }
 
   /** No badge may be handed out before {@link #save}, or a crash could reuse its number. */

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ErasureTest {
   private static final long HOUR = 3_600_000;
@@ -220,6 +221,27 @@ class ErasureTest {
     pass(24);
 
     gateway.reboot();
+    venue.internet.connect(gateway);
+
+    venue.within(60_000, () -> !has(gateway, "walrus"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The credit lasts only for one run",
+      withExceptions = AssertionError.class)
+  void soItDoesAfterAFurtherRestart() {
+    venue.home();
+    venue.internet.connect(gateway);
+    venue.pass(60_000);
+    ana.act(new Action.Redact(ana.post("walrus").id()));
+    venue.meet(ana, gateway);
+    pass(12);
+    gateway.reboot();
+    venue.internet.connect(gateway);
+    venue.pass(60_000);
+
+    pass(12, gateway);
     venue.internet.connect(gateway);
 
     venue.within(60_000, () -> !has(gateway, "walrus"));

@@ -72,7 +72,6 @@ public final class SyncContext {
     this.power = power;
   }
 
-  /** A node that cannot store asks for nothing, acknowledges nothing and holds no office. */
   /**
    * Whether this server may relieve a carrier of an event. A gateway is its own events' first
    * holder, and the carrier may be the only second, until another server has it.
@@ -81,6 +80,7 @@ public final class SyncContext {
     return isServer && (!holdings.isUnsignedOwn(event.id()) || held.isDelivered(event));
   }
 
+  /** A node that cannot store asks for nothing, acknowledges nothing and holds no office. */
   public boolean canStore() {
     return canStore;
   }

@@ -71,7 +71,8 @@ final class Programme {
     }
     byRoom.forEach(
         (name, held) ->
-            rooms.add(new RoomPlan(line.place(), false, name, topicOf(held), List.of(), held)));
+            rooms.add(
+                new RoomPlan(line.place(), false, name, topicOf(held), List.of(), held, false)));
     return rooms;
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param topic may be empty
  * @param talks those that are discussed in it
+ * @param isListed whether the venue file has it, and not the programme alone
  */
 public record RoomPlan(
     Place place,
@@ -14,14 +15,21 @@ public record RoomPlan(
     String name,
     String topic,
     List<Holder> moderators,
-    List<Talk> talks) {
+    List<Talk> talks,
+    boolean isListed) {
   RoomPlan(
       Place place, boolean isAnnouncements, String name, String topic, List<Holder> moderators) {
-    this(place, isAnnouncements, name, topic, moderators, List.of());
+    this(place, isAnnouncements, name, topic, moderators, List.of(), true);
   }
 
   RoomPlan holding(List<Talk> held, String usualTopic) {
     return new RoomPlan(
-        place, isAnnouncements, name, topic.isEmpty() ? usualTopic : topic, moderators, held);
+        place,
+        isAnnouncements,
+        name,
+        topic.isEmpty() ? usualTopic : topic,
+        moderators,
+        held,
+        isListed);
   }
 }
