@@ -84,7 +84,7 @@ class HostedTest {
   @Test
   void itLastsLongerWhileWhatAnOldStoreLacksKeepsComingBack() {
     RoomEvent last = restoreAndJamTheLastPost();
-    comeOneByOne(12, 8_000);
+    comeOneByOne(12, 8_000, 20);
     assertThat(askAs(guest, NEXT).refusal()).isEqualTo(CATCHING_UP);
 
     assertContinuesAfter(last);
@@ -110,15 +110,15 @@ class HostedTest {
 
   /** Only time spent refusing counts towards the bound, so the catch-up must never pause. */
   private void comeSteadilyFor152Seconds() {
-    comeOneByOne(37, 4_000);
+    comeOneByOne(37, 4_000, 40);
     assertThat(askAs(guest, NEXT).refusal()).isEqualTo(CATCHING_UP);
     venue.pass(4_000);
   }
 
   /** Each comes with talk from before the gateway's start. */
-  private void comeOneByOne(int count, long gapMillis) {
+  private void comeOneByOne(int count, long gapMillis, int postsEach) {
     List<Peer> comers = IntStream.range(0, count).mapToObj(i -> venue.member("u" + i)).toList();
-    for (Peer comer : comers) for (int i = 0; i < 20; i++) comer.post("Earlier " + i);
+    for (Peer comer : comers) for (int i = 0; i < postsEach; i++) comer.post("Earlier " + i);
     venue.pass(10_000);
     gateway.restart();
     Set<Peer> hall = venue.air.hall(gateway, ben);
