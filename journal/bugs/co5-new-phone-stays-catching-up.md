@@ -1,6 +1,6 @@
 # co5. A new phone fetched a room that it was not in, an event at a time, and said "catching up" for minutes
 
-- **Status:** fixed
+- **Status:** partly fixed: the phone still says that it is catching up for about a minute
 - **Found by:** an outside test of the core, on real processes
 - **Test:** `DepositsTest.aCustodianAsksOnceIsNotBehindMeanwhileAndAnswersOnlyWhenItHasAll`, `StrangersReceiptsTest`
 - **Cost:** as [dg2](dg2-receipt-copies-the-room.md)
