@@ -1,6 +1,6 @@
 # co10. A room that was joined offline passed for an empty one
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Found by:** an outside test of partial phones, on real processes
 - **Test:** `PartialPhoneTest.aRoomThatIsJoinedOfflinePassesForWholeOnlyOnceItHasBeenFetched`
 - **Cost:** two new notes in a phone's store, and one more commit for each room that a partial phone joins
@@ -11,3 +11,5 @@
 
 **Fix.** A phone notes on its disk that it is partial, and which rooms it has begun to keep since (`UnfetchedRooms`). Each stays marked until a keeper has settled it, or whole stores have matched.
 To note the rooms that have been fetched instead would have marked every room of an older store, and of a phone that has never met anyone.
+
+**What is left.** A later outside test, as tf3, took the mark away in two ways. After a restart, a match with another restarted partial phone passes for a match of whole stores. And two neighbours who have both joined offline vouch for each other. Neither has a test yet.

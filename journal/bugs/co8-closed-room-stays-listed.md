@@ -12,4 +12,4 @@
 **Fix.** The rooms that a phone held when a server answered, and that the server did not name, are left out of that search, unless the phone keeps them. That covers a room's old name too.
 A search also no longer counts as whole if some of the events that it named did not come.
 
-**What is left.** That is remembered only in memory. Offline after a restart, the phone lists the room again, under the mark `incomplete`. A person can still be found by an old name.
+**What is left.** A search that is not read to its end drops nothing. What was dropped is remembered only in memory. Offline after a restart, the phone lists the room again, under the mark `incomplete`. A person can still be found by an old name.

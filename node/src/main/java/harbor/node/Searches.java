@@ -65,7 +65,10 @@ public final class Searches implements Catalogue {
     /**
      * The hints of the rooms that fit by what this phone holds, and that a server has not named.
      */
-    final Set<Integer> unconfirmed;
+    Set<Integer> unconfirmed;
+
+    /** The same so far. A later page may yet name them. */
+    final Set<Integer> unnamed = new HashSet<>();
 
     Quest(Search first, @Nullable Quest stale) {
       unconfirmed = stale == null ? new HashSet<>() : stale.unconfirmed;
@@ -195,8 +198,13 @@ public final class Searches implements Catalogue {
   private void confirm(Search search, List<SearchHit> byServer, Quest quest) {
     if (quest.found == 0)
       for (Directory.Match each : storage.history().publicRooms().find(search.term()))
-        quest.unconfirmed.add(each.room().id().hint());
-    for (SearchHit each : byServer) quest.unconfirmed.remove(each.key());
+        quest.unnamed.add(each.room().id().hint());
+    for (SearchHit each : byServer) {
+      quest.unnamed.remove(each.key());
+      quest.unconfirmed.remove(each.key());
+    }
+    if (quest.whole && byServer.size() < SearchHit.PER_ANSWER_MAX)
+      quest.unconfirmed = quest.unnamed;
   }
 
   @Override

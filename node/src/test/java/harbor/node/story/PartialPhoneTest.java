@@ -184,6 +184,18 @@ class PartialPhoneTest {
   }
 
   @Test
+  void butNotOneThatItWouldListOnALaterPage() {
+    goOnline(ana);
+    for (int i = 0; i < 30; i++) {
+      newRoom(home);
+      venue.pass(10_000);
+    }
+    venue.pass(60_000);
+
+    assertThat(listedBy(ana)).hasSizeGreaterThan(30);
+  }
+
+  @Test
   void aLatePhoneKnowsTheOrganisers() {
     Device olga = venue.enrol("Olga Lindqvist", Role.ORGANISER);
     home.publish(olga.enrolment());
