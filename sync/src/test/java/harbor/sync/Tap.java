@@ -51,6 +51,7 @@ public record Tap(
   public List<Item.Query> storeQueries() {
     return sent(Item.Query.class).stream()
         .filter(query -> query.question().topic() == Question.STORE)
+        .filter(query -> !query.question().equals(Question.LOSS_ALERT))
         .toList();
   }
 
