@@ -6,6 +6,7 @@ import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
+import harbor.sync.link.Link;
 import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
@@ -182,14 +183,17 @@ final class Transfers {
                   || (lane.isStillDelivering(hint)
                       && lane.hintLog.wasServed(hint)
                       && !context.held.isShared(hint)));
-      if (!wasWrong
-          && lane.queuedBytes(Priority.BULK) > 0
-          && !get.urgent()
-          && lane.isStillDelivering(hint)) continue;
+      if (!wasWrong && hasBacklog(lane) && !get.urgent() && lane.isStillDelivering(hint)) continue;
       boolean isHeld = !wasWrong && context.held.hasHint(hint);
       if (isHeld && canForward) standIns.noteGiven(hint, asker);
+      // It was pushed while the asker was away, and the server of parcels would take it for coming.
+      boolean wasPushedInVain =
+          isOnWifi(lane)
+              && !hasBacklog(lane)
+              && lane.isStillDelivering(hint)
+              && !lane.hintLog.wasServed(hint);
       if (isHeld
-          && (goesInParcels(lane)
+          && ((goesInParcels(lane) && !wasPushedInVain)
               || lane.isStream()
               || context.overdraftProofs.markers().contains(hint))) {
         forParcels.add(hint);
@@ -362,6 +366,15 @@ final class Transfers {
         refusals.computeIfAbsent(asker, each -> new ArrayList<>()).add(hint);
     }
     refusals.forEach((asker, refused) -> refuse(refused, asker));
+  }
+
+  /** A request that is skipped is not repeated, and on Wi-Fi one frame's worth holds up nothing. */
+  private static boolean hasBacklog(Lane lane) {
+    return lane.queuedBytes(Priority.BULK) > (isOnWifi(lane) ? lane.room() : 0);
+  }
+
+  private static boolean isOnWifi(Lane lane) {
+    return lane.link.medium() == Link.Medium.WIFI;
   }
 
   /** A parcel fills its frames and needs no round trip for a loss, but nothing can overtake it. */
