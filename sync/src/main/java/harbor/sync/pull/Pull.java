@@ -53,6 +53,9 @@ public final class Pull {
   /** A new parent recalls what a shorter break has cost. */
   private static final long CUT_OFF_MILLIS = 10_000;
 
+  /** A phone with more changes them all the time, and hardly ever joins two groups by that. */
+  private static final int PEERS_OF_A_BRIDGE_MAX = 2;
+
   private final SyncContext context;
   private final PullContext pullContext;
   private final Routes routes;
@@ -487,10 +490,12 @@ public final class Pull {
   /** Among a few, one new connection may join two groups, and no root changes to tell of that. */
   private void noteNewPeers() {
     if (upstream != null && !mine.lacksKeeper()) return;
-    for (Neighbour peer : routes.fewPeers()) {
+    List<Neighbour> peers = routes.fewPeers();
+    for (Neighbour peer : peers) {
       if (peer.lane.isBroadcast()) continue;
       Long before = peersSeenAt.put(peer.device, context.timers.now());
-      if (before == null || context.timers.since(before) > CUT_OFF_MILLIS) suspectLoss();
+      boolean isNew = before == null || context.timers.since(before) > CUT_OFF_MILLIS;
+      if (isNew && peers.size() <= PEERS_OF_A_BRIDGE_MAX) suspectLoss();
     }
   }
 
