@@ -16,6 +16,7 @@ import harbor.cli.role.SmallVenue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -256,8 +257,10 @@ class PrivateTalkIT extends BrowserTest {
 
     assertThat(laptop.message(NO_KEY)).hasCount(2);
     // A grant would follow the page's next question about the readers.
-    String told = ana.page().waitForResponse("**/audience", () -> {}).text();
-    assertThat(JSON.readTree(told).path("grants")).isEmpty();
+    List<ObjectNode> told = new ArrayList<>();
+    intercept(west, ana, "/audience", told::add);
+    ana.page().waitForCondition(() -> !told.isEmpty());
+    assertThat(told.get(0).path("grants")).isEmpty();
     assertThat(ben.message(NO_KEY)).hasCount(1);
   }
 
@@ -279,7 +282,7 @@ class PrivateTalkIT extends BrowserTest {
     west.leaveHall();
     ben.say(room, "A question");
     assertThat(ana.message("A question")).isVisible();
-    falsifyAtEast(ana, "/send/", draft -> draft.remove("needs"));
+    intercept(east, ana, "/send/", draft -> draft.remove("needs"));
     ana.send("An answer");
     assertThat(ana.message("An answer")).isVisible();
     // While a route is set, the page's requests go on only during calls to Playwright.
@@ -303,7 +306,7 @@ class PrivateTalkIT extends BrowserTest {
         (String) cy.page().evaluate("JSON.parse(localStorage['harbor.login']).device.enrolment");
     Chat ben = arrive(east, "u4");
     Chat ana = arrive(east, "u3");
-    falsifyAtEast(ana, "/audience", told -> told.withArrayProperty("enrolments").add(outsider));
+    intercept(east, ana, "/audience", told -> told.withArrayProperty("enrolments").add(outsider));
     writeTo(ana, "Ben");
 
     ana.send("Only for Ben");
@@ -382,9 +385,10 @@ class PrivateTalkIT extends BrowserTest {
   }
 
   /** Among all nodes' folders and logs. */
-  private void falsifyAtEast(Chat chat, String path, Consumer<ObjectNode> lie) throws Exception {
-    String atEast = east.publicAddress();
-    String direct = "//127.0.0.1:" + east.apiPort();
+  private static void intercept(Host host, Chat chat, String path, Consumer<ObjectNode> lie)
+      throws Exception {
+    String atEast = host.publicAddress();
+    String direct = "//127.0.0.1:" + host.apiPort();
     chat.page()
         .route(
             url -> url.startsWith(atEast) && url.contains(path),
