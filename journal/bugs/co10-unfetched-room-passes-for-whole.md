@@ -12,4 +12,4 @@
 **Fix.** A phone notes on its disk that it is partial, and which rooms it has begun to keep since (`UnfetchedRooms`). Each stays marked until a keeper has settled it, or whole stores have matched.
 To note the rooms that have been fetched instead would have marked every room of an older store, and of a phone that has never met anyone.
 
-**What is left.** A later outside test, as tf3, took the mark away in two ways. After a restart, a match with another restarted partial phone passes for a match of whole stores. And two neighbours who have both joined offline vouch for each other. Neither has a test yet.
+**What is left** is [tf3](tf3-unfetched-room-loses-its-mark.md).
