@@ -249,19 +249,19 @@ class VenueMakeTest {
     Files.writeString(csv, "name\nAna");
     Files.writeString(conf, "name = Fest\nhome = a.example, b.example:9");
     make(0);
-    assertThat(node().directory().get(0).setting("home")).isEqualTo("a.example:8428,b.example:9");
+    assertThat(room(node(), "Announcements").setting("home")).isEqualTo("a.example:8428,b.example:9");
 
     Files.writeString(conf, "name = Fest\nhome = c.example\naddress = http://192.0.2.1");
     make(0);
-    assertThat(node().directory().get(0).setting("home")).isEqualTo("c.example:8428");
-    assertThat(node().directory().get(0).setting("gateways")).isEqualTo("192.0.2.1");
+    assertThat(room(node(), "Announcements").setting("home")).isEqualTo("c.example:8428");
+    assertThat(room(node(), "Announcements").setting("gateways")).isEqualTo("192.0.2.1");
   }
 
   @Test
   void organisersAnnounceAndModeratorsModerate() throws Exception {
     make(0);
     History node = node();
-    Room news = node.directory().get(0);
+    Room news = room(node, "Announcements");
     Device olga = join(node, news, "Olga Lindqvist");
     Device ben = join(node, news, "Ben Okafor");
 
