@@ -86,3 +86,75 @@ Both were `faults --restore`, and both failed. In each, nothing was lost and eve
 | | Six checks, at four wiped phones | The client's model did not know of windows. With one that does, all six held in the next run |
 | `1af0c493`, 7304 | "all settle", "same history" and "same state", at one phone on the internet | Its own three rooms were whole. It lacked the three that it had not joined, as it may, while the audit still asks every node for everything. It answered for two of them with an empty history, and said that it was not catching up |
 | | "stock skips nothing", 41 of 11,402 | The stock client of one wiped phone, which had a window, got those messages after 45 to 59 s. The limit is 45 s |
+
+## Verdicts up to `8f2f827a`
+
+Someone who wrote none of Harbor ran [the audit](../audit/README.md), and held the code to [the frozen list](../audit/outside/PROMISES.md) of 88 promises and to the newer ones below.
+
+**But for what moderation withdrew, no run lost a message that had left its device, and in every run all servers and all members of a room ended with the same history and state.** Two promises broke:
+
+- A demotion, or a kick from a closed room, withdraws what its target had said beyond a split, if no server had it. It stays stored, and a moderator must restore it.
+- A wiped phone on Wi-Fi once took 66 s to fill its rooms behind their newest messages, where the audit allows 45 ([N122](../journal/bugs/n122-window-stalls-after-a-lost-disk.md)).
+
+### The runs
+
+Each seed was run once, with no fault left out. The machine had 32 cores, and other work shared them. **Nothing later than `8f2f827a` has been audited, and sync has changed since.**
+
+| Code | Run | Seed | Load | Confirmed | Broken | Forgeries caught |
+| --- | --- | --- | --- | --- | --- | --- |
+| `67ce3494` | `rough` | 8101 | about 50 | 3,071 | none of 64 | 21 of 22 |
+| `67ce3494` | `faults` | 8102 | about 60 | 3,756 | "a demotion drops nothing", 4 of 10; "stock skips nothing", 19 of 16,058; "replies follow", 2 of 103,694 | 72 of 73 |
+| `67ce3494` | `rough`, with more checks | 8103 | up to 115 | 2,780 | none of 69 | 28 of 29 |
+| `618af72e` | `faults` | 8108 | up to 97 | 3,718 | "a demotion drops nothing", 10 of 10; "a closed-room kick drops nothing", 6 of 6 | 77 of 77 |
+| `618af72e` | `powers` | 8111 | up to 97 | | none of 61 | |
+| **`8f2f827a`** | `faults --restore`, guest Wi-Fi | 8113 | up to 69 | 3,235 | none of 48. Moderators restored 34 events | 76 of 77 |
+| **`8f2f827a`** | `powers` | 8114 | up to 23 | | none of 61 | |
+
+A forgery that was not caught had no case in that run. No miss on time is put down to the load.
+
+| Failure | Whose fault | What happened |
+| --- | --- | --- |
+| The demotions and kicks | Harbor's, by design | No server had shown any of the 20 messages. Those runs had no moderator to restore them |
+| "stock skips nothing" | Harbor's | N122, as in seed 7304 before. Of the run's 21 gaps, 16 closed within 25 s, and the others after 32, 51, 66, 66 and 67 s |
+| "replies follow" | The judge's | The target lay before the phone's window. It was withdrawn later, so the judge lacked its place |
+| Seeds 8105, 8106 and 8109 of `faults` stopped before any fault | The launcher's | In the last, and presumably in all three, `venue room` printed a warning of the JVM before the room's id. That is mended |
+| Seeds 8104, 8107 and 8110 of `powers` each failed one control | The check's | It took the emulated radio's first byte for part of the seal |
+
+`wire`, `air` and `faults` with client isolation were not run. [The journal](../journal/earlier-audits.md) has earlier runs.
+
+### The frozen list
+
+"Held" means that no run broke it, which is no proof. [The known issues](../docs/known-issues.md) contradict some of these in cases that the runs did not meet, such as B5, B7, B9, D17, D21, D22, D48 and D49.
+
+| Promises | Verdict |
+| --- | --- |
+| B1 to B9, B16, B21, B22: one history, durability, marks, order and full disks | Held. B1 and D5 are narrowed, since a phone keeps only its own rooms, and B8 by a phone's window |
+| B11, B12: waits on Wi-Fi | Held, in calm talk among 26 phones |
+| B13: a split drops nothing | **Broken** unless a moderator restores, as above |
+| B14, B15: forged and banned events | Held, for damaged frames, forged badges and bans |
+| B10, B17 to B20: waits on Bluetooth, traffic and size | Not checked here. [The scenarios](../docs/performance.md) measure them, and some miss |
+| D1 to D12, D14 to D18, D20, D22 to D28, D30 to D39: disks, backups, order, search and moderation | Held, as far as the list names a check |
+| D42 to D44, D47, D49, D50: guests, browsers and stock clients | Held, by models of those clients |
+| D48: a stock client gets everything | Held in the end, but **late** (N122) |
+| D55, D57 to D59, D62, D64: crashes, tokens, secrets and guest Wi-Fi | Held |
+| D13, D19, D21, D29, D40, D41, D45, D46, D51 to D54, D56, D60, D61, D63, D65, D66 | Not checked here, or no run had a case. They are left to the tests |
+
+### The newer promises
+
+| | Promise | Check | Verdict |
+| --- | --- | --- | --- |
+| E1 | Every server has everything, and every phone the whole of its user's rooms | "all settle", "same history" | Held |
+| E2 | A phone says that it may lack a room which it does not keep | "same history" | Held. Seed 7304 broke it, and it was mended |
+| E3 | Everyone gets the announcements without a join | "members follow from what was done" | Held |
+| E4 | A window is whole and in its final order, and its gap is declared | "sender order", "never swap", "partial is not whole" | Held |
+| E5 | A gap is filled at once where a user waits | "stock skips nothing" | **Broken** (N122) |
+| E6 | A server's receipt is true, and no mark goes back | "reached home is true", "delivery moves forward" | Held |
+| E7 | Talk that a server had before a demotion or kick stays, and a moderator can restore the rest | "a demotion drops nothing", "demotions hold" | Held |
+| E8 | Every member reads all private talk, and no other node has its words | "members read all private talk", "outsiders have no private talk" | Held in one run, among six phones that stayed members |
+| E9 | Only the organisers read a report, but for one who is reported. Its evidence outlasts an erasure | `powers` | Held |
+| E10 | What is deleted leaves every node's files, and so do an erased person and an ended event | `powers` | Held, on SQLite |
+| E11 | No relay can censor with a stub | `powers` | Held, for a stub that a browser brings. Stubs in frames are left to `ErasureTest` |
+| E12 | A file arrives whole, is stored encrypted, and goes with its message | `powers` | Held, with no faults |
+| E13 | Without a badge, nobody reads or forges a frame | `powers` | Held, on an emulated radio. A replayed frame is taken, and doubles nothing |
+| E14 | A desk issues only attendees' badges in its range, and only an organiser ends or erases one | `powers` | Held |
+| E15 | Any one of several home servers is enough, and one that starts catches up first | none | Not checked here |

@@ -4,12 +4,79 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 
 | Number | Bug | Status | Test | Cost of the fix |
 | --- | --- | --- | --- | --- |
+| [ap1](ap1-back-shows-the-last-users-search.md) | Back showed a browser's next user the last one's search | fixed | `SignOutIT.backShowsTheNextUserNoSearchOfHers` | A reload forgets the words of a search |
+| [ap2](ap2-signing-out-leaves-private-text.md) | Signing out left private text in the browser | fixed | `SignOutIT.whatIsUnsentIsLockedAwayUntilHerBadgeIsBack`, `lockers.test.ts` | The app outgrew its 150 kB. It is now compressed with Zopfli, which is one more package for the build |
+| [ap3](ap3-another-badge-skips-the-sign-out.md) | Another badge skipped the sign-out | fixed | `SignOutIT.anotherBadgeEndsHerSignIn` | None |
+| [ap4](ap4-a-lost-answer-loses-a-report.md) | One lost answer dropped a report's words and evidence | fixed | `ReportsIT.aReportIsWholeThoughItsLastAnswerIsLostAndThePageIsClosed` | None |
+| [ap5](ap5-an-erased-name-stays-in-the-app.md) | An erased person's name stays in the app | open | none yet | None |
+| [ap6](ap6-a-dead-conversation-looks-alive.md) | A direct conversation looked alive after the other had left | fixed | `PrivateTalkIT.onceTheOtherHasLeftTheNotesSayThatNobodyReads` | None |
+| [ap8](ap8-a-report-is-known-by-its-name.md) | A new name took a report out of the queue, or put a room into it | fixed | `ReportTest.noRoomBecomesAReportOrCeasesToBeOneByANewName` | A report's room cannot be renamed |
+| [ap9](ap9-a-ban-brings-a-deleted-message-back.md) | A deleted message came back on its author's screen | fixed | `absent.test.ts` | None |
+| [ap10](ap10-a-notice-names-a-removed-reader.md) | A notice went on saying that someone could read after she was removed | fixed | `PrivateTalkIT.onceTheOtherHasLeftTheNotesSayThatNobodyReads` | None |
+| [ap11](ap11-a-taken-report-shows-as-open.md) | In an organiser's new browser a taken report showed as open | fixed | `report.test.ts`: a report is not called open if an organiser's answer cannot be read | None |
+| [ap12](ap12-a-corrected-announcement-stands-unmarked.md) | A corrected announcement stayed in the room, unmarked | fixed | `UrgentIT.twoCorrectionsLeaveOneBannerAlsoOnTheProjector` | None |
+| [ap20](ap20-lost-answer-loses-the-file.md) | One lost answer made the app lose a file | fixed | `FileSendingIT.aFileArrivesWhicheverAnswerIsLostAndWhereverThePageIsReloaded`, `files.test.ts` | The file of a discarded message stays in the browser for a day, not a minute |
+| [ap21](ap21-cancel-sends-the-file.md) | Cancel still sent the file | fixed | `FileSendingIT.neitherACancelledFileNorTheOneBehindADoubleTapIsSent` | The next file's form comes 0.8 s later |
+| [ap22](ap22-a-reload-hides-what-she-read.md) | Messages that she had read vanished after a reload | fixed | `absent.test.ts` | None |
+| [ap23](ap23-a-vote-looks-counted.md) | A vote that had not left its gateway looked counted | fixed | `SpeakersIT.aVoteSaysHowFarItHasComeAndAnEditedQuestionSaysSo` | None |
+| [ap24](ap24-a-waiting-vote-shows-nothing.md) | A vote that waited showed nothing, so a second tap took it back | fixed | `SpeakersIT.aVoteSaysHowFarItHasComeAndAnEditedQuestionSaysSo` | None |
+| [ap25](ap25-a-caption-is-no-question.md) | A question in a file's caption was left out | fixed | `SpeakersIT.aFilesCaptionIsAQuestion` | None |
+| [ap26](ap26-an-edited-question-is-unmarked.md) | An edited question kept its votes, unmarked | fixed | `SpeakersIT.aVoteSaysHowFarItHasComeAndAnEditedQuestionSaysSo` | None |
+| [ap27](ap27-a-second-device-counts-everything-unread.md) | A second device at another gateway counts everything as unread | **open** | `openBugs.test.ts`, expected to fail | None |
+| [ap28](ap28-search-misses-a-files-name.md) | Search missed the name of a file that had a caption | fixed | `FilterTest.aFileIsFoundByItsUrlAndItsName` | None |
+| [ap29](ap29-a-word-after-a-fence-is-dropped.md) | The first word of a block of code was dropped | fixed | `text.test.ts` | None |
+| [ap40](ap40-the-end-leaves-a-signed-out-users-texts.md) | The event's end left a signed-out user's texts in the browser | fixed | `SignOutIT.afterTheEndHerBadgeShowsWhatWasUnsentAndEmptiesTheBrowser` | If someone else hears of the end in that browser first, her unsent messages are deleted unseen |
+| [ap50](ap50-unban-publishes-abuse.md) | An unban published what was written during the ban | fixed | `KeepTest.anUnbanDoesNotPublishWhatWasWrittenDuringTheBan` | What someone wrote in good faith, in a hall that had not heard of a mistaken ban, needs a moderator to restore it by its id |
+| [ap51](ap51-the-projector-hides-the-alarm.md) | The projector hid an urgent announcement | fixed | `UrgentIT.twoCorrectionsLeaveOneBannerAlsoOnTheProjector` | None |
+| [ap52](ap52-the-status-page-misses-a-dead-home.md) | The status page misses a dead home server | open | none yet | None |
+| [ap53](ap53-two-desks-replace-one-badge.md) | Two desks replace one badge with no warning | open | none yet | None |
+| [ap54](ap54-two-corrections-contradict-each-other.md) | Two corrections of one announcement left two banners | fixed | `UrgentIT.twoCorrectionsLeaveOneBannerAlsoOnTheProjector` | None |
+| [ap56](ap56-a-desk-issues-a-second-badge.md) | A desk drops a new badge's only copy, or issues a second | open | none yet | None |
+| [ap57](ap57-the-status-page-miscounts.md) | The status page miscounts after a replacement and a restart | open | none yet | None |
+| [cl2](cl2-a-copied-badge-reads-past-talk.md) | A copied badge read past private talk, unannounced | partly fixed | `SignInKeysTest`. `aCopyThatComesFirstAfterAStartReadsNothingEarlier` is expected to fail | Each sign-in with a badge is an enrolment, of which an attendee's allowance has about 160. A client that signs in again with the badge, and not with its password, no longer reads the past |
+| [cl3](cl3-a-browsers-token-finds-sealed-text.md) | A browser's token alone found out sealed text | fixed | `SignInKeysTest.aBrowsersTokenFindsNoSealedTextBySearch`, `aBrowsersTokenFindsNoSealedTextByAPushRule` | A sealed room's unread count is made anew when another sign-in of the same user asks for it |
+| [cn1](cn1-a-bot-misses-talk-after-its-join.md) | A bot missed talk right after its join | fixed | `BotTest.hearsAllThatFollowsItsJoin` | None |
+| [cn2](cn2-a-resumed-stream-skips-a-late-key.md) | A resumed stream skipped a key that came late | fixed | `SealedRoomsTest.aStreamThatResumesAfterARestartIsToldOfALateKey` | A room with a grant among the missed events is read again |
+| [CN3 (FI2)](cn3-invitation-notifies-nobody.md) | An invitation, a first direct message and a new report notified nobody | fixed | `NotifierTest.anInvitationIsPushed`, `WebPushIT`, `MessageNoticesTest` | None |
+| [CN4](cn4-attendee-cancels-an-urgent-push.md) | Any attendee could cancel an urgent announcement's waiting push | fixed | `NotifierTest.anAttendeesPinCancelsNoAlarm` | Each attempt asks the node's thread for its words |
+| [cn5](cn5-contains-url-answers-wrongly.md) | The `contains_url` filter answered wrongly | fixed | `FilterTest.aFileIsFoundByItsUrlAndItsName` | None |
+| [cn6](cn6-home-server-sits-on-an-enrolment.md) | A home server did not pass on an enrolment or a revocation until its next digest | fixed | `HomeRelayTest` | Each enrolment is pushed on the streams that take other rooms' talk, which fetched it after a digest before |
+| [cn7](cn7-a-new-store-loses-hosted-keys.md) | A host's new store made its stock clients' private talk unreadable for good | partly fixed | `RestoredDevicesIT`. `SignInKeysTest.aGuestReadsOnAfterHerHostHasLostItsStoreWithNoBackup` is expected to fail | A restore leaves one more file, `restored-devices`, until the node has taken it in |
+| [CN8 (FI1)](cn8-fi1-ended-alarm-is-pushed.md) | After a restore or an outage, an alarm that had ended was pushed | fixed | `NotifierTest.anAlarmThatComesLateWithItsEndIsNotPushed`, `norIsOneWhoseEndCameFirst`, `LateNewsTest` | What reaches the home server over 5 s late is pushed 2 s later at least. While the server is catching up, it waits for up to five times its lateness, and ten minutes at most |
+| [CN9 (FI3, ST5)](cn9-silent-push-service-holds-up-all.md) | One silent push service held up all the others | fixed | `NotifierTest.aSilentServiceHoldsUpNoOther` | Up to 256 threads for each service while it is busy, where there were 128 in all |
+| [cn10](cn10-a-bot-never-hears-what-had-a-late-key.md) | A bot never heard private messages whose key came late | fixed | `SealedRoomsTest.aStockClientHearsEveryTextWhoseKeyCameLateAndNoStandIn` | After a grant, each stock client's syncs search the room, a page at a time |
+| [CN11 (FI6)](cn11-mention-by-name-is-not-pushed.md) | A mention by name was not pushed | fixed | `NotifierTest.anAlarmThatComesLateWithItsEndIsNotPushed`, whose mentions are by name | A message that lists nobody and has an `@` is read once for each subscribed member |
+| [cn12](cn12-hydrogen-waits-for-a-key-that-has-come.md) | Hydrogen showed "Waiting for the key" after the key had come | fixed | `SealedRoomsTest.aStockClientHearsEveryTextWhoseKeyCameLateAndNoStandIn` | Until the key comes, a stock client's syncs do not show that there is a message. `messages` still does |
+| [cn13](cn13-full-state-is-dropped.md) | A restarted bot was given no rooms | fixed | `BotTest.getsTheFullStateThoughAReadingIsDue` | None |
+| [cn14](cn14-a-returning-member-gets-no-key.md) | A member who was invited back got no key on her new device | fixed | `LateKeysTest.aMemberWhoIsInvitedBackGetsTheNewKeyOnANewDeviceAndNoOldOne` | One more grant in that case |
+| [cn15](cn15-a-bot-misses-late-talk-across-a-kick.md) | A bot never heard a late message that came while it was out of the room | fixed | `BotTest.hearsALateMessageThatCameWhileItWasOut` | None |
+| [co1](co1-sanction-never-binds.md) | A revocation or an erasure never bound on a phone that lacked one of its subject's rooms | fixed | `PartialPhoneTest.anErasureBindsOnAPhoneThatLacksItsSubjectsOtherRooms`, `aPhoneThatCouldNotGetASanctionsPastAsksAgainAfterARestart` | Every phone fetches and keeps a revoked badge's acts in all rooms, with what they need, as a phone that had been offline always did |
+| [co3](co3-restored-server-never-gets-rooms-back.md) | A restored home server never got back the rooms that only phones held | fixed | `PartialPhoneTest.aRestoredServerGetsBackARoomThatOnlyAPhoneHolds`, `aRestoredServerGetsBackARoomThatThePhonesUserHasLeft` | A new form of answer, which older phones take for silence. A sweep that has offered something is followed by another after 8 s |
+| [co4](co4-left-room-is-stale-in-silence.md) | A room that was left long ago was stale in silence, and could not be followed | fixed | `PartialPhoneTest.aRoomThatWasLeftLongAgoIsNoLongerKeptUnlessItIsFollowed` | None |
+| [co5](co5-new-phone-stays-catching-up.md) | A new phone fetched a room that it was not in, an event at a time, and said "catching up" for minutes | partly fixed: the phone still says that it is catching up for about a minute | `DepositsTest.aCustodianAsksOnceIsNotBehindMeanwhileAndAnswersOnlyWhenItHasAll`, `StrangersReceiptsTest` | As [dg2](dg2-receipt-copies-the-room.md) |
+| [co6](co6-a-late-phones-report-cannot-be-read.md) | A late phone's report could not be read once that phone was off | fixed | `LateKeysTest.aWriterGivesAnInviteeTheKeyOnHearingOfHerDeviceAndMayThenBeLost` | A grant to an invitee who may never join |
+| [co7](co7-directory-does-not-wait.md) | `publicRooms` on a phone never waited for other nodes | fixed | `DirectoryWaitTest` | A stock client waits for as long as the search takes, up to 15 s |
+| [co8](co8-closed-room-stays-listed.md) | An online phone went on listing a room that had been made private | fixed | `PartialPhoneTest.aRoomThatAServerNoLongerListsLeavesThePhonesDirectory` | A public room that the answering server has yet to get is left out of a stranger's list until the next search, a minute later |
+| [co9](co9-look-alike-has-no-number.md) | On a phone, someone who took another's name got no badge number | partly fixed | `PartialPhoneTest.aLatePhoneKnowsTheOrganisers`; `andWhoElseBearsTheNameOfSomeoneInItsRooms` is expected to fail | Every phone fetches each organiser's enrolments, about 250 bytes each |
+| [co10](co10-unfetched-room-passes-for-whole.md) | A room that was joined offline passed for an empty one | partly fixed | `PartialPhoneTest.aRoomThatIsJoinedOfflinePassesForWholeOnlyOnceItHasBeenFetched` | Two new notes in a phone's store, and one more commit for each room that a partial phone joins |
 | [D1](d1-reply-to-an-enrolment.md) | One reply stopped the node on every Android phone in the room | fixed | `MessageNoticesTest.tellsOfAMentionThatRepliesToAnOverdrawnBadgesEnrolment`, `ReadersTest` | None measured |
 | [D2](d2-phone-sleeps-before-it-notifies.md) | A pocketed phone falls asleep before it shows a notification | fixed | `PocketNoticeTest` | The processor stays awake for 2.6 s for each batch of notifications, where it was 0.6 s |
 | [D3](d3-failure-in-a-pocket-lasts.md) | In a pocket, a node or a radio that fails once stays off | fixed | `PocketRestartTest`, `PocketRecoveryTest` | The processor stays awake for up to three tries after a failure, about 50 s in all |
 | [D4](d4-clock-leaps-after-a-start.md) | On a real phone the node's clock leaps just after its start | fixed | `SleptBeforeStartTest` | None measured |
 | [D5](d5-blocked-user-notifies.md) | A blocked user's words still pop up on the phone | fixed | `MessageNoticesTest.tellsOfNothingThatABlockedUserSays` | None measured |
 | [D6](d6-remade-interface-is-never-followed.md) | After its Wi-Fi interface is made anew, a node never follows the network again | fixed | `LocalNetworkIT.aNodeListensAgainAfterItsInterfaceIsMadeAnewWhileItSleeps` | Multicast that arrives in the instant of a change of interfaces is lost, and repaired like any loss |
+| [dg1](dg1-query-never-turns-down.md) | With no server, a query never turned down to a member in the same branch | fixed | `StrangersBetweenTest.twoMembersOfOneBranchFindEachOtherWithNoServer` | Where upstream has no keeper, each relay on the way may ask one more child. Relayed answers in `small-rooms` rose by up to a tenth while its gateway was down, and by 70% in the minute in which names are compared |
+| [dg2](dg2-receipt-copies-the-room.md) | To give one receipt, a stranger copied the room's past, and that jammed the floor | fixed | `StrangersReceiptsTest`, `DepositsTest`, `PledgesTest.aDepositStaysWithoutItsPastUntilAServerHasSignedForIt` | Three new items, which earlier versions skip. A stranger's receipt takes up to two more round trips, and a commit. It no longer covers a past that a server has, so a member whom the stranger meets away from all servers shows the message only once she has that past |
+| [dg3](dg3-nobody-tells-the-phone-behind.md) | A phone behind a relay was not told that the relay had been cut off | fixed | `StrangersBetweenTest.aPhoneTwoStrangersAwayFromALineLearnsThatItWasDown`, `PartialPhoneTest.aPhoneThatOnlyListensLearnsThatItsRelayWasCutOff` | An alert of about ten bytes to each child, at most every 20 s. Alerted phones sweep as often as under talk |
+| [dg4](dg4-relay-gives-the-wrong-twin.md) | A relay kept giving the wrong one of two events that share a hint | fixed | `WrongTwinTest` | An event that a relay gave from its store, and that was lost until the next sweep, is fetched from the keeper once more |
+| [FI4 and FI5](fi4-fi5-dead-or-throttled-push-service.md) | A dead connection stopped a push service, and a throttled push was dropped | fixed | `NotifierTest.aThrottledPushIsTriedAgainInItsLatestWords`. The dead HTTP/2 connection was checked only with the outside test, which needs a firewall | None |
+| [FI7](fi7-old-wording-on-the-lock-screen.md) | An urgent announcement's old words could stay on the lock screen | fixed | `NotifierTest.aCorrectionIsPushedAndSoIsItsDeletion` | None |
+| [FI8](fi8-archive-miscounts-a-poll.md) | The archive gave a poll to the loser | fixed | `ExportTest.eachPersonsLastVoteCounts` | The shape of a poll is now known to Java as well as to the app |
+| [FI9](fi9-archive-loses-a-files-name.md) | The archive lost the name of a file with a caption | fixed | `ExportTest.theArchiveKeepsAFilesNameAsText` | None |
+| [fi10](fi10-odd-times-in-a-programme.md) | Three odd times in a programme are misread | open | `ProgrammeTest.anExhibitionOfTenDaysIsNotTakenForTenHours`, which is expected to fail | None |
+| [fi11](fi11-picture-loses-its-type.md) | A stock client's picture lost its type, and a download its name | fixed | `FileServingIT.aPictureKeepsItsKindAndItsNameAndIsNotServedOnceItIsDeleted` | None measured |
+| [fi12](fi12-app-takes-every-image-for-a-photo.md) | The app took every `image/*` for a photo | fixed | `FileSendingIT.aPictureOfTooManyPixelsCanOnlyBeSavedAndOddFilesGoWhole` | A panorama or a long screenshot has more bytes |
+| [fi13](fi13-android-drops-an-urgent-notification.md) | Android could drop an urgent announcement once many notifications waited | fixed | `PocketNoticeTest.usualNotificationsMakeRoomForUrgentOnes` | Only 20 notifications wait |
 | [H1](h1-ban-after-a-move.md) | A ban just after a move withdrew messages that its dialog promised to keep | fixed | `MovingIT.aBanWaitsForTheMessagesThatTheModeratorHasSeen`, `BrowserKeyTest.aHostThatLacksWhatTheUserHasSeenNeitherCutsNorRefusesForGood` | The client API gains `chat.harbor.seen`; at a host that lacks those messages the moderator must wait, or choose to withdraw them |
 | [H2 (R2, N3)](h2-r2-n3-levels-replace-each-other.md) | A change of levels undid the changes that its author had not seen, so `venue make` lifted bans | fixed | `ConcurrentLevelsTest`, `ModerationTest.aChangeOfLevelsThatArrivesLateIsAddedToThoseThatAClientHas`, and `Promises.isNotUndoneByOtherChanges` in `ConvergenceTest` | A change of protocol and format: a `SET_POWER` carries a second table (12 bytes, and 2 to 5 for each listed user), and after concurrent changes another event names a few more ids. Old events decode as before |
 | [H3](h3-page-stays-at-a-full-gateway.md) | Readers stayed at a gateway whose disk was full | fixed | `HostApiTest`, `roaming.test.ts`: "a page that only reads leaves a gateway that is …" | The client API gains `fitness`; a hidden page probes every 30 s, and a page at an offline host asks each other host every 15 to 30 s |
@@ -29,7 +96,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K6](k6-refusals-without-end.md) | A node that had lost its disk could refuse all writes for as long as it was alone | fixed | `BoundedWaitTest`, above all `underRandomFaultsNoRunRefusesForLongerThanTheBoundAndNobodysOrderBreaks` | A device whose own events are not back within the bound now forks its chain, which changes no order; a wiped moderator who is alone for 15 minutes can ban, and so withdraw what she had seen |
 | [K7 (P6)](k7-p6-order-after-a-lost-disk.md) | After an old or empty disk, a node put its new messages before its earlier ones | fixed | `WrongClocksTest.aPhoneRestoredAloneFromBeforeTheRoomsClockJumpedKeepsItsOrder`, `aWipedPhoneDoesNotAddASlowClocksErrorToTheRoomsClock`, `aWholeDeviceFromABackupWaitsAMinuteForSomebodyToTellItWhatItMissed` | A new file, `keys/order`, and one more sync for a commit that signs, at most once a second for each room; a node from `harbor restore` that is alone refuses messages for a minute |
 | [K8](k8-neighbours-are-forgotten.md) | Without multicast, a phone that steps out while the gateway is down never finds its neighbours again | fixed | `NeighbourhoodTest.aPhoneThatStepsOutWhileTheGatewayIsDownFindsItsNeighboursAgain` and the three after it; `FuzzTest.whatOnceFailed` (`garbage-stalls-a-refusal`) | Protocol: two new packets, `PROBE` and `HERE`; while no gateway serves and no multicast is heard, a node sends about 8 bytes a second, and slowly scans the subnet that holds its gateway's address |
-| [K9](k9-fuzzer-extras.md) | The fuzzer's extras were in no test, and four known seeds failed with them | **partly fixed** | `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`, `LosslessConnectionTest`, `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`; expected to fail: `ExtrasTest.aFloorWithWalkersAndPocketsFallsQuiet`, `ExtrasTest.aCrowdOnAThinChannelGetsALargeBacklogWithinTenMinutes` | One unsynced write to `keys/order` for each commit that stores an event. An event that a busy peer had no room for is sent to it again after up to a minute, where it was 10 s |
+| [K9](k9-fuzzer-extras.md) | The fuzzer's extras were in no test, and four known seeds failed with them | partly fixed | `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`, `LosslessConnectionTest`, `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`, `ExtrasTest.aFloorWithWalkersAndPocketsFallsQuiet`; expected to fail: `ExtrasTest.aCrowdOnAThinChannelGetsALargeBacklogWithinTenMinutes` | One unsynced write to `keys/order` for each commit that stores an event. An event that a busy peer had no room for is sent to it again after up to a minute, where it was 10 s |
 | [K10](k10-false-time-stamps.md) | A stranger's false time stamps could slow all of a radio's connections to a crawl | fixed | `RateControllerTest` | See [one queue](../one-queue.md) |
 | [K10](k10-forged-beacons.md) | A stranger's trickle of forged frames could keep two groups of phones apart, or unseat a hub | fixed | `BlockadeTest`, `ForgedBeaconTest.soItDoesThoughAStrangerSaysInTheLeafsNameThatTheyAreOne`, `HubRecordTest.aForgedCountThatCreepsAheadDoesNotMakeAHubSeemBadlyHeard` | Up to five more beacons from a leaf through which old events have reached its hub, and a digest in the rare beacons of leaves that hear another hub's leaves; no change of format |
 | [K10](k10-other-admitted-limits.md) | The documents admitted faults that the code did not mend | fixed | those of the entries below | See the entries below |
@@ -38,7 +105,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K11](k11-tests-pass-by-their-seed.md) | Some simulated tests passed on their own seed and failed on others | fixed | `WalkingTest.soItDoesOnOtherSeeds`, `HallsTest.soItIsOnOtherSeeds`, `StrangerTest.theLastEventsAreSmearedWhateverTheSeed`, `HubRecordTest.aHubThatHasBeenAwayIsClearAsSoonAsItIsBack`, `WalkingTest.soItDoesWhereBothRoomsBeginWithOneHubInTheDoorway` | In a crowd of up to 45, a room that is served from a doorway elects a hub of its own; no change of format |
 | [K12](k12-membership-promise-was-widened.md) | The model's promise that an accepted act is a member's had been widened to pass a story | fixed | `Promises.isByAMember` in `ConvergenceTest` | None measured |
 | [K12](k12-tests-were-loosened.md) | Several tests had been loosened, and one of them hid that a narrow channel misses the 10 s promise | fixed | `CrowdTest`, `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`, `FuzzTest.whatOnceFailed`, `BasinTest.nineInTenOfEveryRoomsMessagesComeInTimeWhateverTheSeed` | None measured |
-| [K13](k13-tests-on-the-wall-clock.md) | Some tests depended on the wall clock or on chance, and could fail a sound build | **partly fixed** | `OtherHubTest`, `MirrorTest`, `ProcessesIT`; none that is expected to fail, since what is left fails only now and then | None measured |
+| [K13](k13-tests-on-the-wall-clock.md) | Some tests depended on the wall clock or on chance, and could fail a sound build | partly fixed | `OtherHubTest`, `MirrorTest`, `ProcessesIT`, `FairStopwatchTest`; none that is expected to fail, since what is left fails only now and then | None measured |
 | [K14](k14-false-statements.md) | The documents made statements that were false or out of date | fixed | none; the documents were read against the code and this journal | None measured |
 | [K20](k20-runs-of-losses-cost-air.md) | Where frames are lost in runs, traffic exceeds three times the message bytes | **open** | expected to fail: `HarshLinksTest.aHundredPhonesKeepWithinThreeTimesTheTalkIfFramesAreLostInRunsOfEight` | None, since nothing was changed |
 | [K21](k21-long-rows-miss-ten-seconds.md) | Across six or more Bluetooth cells in a row, talk misses its 10 s | **open** | expected to fail: `HarshLinksTest.talkCrossesEightCellsInTime`, and `talkCrossesTenCellsInTime`, for which no fix exists | None, since the fix was undone |
@@ -51,6 +118,22 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K28](k28-access-point-races-with-the-radios.md) | `GuestWifiIT` failed now and then, because its access point did not start | fixed | `GuestWifiIT`; no test forces the race | None |
 | [K29](k29-closing-wake-locks-can-deadlock.md) | `TwoPhonesTest` could hang for ever as a phone stopped | fixed | `WakeLocksTest.closingKeepsNoRadioWaitingWhileItCallsTheContext` | None |
 | [K30](k30-moving-test-races-two-messages.md) | `MovingIT` could fail by a race between two of its messages | fixed | `MovingIT.aBanWaitsForTheMessagesThatTheModeratorHasSeen` | None |
+| [KB2](kb2-revoke-trusts-a-phone.md) | `venue revoke --history` trusted a phone that held only its own rooms | fixed | `VenueCommandTest.norByAPhone` | A venue with no server needs `--force` |
+| [KB3](kb3-named-event-is-forgotten.md) | A phone forgot an event that had been named to it, and said that it lacked nothing | fixed | `UnmetWantsTest` | A neighbour who names events and never gives them keeps a phone saying that it is catching up, and sweeping once a minute |
+| [KB4](kb4-ban-withdraws-what-its-node-lacked.md) | A ban withdrew all of its subject's talk that the banning node lacked | fixed | `KeepTest.whatAGatewayHadBeforeTheActStaysAndWhatCameAfterwardsDoesNot`, `aServersKeepOverrulesTheBanThatItListsUnlessItIsAPardon`, `CutGuardTest.acrossRandomSplitsABanKeepsWhatAServerHadBeforeItAndNothingLater` | Version 4 of the rules. Abuse that the moderator never saw comes back, and must be deleted. A stolen gateway can give a banned user a voice until it is revoked. After a split, the talk can be hidden for a minute before it is restored |
+| [KB5](kb5-two-bans-fall-and-talk-stays-withdrawn.md) | Two bans that undo each other leave talk withdrawn | open | expected to fail: `HonestHistoriesTest.norDoTwoBansThatStrikeEachOthersGrounds` | None |
+| [KB6](kb6-invitation-beyond-restoring.md) | Someone who may change levels can invite a guest so that his talk cannot be restored | open | expected to fail: `KeepTest.soItDoesIfTheInvitationCitesLevelsThatHaveLost` | None |
+| [KB7](kb7-stranger-brings-no-answers-in.md) | A stranger who walked to a cut-off group did not bring its talk in | partly fixed | `FerryTest` | A walker fetches the recent talk of the rooms that a group wants, up to 1,000 events of each. Each end serves four walkers at a time |
+| [KB21](kb21-gateway-pauses-in-its-catch-up.md) | A gateway stored nothing for half a minute, while it lacked events | partly fixed | `DroppedOrderTest` | A request is repeated on a stream that has brought no catch-up for about 7 s |
+| [KB24](kb24-window-over-a-recent-rush.md) | With no server, a room that is opened soon after a rush shows only its last message | open | `ProvedWindowTest.withNoServerAMembersPageOfARecentRushIsShown`, expected to fail | None |
+| [KB25](kb25-phone-keeps-rooms-it-is-out-of.md) | A phone goes on fetching and keeping rooms that its user is out of | open | `PartialPhoneTest.aPhoneStopsFetchingARoomLongAfterItsUserWasKicked`, expected to fail | None |
+| [KB30](kb30-a-leaver-invites-an-accomplice.md) | Someone who has left a private room can invite an accomplice | open | `LateKeysTest.someoneWhoHasLeftCannotInviteAnAccomplice`, which is expected to fail | None |
+| [KB31](kb31-an-organiser-enters-a-closed-room.md) | An organiser can enter any room that was ever public | open | `OfficialJoinTest.aRoomThatWasClosedLongAgoStaysShut`, which is expected to fail | None |
+| [KB32](kb32-a-signed-out-device-gets-keys.md) | A device that has signed out is still given every new key | open | `SignInKeysTest.aDeviceThatHasSignedOutIsGivenNoNewKey`, which is expected to fail | None |
+| [KB33](kb33-a-browser-does-not-check-signatures.md) | A browser does not check each private post's signature | open | `sealing.test.ts`: a post whose signature is wrong is not shown, which is expected to fail | None |
+| [KB34](kb34-a-creator-spends-what-a-server-restores.md) | A room's creator can use up what a server restores for its members | open | expected to fail: `HostileKeepTest.norWhatTheyNeedInAnotherAttendeesRoom` | None |
+| [KB40](kb40-lab-gives-phones-the-whole-set-up.md) | The lab started phones with the whole set-up, so its gates passed where real phones fail | partly fixed | `StartingDisksTest`, and every simulated test that does not ask for the whole set-up | A scenario that misses a limit is run twice in each build, once with each start |
+| [KB42](kb42-allocation-bound-counts-class-loading.md) | A parser's bound on allocation failed now and then | fixed | `room.event.FuzzTest` | None |
 | [M1](m1-headers-exhaust-memory.md) | A stranger killed the home server with 42 MiB of empty headers | fixed | `HttpLimitsTest.headersAndTrailersAreBoundedInNumber`, `BoundedBodyTest` | A request may have 64 headers, and 64 of its query parameters are read; a connection is read 8 KiB at a time |
 | [M3](m3-push-rules-hold-the-node.md) | One sync with lawful push rules froze a host for 85 s | fixed | `RequestCostTest.roomsThatAreCostlyToCountTakeATurnOfTheNodeEachAndAreAllCounted` | A sync that counts many rooms takes several turns of the node; with over four rooms, a filtered timeline looks less far back in one sync |
 | [M4](m4-combining-marks.md) | Messages of combining marks made every search freeze the node | fixed | `TextFoldingTest`, `SearchTest.stepsThatEndEarlyAmongLongMessagesSkipNone` | None measured |
@@ -104,7 +187,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [M92](m92-sdk-misses-the-state-of-a-gap.md) | After a restart of its node, matrix-js-sdk missed the bans and topics of the gap | fixed | `StockSyncTest.stateThatAClientMayHaveJustReadIsGivenAsStateToo` | Just after a reading or a gap, a stock client is given each change of state twice in one sync, in `state` and in `timeline` |
 | [M93](m93-replay-sets-the-state-back.md) | A repeated timeline set matrix-js-sdk's state back | fixed | `StockSyncTest.whoeverIsBannedIsNotGivenTheirJoinAgainAfterARestart`, `theStateIsGivenOnceMoreAfterATimelineThatMayHaveSetItBack` | After a catch-up in which one piece of state changed twice, a stock client is given the room's state, without first joins, in one more sync; the SDK can show the older state until then |
 | [M100](m100-failed-request-is-closed-in-silence.md) | A request that failed could be closed with no answer and nothing in the log | fixed | `ConnectionTest`; no test forces the race | None measured |
-| [M101](m101-repeated-join-is-not-signed.md) | A repeated join, or levels that are put back unchanged, were confirmed and not signed | **partly fixed** | `MembershipTest.butALaterJoinOnAPhoneThatIsCutOffOverridesALeaveElsewhere`, `aRepeatedJoinOrUnchangedLevelsMakeNoNewEvent` | None measured |
+| [M101](m101-repeated-join-is-not-signed.md) | A repeated join, or levels that are put back unchanged, were confirmed and not signed | partly fixed | `MembershipTest.butALaterJoinOnAPhoneThatIsCutOffOverridesALeaveElsewhere`, `aRepeatedJoinOrUnchangedLevelsMakeNoNewEvent`, `soDoesOneAtAGatewayThatIsCutOff` | Such a join takes about a 600th of what an attendee may sign |
 | [N1](n1-thin-line-never-catches-up.md) | On a thin internet line, a gateway that was behind never caught up | fixed | `UnevenLinksTest.aGatewayCatchesUpOverASlowLine` | A stalled stream is given up after 4.5 s and four round trips, which is 12.5 s at a round trip of 2 s, and the former 6.5 s up to 0.5 s; after 24.5 s if no pong has come yet. Frames on streams have at most 4,000 bytes, not 16,000 |
 | [N2 (T4)](n2-t4-long-round-trip-never-connects.md) | At a round trip of 2.6 s, or of 2 s with TLS 1.2, the home server was never reached | fixed | `HomeDiallerTest.aSlowAttemptSucceedsAfterTheNextHasBegunAndEndsIt`, `HomeListenerTest.aHandshakeMayTakeLongerThanTheLongestRoundTrip`, `BluetoothTest.aDialThatConnectsLateStillHasTimeForItsGreeting`, `UnevenLinksTest.aGatewayCatchesUpOverASlowLine` | Up to six attempts at once for each address, where there was one; "no answer" is logged after 30 s, not 5 s; a caller that has begun a handshake may hold it for 20 s, not 5 s, with the same bound of 500 at once |
 | [N4](n4-takeover-leaves-locks.md) | A standby could take over and then never write | fixed | `LeaseTest.norIfTheLeaseRunsOutInTheMiddleOfItsClaim` | None measured |
@@ -160,7 +243,19 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [N120](n120-desk-off-the-wifi-is-level.md) | `venue revoke --history` trusted a server for two minutes after its Wi-Fi had gone | fixed | `VenueCommandTest.norByOneThatHasHeardNobodySinceTheCommandBegan`, `aRevocationSaysWhyAndNamesTheGatewaysThatAreNotHeard`, `HeardFileTest`; `RetirementTest.aKeepRestoresOnlyWhatALossAloneWithdrew` | The command takes 30 to 95 s, and keeps what the badge writes meanwhile. It can refuse a sound server whose neighbours are silent for a minute. A running node rewrites 8 bytes every 5 s |
 | [N121](n121-restore-that-waits-gives-no-warning.md) | `export` and `backup` gave no warning while a restore waited to be taken in | fixed | `ExportTest.soDoesOneThatHasYetToTakeInARestore` | None |
 | [N122](n122-window-stalls-after-a-lost-disk.md) | After a lost disk, a phone's window can stand still for a minute | **open** | none | |
-| [P2](p2-kick-drops-earlier-messages.md) | A kick or a demotion dropped what its target had said earlier across a split | fixed | `KeepTest.whatAGatewayHadBeforeTheActStaysAndWhatCameAfterwardsDoesNot`, and `KicksTest` | A change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user |
+| [OP1](op1-venue-make-bans-the-victim.md) | `venue make` banned a theft's victim for good | fixed | `ReplacementBadgeTest.oneThatIsInUseIsNeverBannedFromTheVenue`, `aTheftsVictimGetsHerLevelAndNoneOfTheThiefsBans`, `whereAThiefMayHaveEarnedAVenueBanTheOrganiserIsAsked`, `DeskTest.noVenueBanFollowsATheftNorStrikesABadgeInUse` | An organiser must ban a replacement that is already in use in the app, and a false claim of theft sheds a ban if she believes it |
+| [OP2](op2-archive-leaves-out-a-room.md) | `archive` left out a public room whose creator was banned, with no word | fixed | `ExportTest.theArchiveHasARoomWhoseCreatorIsBannedFromTheVenue`, `theArchiveSaysWhatItLeavesOut` | None |
+| [OP3](op3-room-by-invitation-in-the-clear.md) | A room from `venue room --kind invite` was not encrypted | fixed | `VenueMakeTest.aRoomByInvitationIsSealedAndNoPublicRoomOfItsName` | `export` refuses such a room. One that an earlier release made stays in the clear, and says "Not private" |
+| [op4](op4-erasure-misses-an-earlier-badge.md) | Erasing a person leaves what she wrote under an earlier badge | open | none yet | None |
+| [OP5](op5-moved-talk-takes-the-lobby.md) | Moving one talk renamed a listed room | fixed | `ProgrammeTest.aListedRoomStaysWhenItsOnlyTalkMovesOutOrIn` | None |
+| [OP6](op6-upgrade-gives-second-badges.md) | After an upgrade, ordinary lists gave everyone a second badge | fixed | `VenueMakeTest.aRowThatIsCorrectedKeepsItsBadgeUnlessThatCouldBeAnothers` | None |
+| [OP7](op7-corrected-accent-gives-a-second-badge.md) | A corrected accent gave a second badge, free of bans | fixed | `VenueMakeTest.aRowThatIsCorrectedKeepsItsBadgeUnlessThatCouldBeAnothers` | None |
+| [op8](op8-restored-desk-has-no-ledger.md) | A restored desk had lost its ledger | fixed | `BackupTest.aDesksLedgerComesBackAndIsMarkedAsOld`, `DeskTest.aRestoredDeskFindsItsWalkInsAndRisksNoNumber` | A restored desk issues no badges: an organiser adds a new desk for that. Backups hold walk-ins' names and emails |
+| [op9](op9-lists-are-misread.md) | Lists of attendees were misread with no note | fixed | `TicketExportsTest.aSheetOfTicketsComesBeforeOneOfOrders`, and two cases of `onlyThePersonWithAValidTicketGetsABadge` | Such a list gives other badges at its next `venue make` |
+| [op10](op10-copied-history.md) | A copy of an old data folder passed for a running server | fixed | `VenueCommandTest.norByAFreshCopyOfALevelServersFolder` | One more file in a data folder. A node of an earlier release counts as stopped |
+| [op11](op11-erased-text-stays-in-venue-events.md) | An erased person's messages stay in `venue.events` | open | none yet | None |
+| [OP12](op12-badges-after-the-end.md) | Dead badges were printed after the event's end | fixed | `VenueMakeTest.noBadgeIsMadeAfterTheEnd` | None |
+| [P2](p2-kick-drops-earlier-messages.md) | A kick or a demotion dropped what its target had said earlier across a split | partly fixed | `KeepTest.whatAGatewayHadBeforeTheActStaysAndWhatCameAfterwardsDoesNot`, and `KicksTest`; `KeepTest.afterAKickALittleOfWhatMetNoServerComesBackHoweverManyServersThereAre` | A change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user. With a modified client, someone who is kicked from a closed room can have 32 backdated events restored within a day |
 | [P4](p4-order-across-hosts.md) | A guest who changed hosts had two messages reversed if any clock in the first hall was fast | **no fix exists** | `RoamingOrderTest`, `VenueMakeTest.theClockOfTheMachineThatMakesARoomDoesNotOrderWhatIsSaidInIt`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead`, `aSlowGatewayKeepsItsCorrectionThroughAPowerCutThatIsLongerThanItsError` | Format and protocol: an event's advance may be negative, and sync has five new items, so all nodes must be upgraded together; about 25 bytes after each start and on each new stream, 40 for each user that a gateway polls, and 40 for each room that is ahead, between hosts, every ten minutes; a host judges a room as soon as an event in it comes from the future; after a reboot, a node that nobody tells the time holds its sends for the full 9.5 s |
 | [P5 (Y7)](p5-y7-full-neighbour-is-relied-on.md) | A gateway or home server with a full disk is still relied on, so phones that could reach each other do not | fixed | `FailingNeighbourTest` | Protocol: a new item, `Storage`; one more ping on Wi-Fi when a digest is due and the peer has been silent for 30 s |
 | [P7](p7-stock-client-lacks-a-message-while-marked.md) | After a restart, a stock client lacks a message for as long as one of its own is unsent | fixed | `StockGapTest.anUnsentMessageHidesNoLateOneAfterARestart`, and the real clients' test of [H9](h9-bot-misses-a-late-message.md) | None beyond that of H9 |
@@ -186,6 +281,10 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [P40](p40-imported-message-is-said-to-have-left.md) | A message that came back in `venue.events` was said to have left | fixed | `CustodyTest.aMessageThatCameInTheVenuesFileHasNotLeftUntilANodeSaysSo` | One note in the store for each post that is imported |
 | [P41](p41-salvage-into-another-node.md) | A salvage into another node called a delivered message unsent | fixed | `BackupIT.norIsOneFromTheBackupOfAnotherNode`, `aGuestsUnsentMessageIsMarkedAgainIfTheStoreIsTheGatewaysOwn` | One small file in the store's folder |
 | [P46](p46-full-node-says-only-on-this-device.md) | A full node says "only on this device" of messages that have left | fixed | `CustodyTest.aFullNodeSaysThatAMessageHasLeftOnceItHas`, and the two that follow it | One byte in `keys/order` for each event at the peak of what was unsent |
+| [pl1](pl1-sparse-hall-has-no-way-for-a-query.md) | Among a few phones, queries found no way to a server or to another member | fixed | `StrangersTest` | Where no server answers, a partial phone with up to seven peers floods a comparison of each room after a possible loss, at most once in two minutes |
+| [pl2](pl2-orphans-block-their-own-fetch.md) | Fetched events waited 90 s for an enrolment that nobody asked for any more | fixed | `RetentionTest.aNodeThatKnowsOfTheOverdraftFetchesWhatABanKeeps`, on seed 1 | One request every 10 s while a sweep waits for nothing else |
+| [pl3](pl3-one-event-over-a-faint-link.md) | One event never crossed a faint link in silence | fixed | `FuzzTest.whatOnceFailed`, with `one-faint-link` | A second copy of a request that has failed twice, while nobody talks |
+| [pl4](pl4-request-is-skipped-after-a-brief-absence.md) | A phone that had been off the Wi-Fi for seconds waited half a minute for what it had missed | fixed | `BriefAbsenceTest`, `ProcessesIT.eachStepDoesToARealProcessWhatItSays` | On an idle Wi-Fi connection, an event that really was on its way may come twice |
 | [R1 (M2)](r1-m2-invitation-to-no-room.md) | An invitation to something that is no room stopped nodes, and broke the invitee's sync for good | fixed | `VoidRoomTest.anInvitationToWhatIsNoRoomCostsTheInviteeNothing`, `ReadersTest` | None measured |
 | [R3](r3-proof-of-an-overdraft-fails.md) | The proof of an overdraft could fail for ever, so that two nodes differed for good | fixed | `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughItHoldsAnEventWithTheHintOfOneInTheProof`, `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughNobodyElseHoldsItsEventWithThatHint` | Every fourth pass over a proof sends its events, up to an allowance, where the others send only their hints |
 | [R4](r4-one-badge-holds-up-talk.md) | One badge could hold up everybody's talk on Bluetooth for 20 minutes | fixed | `HeldUpTalkTest.talkIsNotHeldUpByAFloodThatEndsInTheFarFuture` and the three cases after it, `PlacingTest.aBanDoesNotWaitForWhatItsCutKeeps`, `FarTimesTest` | A change of protocol; an author who must pass a hostile far event signs one more event of about 115 bytes, and names up to 12 ids; 12 hostile badges can take a room's last time, where it took 13 and all their allowances |
@@ -209,7 +308,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [R80](r80-one-overdraft-holds-up-talk.md) | One badge could lead a room's time far and then overdraw, and talk waited for the proof of that | fixed | `AllowanceTest.talkDoesNotWaitForTheOverdraftOfABadgeThatHadLedItFar` | 20 bytes more in a post that names time credits; no change of the rules |
 | [R81](r81-ban-is-inexact-until-its-tips-come.md) | Until a ban's tips had come, backdated talk was shown, and a busy moderator's early deletions were not | fixed | `PlacingTest.aBanStopsBackdatedTalkBeforeItsTipHasCome` and the five cases after it, and `Promises.doesNotGetRoundABan`, which has no exception again | A ban takes 20 bytes for each event of its subject, up to 2.6 kB. An attendee's allowance then holds 103 bans of users with 20 messages, or 60 of users with 300; an organiser's holds about 265 of the latter. No format changes |
 | [R82](r82-level-lost-without-a-demotion.md) | A change of levels could lower a user without demoting them, so they kept powers that the levels did not list | fixed | `ConcurrentLevelsTest.aFalseBaseTakesNoLevelAwayWithoutADemotion` and the three cases after it, and `Promises.isTakenAwayOnlyByADemotion` in `ConvergenceTest` | A change of protocol: of two promotions of one user that were made at the same time, the higher holds, where the later did. Histories that `6803a93` wrote keep their verdicts |
-| [R83](r83-ban-of-a-heavy-talker-hides-a-few-events.md) | A node that was far behind hid a few events of a banned heavy talker, and after a lost disk for good | **partly fixed** | `KeepTest.aCutWhoseLastTipIsLostForGoodIsMended`, `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesLittleOfThatMeanwhileAndNoneInTheEnd` | A change of protocol. The ban of someone with over 120 events waits for 10 bytes for each of them, 144 kB at most, and so does its author's later talk in that room. The times are below |
+| [R83](r83-ban-of-a-heavy-talker-hides-a-few-events.md) | A node that was far behind hid a few events of a banned heavy talker, and after a lost disk for good | partly fixed | `KeepTest.aCutWhoseLastTipIsLostForGoodIsMended`, `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesLittleOfThatMeanwhileAndNoneInTheEnd`, `KeepTest.soIsABanThatOvertookTheTalkOfAGatewayWhichThenLostItsDisk`; expected to fail: `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesNoneOfThatMeanwhile` | If the talk that an act names is lost, its subject can have up to 128 backdated events restored in the 15 minutes after it |
 | [R84](r84-made-up-default-in-force.md) | A hostile admin could put levels in force that nobody could use | fixed | `ConcurrentLevelsTest.theOlderFormPutsNoMadeUpDefaultInForceThatNobodyCouldCite` | A change of protocol that only a modified client can meet. Histories that `6803a93` wrote keep their verdicts |
 | [R85](r85-talk-goes-behind-a-backlog.md) | Talk that came just after a ban, or in a burst, waited for the whole of a backlog | fixed | `HeldUpTalkTest.aModeratorsTalkDoesNotGoBehindABacklogForTheSizeOfHerBan`, `norDoesTheLastOfADozenMessagesThatComeAtOnce` | Such talk ends its parcel early, which takes a few more spare shares |
 | [R86](r86-bans-tips-crowd-out-its-needs.md) | A browser's ban could wait at its next host, since its tips had crowded out its subject's join | fixed | `BrowserKeyTest.theManyTipsOfABanDoNotCrowdOutWhatItWaitsFor` | None |
@@ -220,8 +319,54 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [R100](r100-digest-misses-deletions-and-revocations.md) | Two nodes gave the same state digest for different states | fixed | `VenueTest.theDigestTellsWhetherARevocationHasArrived`, `theDigestTellsWhetherTheTopicHasBeenDeleted` | The digest of a room with a deleted setting or a revoked member differs from that of an older build |
 | [R101](r101-stream-serves-a-tour-behind-the-backlog.md) | On a thin uplink, a new phone that joined a room late waited over a minute for its newest talk | fixed | `HeldUpTalkTest.aNewPhoneThatJoinsLateGetsTheNewestTalkAheadOfTheBacklog` | None measured |
 | [R102](r102-second-stream-to-the-home-server.md) | A busy node could open a second stream to the home server, and keep both | fixed | `HomeDiallerTest.aCallWhileAStreamIsOpenDoesNothing` | None measured |
-| [R103](r103-late-deletion-is-withdrawn.md) | A message showed again if its author deleted it just after her kick | **partly fixed** | `KeepTest.norDoesOneThatTheCutKeepsUnlessAFinderMayHaveDeletedIt`, `HostileKeepTest.aKickedUserGetsNoVoiceThroughTheReasonOfADeletion` | None measured |
-| [R104](r104-invitee-cannot-read-a-racing-message.md) | An invitee cannot read a private message whose writer had not seen the invitation | **open** | none | None measured |
+| [R103](r103-late-deletion-is-withdrawn.md) | A message showed again if its author deleted it just after her kick | partly fixed | `KeepTest.norDoesOneThatTheCutKeepsUnlessAFinderMayHaveDeletedIt`, `HostileKeepTest.aKickedUserGetsNoVoiceThroughTheReasonOfADeletion` | With a modified client, someone who was kicked can still delete up to 256 of her own messages at each server |
+| [R104](r104-invitee-cannot-read-a-racing-message.md) | An invitee cannot read a private message whose writer had not seen the invitation | open | `LateKeysTest.anInviteeReadsALaterMessageWhoseWriterHadNotHeardOfTheInvitation`, which is expected to fail | None |
+| [RE2](re2-purge-rests-after-a-restart.md) | After a restart, deleted text stayed far beyond `--erase-after` | fixed | `NodeStartTest` | None |
+| [re5](re5-link-is-released-unasked.md) | A message was shown before its sender's earlier ones, which were only slow | partly fixed | `SlowLinkTest` | Up to eight requests on each link before a release |
+| [RG1](rg1-gates-missed-since-the-fixes-to-sync.md) | Since the fixes to sync, nine of the lab's gates miss a limit | open | expected to fail: the tests in the table below | None |
+| [rs1](rs1-jam-before-a-word.md) | 500 phones that do not know each other jam the channel before anyone speaks | open | expected to fail: `AcceptanceTest.aKeynoteOfStrangersKeepsItsLimits`, `AcceptanceTest.soDoesOneOnANarrowChannel`, `AcceptanceTest.aKeynoteOfStrangersInAWideHallKeepsItsLimits` | None so far |
+| [rs3](rs3-parcel-closed-too-soon.md) | On a connection, a parcel was given up while its lost share was still queued | fixed | `QueuedShareTest` | A parcel that its sender has really dropped is given up after 50 s, and not after about 14 |
+| [rs4](rs4-wide-count-hides-a-gap.md) | A wider count replaced a narrower one that still showed a gap | fixed | `FuzzTest.whatOnceFailed`, with `wider-count-hides-a-gap` | None |
+| [rtl1](rtl1-a-name-turns-a-sentence-round.md) | An English sentence that began with an Arabic name ran from right to left | fixed | `text.test.ts` | None |
+| [ru1](ru1-venue-ban-from-a-phone.md) | A ban from the venue on a phone undid its subject's acts in the rooms that the phone lacked | fixed | `CutGuardTest.aPartialPhoneSendsToAServerWhatSpansRoomsThatItLacksEvenAfterARestart` | On a phone that holds only its own rooms, an act on the whole venue needs a server among its neighbours, and is refused if its subject has something to lose in other rooms |
+| [ru2](ru2-phone-moderates-while-fetching.md) | A phone banned in a room that it had yet to fetch, or made it private | fixed | `CutGuardTest.aPhoneThatHasJustJoinedFetchesTheRoomFirst`, `BackfillTest.aStrangersCopyUnlocksNoBan` | With no server near, a partial phone's ban waits for a keeper's answer |
+| [RU4](ru4-corrected-clock-erases-at-once.md) | A corrected clock erased at once | fixed | `ErasureTest.aCorrectedClockShortensNoDay`, `aDayWithThePowerOffCountsOnceOthersBearTheClockOut` | A node that nobody can tell the time does not count the hours for which its machine was off, so it erases that much later. One small write an hour while an erasure waits |
+| [RU5](ru5-venue-ban-cancels-deletions.md) | A ban from the venue cancelled its subject's own deletions | fixed | `ErasureTest.aBanFromTheVenueCancelsNoneOfItsSubjectsOwnDeletions` | None |
+| [RU6](ru6-erased-text-is-never-fetched-again.md) | A text that a node had erased was never fetched again | fixed | `ErasureTest.aTextThatWasErasedHereIsSoughtOnceItsDeletionIsRejected` | About 50 bytes on the disk for each stub. A store that has ever had an order is read through once, at its first start |
+| [ru7](ru7-slow-mode-ends-at-any-act.md) | Slow mode was reset by a leave and a join | fixed | `PostingLimitsTest.slowModeOutlastsALeaveAndAJoin` | A post in slow mode reads up to 256 of its author's events |
+| [st1](st1-downloads-kill-the-server.md) | Many downloads of one file killed the server | fixed | `FileServingIT.fourHundredReadersOfOneLargeFileAllGetItFromASmallHeap` | A download has no `ETag`. Downloads count against a guest's 128 requests |
+| [st2](st2-a-join-in-a-private-room-freezes-the-server.md) | Each join in a private room of 150 froze its server for 13 s | fixed | `LateKeysTest.toFindThatNoMemberOwesAKeyTakesReadsInProportionToTheRoom` | A node keeps in memory whom each share invites, and which shares each of its granters has written under |
+| [st3](st3-crowd-never-gets-the-file.md) | When 100 people tapped the slides, nobody got them | fixed | `FileServingIT.fourHundredReadersOfOneLargeFileAllGetItFromASmallHeap` | None measured |
+| [st4](st4-reports-spend-a-badge.md) | Reporting 17 messages ended the reporter's badge | fixed | `ReportTest.manyReportsToManyOrganisersLeaveTheReporterHerVoice` | Someone who has used half of her allowance reports to four organisers at first, and not to all |
+| [st6](st6-small-picture-takes-the-readers-memory.md) | A picture of 60 kB took 700 MB in each reader's browser | fixed | `FileSendingIT.aPictureOfTooManyPixelsCanOnlyBeSavedAndOddFilesGoWhole` | A stock client's photo of over 16.7 million pixels can only be saved |
+| [st7](st7-one-badge-stops-all-fetching.md) | One badge stopped all fetching of files at a server | fixed | `FileTransferTest.oneReadersSearchesForMadeUpFilesStopNobodyElses` | None measured |
+| [st8](st8-upload-cut-by-the-idle-timer.md) | An upload got only what was left of its connection's idle minute | fixed | `ConnectionTest.anUploadHasAsLongAsItKeepsComingButNotIfItTrickles` | An upload at 4 kbit/s can hold its connection until the server needs that |
+| [st9](st9-a-small-workbook-takes-all-memory.md) | A small workbook takes all of `venue make`'s memory | open | none yet | None |
+| [ST10](st10-archive-decrypts-again.md) | The archive decrypted a file again for each message that named it | fixed | none of its own, since only the time differs. `ExportTest` covers the copying | None |
+| [st11](st11-welcomes-spend-a-badge.md) | 157 short messages in a private room that was filling ended their writer's badge | partly fixed | `LateKeysTest.aRoomThatFillsKeepsOneEpoch`. `inviteesWhoSignInOnlyAsTheyJoinCostSharesInProportionToTheirNumber` is expected to fail | The digest of an audience is made otherwise, so each sealed room gets one new epoch after the upgrade, and the published vectors are new. Stored shares open as before |
+| [sv1](sv1-ban-at-a-home-that-is-behind.md) | A ban at a home server that was behind withdrew delivered talk | fixed | `CutGuardTest.underRandomFaultsFromEveryRole`, `aHomeServerWaitsForWhatAHallOrAnotherHomeServerHasAndTakesTalkMeanwhile`, `aHallThatIsCutOffAgainHoldsABanUpOnlyForAWhile` | A new extension of frames. Each act with a cut waits for a round trip to the farthest server, and up to 7 s for one that has just gone. It costs each server two small datagrams. A stolen gateway can hold up a ban in a room for a minute, and an act on the whole venue for 15, until it is revoked |
+| [sv2](sv2-backlog-of-files-never-arrives.md) | When many files waited, none arrived | fixed | `FileTransferTest.aBacklogArrivesFileByFileAndAReaderDoesNotWaitForIt`, `manyReadersOfDifferentPicturesShareAThinLineWithNoRepeats` | A new file is handed over behind the backlog, unless a reader asks for it |
+| [sv3](sv3-kill-loses-a-confirmed-file.md) | A kill lost a confirmed file | fixed | `FileCustodyTest.aKillBetweenAMessageAndItsPinLosesNoFile` | A stock client's send of a file waits for its pin. After each start a server, or a phone that has files, reads its history once in the background, 256 events every 25 ms |
+| [sv4](sv4-files-beyond-the-quota-are-confirmed.md) | Files beyond the quota were confirmed, and then deleted | fixed | `FileServingIT.ofSixFilesThatAreSentAtOnceOnlyTheOneThatFitsIsConfirmedAndSoIsItsRepeat` | None measured |
+| [sv5](sv5-files-do-not-come-back.md) | Files did not come back to a server that had lost its disk | fixed | `FileCustodyTest.aHomeServerThatLostItsDiskGetsItsFilesBack`, `afterAnyFaultsThatLeaveOneCopyEveryHomeServerHasEveryFile`, `withNoHomeServerAGatewayThatLostItsDiskIsOfferedTheFileAgain` | Every home server needs room for all files. A file that nobody in reach has costs 30 bytes on each line to a server every 50 s, and all such files 500 bytes a second at most. A gateway's start costs about 60 bytes for each file on each such line, and a new datagram |
+| [sv6](sv6-failover-hides-a-phones-file.md) | A failover hid a phone's file | fixed | `FileCustodyTest.aPhonesFileGoesOnToASecondServerButNotToEveryHall` | With one active home server, each file that a phone hands to it crosses one hall's line |
+| [sv7](sv7-one-reset-ends-catch-up.md) | One reset of a connection ended a home server's catch-up | fixed | `SiblingsTest.aResetEndsNoCatchUpButAServerThatStaysAwayDoes` | A server whose sibling dies during its catch-up serves after a minute, and not at once |
+| [sv8](sv8-postgres-home-skips-catch-up.md) | A home server on PostgreSQL skipped its catch-up | fixed | `AssemblyTest.aHomeServerOnASharedDatabaseWaitsForTheOthersToo` | A standby of one of several home servers serves a round trip later, or 9.5 s later if the others are down |
+| [sv9](sv9-freeze-in-a-commit.md) | A freeze during a commit went unnoticed | fixed | `SiblingsTest.oneThatWakesFromAFreezeCatchesUpAgainFromItsMark`, `whatLayInTheSocketOverAFreezeProvesNothing` | A turn that takes over 5 s counts as a freeze |
+| [sv10](sv10-gateway-stays-at-a-full-home.md) | A gateway stayed at a full or revoked home server | fixed | `HomeDiallerTest.aServerThatIsLeftOnPurposeComesLastButIsNotGivenUp`, `CutGuardTest.aGatewayLeavesAFullHomeServerForOneThatHasRoom` | A node that can reach only the full server is offline for 8 s in each minute |
+| [sv11](sv11-purge-costs-the-lease.md) | A purge cost the lease, again and again | fixed | `PostgresPurgeTest.theLeaseOutlastsALockOnTheEvents` | One more statement with each renewal |
+| [sv12](sv12-backup-fails-while-files-are-sent.md) | `backup` failed while files were being sent | fixed | `FileServingIT.backupsWorkWhileFilesAreHandedOverAndBringThemToARunningNode` | Each file is hashed as it is saved |
+| [sv13](sv13-end-on-a-full-disk.md) | The event's end deletes nothing on a tight or full disk | open | `ErasureWhenFullTest.theHistoryGoesAtTheEnd`, expected to fail | None |
+| [sv14](sv14-purge-keeps-the-text.md) | On PostgreSQL, a purge kept erased text if any transaction was open | fixed | `PostgresPurgeTest.aPurgeDoesNotCountWhileAnOlderTransactionIsOpen` | A purge waits up to 2 s for older transactions, and is repeated if they last |
+| [sv15](sv15-damaged-file-hides-the-good-copy.md) | A damaged file on one server hid the good copy | fixed | `FileCustodyTest.aDamagedCopyHidesNoGoodOneAndIsReplaced` | A blob is hashed when a neighbour begins to fetch it, once in 10 s at most |
+| [sv16](sv16-one-badge-takes-the-room-for-files.md) | One badge took a server's room for files | fixed | `FileCustodyTest.unsentUploadsAreLimitedAndGiveWayToOtherPeoplesFiles` | A badge with 100 MB of unsent uploads must send some, or wait a day |
+| [sv17](sv17-repeat-of-a-sent-file-is-refused.md) | The repeat of a confirmed send was refused if it had a file | fixed | `FileServingIT.aRepeatIsConfirmedAfterAFailoverAndTheStandbyErasesItsFiles` | None measured |
+| [sv18](sv18-tight-disk-fetches-for-ever.md) | With under 512 MB free, a node fetched a file for ever | fixed | `FileCustodyTest.aTightDiskStillShowsPicturesAndAFullOneSaysSo` | The cache may take 32 MB of the history's reserve |
+| [sv19](sv19-full-server-erases-nothing.md) | A full server erases nothing | open | `ErasureWhenFullTest.aDeletedTextGoesAfterItsDay`, expected to fail | None |
+| [sv20](sv20-standby-keeps-deleted-files.md) | A standby kept deleted files | fixed | `FileServingIT.aRepeatIsConfirmedAfterAFailoverAndTheStandbyErasesItsFiles` | A standby that has files looks their messages up every 20 s, and reads the history before it deletes any |
+| [sv21](sv21-gateway-trusts-a-joining-home.md) | A gateway forgot that it was behind once it dialled a home server that was behind too | fixed | `CutGuardTest.aGatewayIsNotMadeLevelByAHomeServerThatIsBehindToo` | A new extension of frames, sent only while a home server is not level. Its gateways and phones say that they are catching up for that time |
+| [sv22](sv22-revoke-trusts-a-stuck-office.md) | `venue revoke` trusted an office whose home server was full and behind | fixed | `CutGuardTest.anOfficeIsNotLevelWhileAHomeServerIsFull` | The commands and the desk refuse while any home server is full or behind a gateway. `--force` overrides that for the commands |
+| [sv23](sv23-picture-never-crosses-a-thin-line.md) | One picture never crossed a line of 100 kbit/s | fixed | `FileTransferTest.onePictureCrossesAThinLineOnce`, `aBacklogCrossesTheWorstLineAndTalkGoesOn`, `aFileGoesOnFromWhereItsLineBroke`, `FileBacklogIT` | A source that has gone silent on a connection is left after about 17 s, not 3 s. Up to a sixteenth of the heap holds the blocks of downloads that have stalled |
 | [T1](t1-longer-delay-stops-wifi.md) | When the delay of connections rose and stayed, messages took up to half an hour on an empty channel | fixed | `UnevenLinksTest.wifiWithoutMulticastGoesOnWhenItsDelayRisesAndStays`, `SharedChannelTest.delayThatIsNoQueueHoldsTheRateDownOnlyForAWhile` | A real queue that stands for 30 to 60 s although a node holds back is taken for the path, and that node then holds back less |
 | [T2](t2-slow-wifi-never-connects.md) | On guest Wi-Fi with a long round trip, some phones never connect to their gateway | fixed | `NeighbourhoodTest.onASlowLinkEveryPhoneFindsItsGatewayAndFindsItAgainAfterARestart`, `NeighbourhoodTest.onASlowLinkPhonesThatOnlyAnnounceThemselvesJoinUp`, `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown` | Protocol: a spare flag in an answer now says that it declines a proposal; on a slow link a dead peer is noticed up to 30 s later, and a phone without a gateway keeps two peers instead of four |
 | [T3](t3-burst-cuts-off-a-side-room.md) | Twenty busy seconds cut a side room off for fifteen minutes | fixed | `BusyVenueTest.aSideRoomIsNotCutOffWhenThePhoneInItsDoorwayTurnsToItsFeeder` | More connections while broadcasts are swamped |
@@ -229,6 +374,55 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [T6](t6-changeover-jams-the-gateway.md) | In `changeover`, announcements took 30 to 50 s to cross the gateway | fixed | `AcceptanceTest.theChangeoverKeepsItsPromisesForTheFloorAsAWhole` | Pockets get other rooms' joins later |
 | [T7](t7-long-messages-overrun-broadcasts.md) | Long messages overran Android's broadcasts while connections stayed idle | fixed | `BusyVenueTest.longMessagesInThePhonesOwnRoomTakeTheConnections` | A copy for each phone while such talk lasts |
 | [T20](t20-listing-not-shown-as-a-gap.md) | Under heavy talk, a phone that had heard a listing of events that it lacked did not say that it was catching up | fixed | `FedPhoneTest.inAFloodAListingOfWhatItLacksIsStillAGap` | Such a phone may say that it is catching up for events of rooms that it has not joined |
+| [ta1](ta1-a-first-private-message-dies-with-its-phone.md) | A first private message that had reached the home server was lost with its writer's phone | partly fixed | `LateKeysTest.aWriterGivesAnInviteeTheKeyOnHearingOfHerDeviceAndMayThenBeLost` | A grant to an invitee who may never join |
+| [ta2](ta2-lost-server-strands-a-new-room.md) | One lost server stranded a phone's new room or direct chat | fixed | `PartialPhoneTest.aRestoredServerGetsBackARoomThatOnlyAPhoneHolds` | None of its own |
+| [ta3](ta3-gateway-releases-its-own-second-copy.md) | A gateway released the second copy of its own guests' messages, so losing that gateway lost them | partly fixed | `StrangersReceiptsTest.theSecondCopyOfAGatewaysOwnMessageOutlastsThatGateway`; expected to fail: `soDoesThatOfALoneHomeServersOwnMessage` | Where a venue has one gateway and no other server, phones keep their pledges for its guests' talk, up to their bound, and go on offering it |
+| [tb1](tb1-an-ended-alarm-comes-back.md) | An ended or corrected alarm came back at a host that was behind | fixed | `urgent.test.ts` | None |
+| [tb2](tb2-a-known-device-is-left-out.md) | A private message was sealed without a device that the page had announced | fixed | `PrivateTalkIT.aMemberWhoWasShownGetsTheKeyAtAGatewayThatHasNotHeardOfHerOrHerDevice` | See tb13 |
+| [tb3](tb3-a-block-is-forgotten.md) | Blocking someone on a second device unblocked those blocked on the first | fixed | `session.test.ts`, `choices.test.ts` | Each list remembers the last 100 that were taken out |
+| [tb4](tb4-an-old-notice-hides-new-alarms.md) | One notice from another hall hid every later urgent announcement | fixed | `urgent.test.ts` | None |
+| [tb5](tb5-deleted-words-come-back.md) | A deleted text and an edited message's old words came back at a host that was behind | fixed | `absent.test.ts` | One request every 30 s for each such event that the host lacks |
+| [tb5b](tb5b-a-withdrawn-message-comes-back.md) | What a ban has withdrawn shows again at a host that lacks the ban | **open** | `openBugs.test.ts`, expected to fail | None |
+| [tb6](tb6-signing-out-strands-a-file.md) | Signing out stranded a file with no warning | fixed | `SignOutIT.theFormWarnsOfAFileThatIsOnlyInTheBrowser` | None |
+| [tb7](tb7-six-tabs-jam-the-app.md) | With six tabs open, each message took 40 s | fixed | `session.test.ts` | News takes up to 3 s longer in a fourth tab, until it is touched |
+| [tb8](tb8-a-banned-person-gets-the-key.md) | Someone who was banned from the venue got a key from a writer who had seen the ban | fixed | `PrivateTalkIT.someoneSeenBannedFromTheVenueGetsNoKeyAtAGatewayThatHasNotHeardOfIt` | None |
+| [tb9](tb9-a-second-invitation-is-never-told.md) | A bot was never told of a second invitation | fixed | `BotTest.isToldOfASecondInvitation` | None |
+| [tb10](tb10-a-slow-link-never-settles.md) | With round trips of 3.2 s a page never kept a stream | fixed | `roaming.test.ts` | On a slow link, a host that dies before its first line is left later |
+| [tb11](tb11-a-reply-loses-its-own-words.md) | A stock client's reply lost its own words with the quote | fixed | `TimelineTest.aReplyKeepsTheWordsThatDirectlyFollowThatCopy` | None |
+| [tb12](tb12-a-host-ends-an-outsiders-alarm.md) | A host that was behind ended the alarm of someone who had left the announcements | fixed | `urgent.test.ts` | None |
+| [tb13](tb13-a-seen-member-is-left-out.md) | A private message was sealed without a member whom the page had shown | fixed | `PrivateTalkIT.aMemberWhoWasShownGetsTheKeyAtAGatewayThatHasNotHeardOfHerOrHerDevice` | An audience that has changed comes with up to 64 events more. If a host that is cut off cannot place an invitation, the writer's messages in that room wait until it can |
+| [tc1](tc1-desk-retires-blind.md) | A desk that reached no other server revoked a badge as soon as one phone was near | fixed | `CutGuardTest.aPhoneNearbyDoesNotMakeADeskWithNoLineLevel` | A desk that hears no other server retires and erases nobody, unless it is the venue's only one. An organiser can still ban there |
+| [tc2](tc2-restore-runs-out-of-memory.md) | `restore` of a large history ran out of memory, and so did the node at each start | partly fixed | `LargeRestoreIT`, of which `itsStoreCanBeSalvaged` is expected to fail | A file of events is read three times |
+| [tc3](tc3-keep-nothing-frees-badges.md) | Revoking an organiser's badge with `--keep-nothing` silently brought back every badge that she had revoked | partly fixed | `VenueCommandTest.keepingNothingNamesTheSanctionsThatFallAndSparesWhatAServerRestored` | For a badge of the staff, the command copies a history |
+| [tc4](tc4-the-folder-acts-on-a-retired-badge.md) | After a desk has replaced a badge, `venue make` and `venue revoke` act on the dead one | open | none yet | None |
+| [tc5](tc5-no-start-on-a-full-disk.md) | A release on a plain Java runtime could not start on a full disk | fixed | `TemporaryFolderIT.sqliteIsUnpackedOnceAndForAllWithNoToolButJava` | The library is kept only if the rehearsal can start a node on loopback |
+| [tc6](tc6-two-desks-lose-a-ban.md) | A ban is lost when two desks have each replaced one of a person's badges | open | none yet | None |
+| [tc7](tc7-revocation-in-many-rooms.md) | A revocation by a level server silently withdrew talk and bans that the server held | partly fixed | `VenueCommandTest.aRevocationThatCannotListAllItsRoomsNeedsForceAndKeepsBansFirst`; expected to fail: `andWithdrawsNothingThatTheHistoryHolds` | Such a revocation needs `--force` |
+| [tc8](tc8-a-desk-ejects-the-organiser.md) | Retiring a badge at a desk threw the organiser out of the announcements | fixed | `DeskHandoverTest.sheStaysInTheAnnouncementsThatSheOnlyFollowed` | She is a member there afterwards, and no longer a follower |
+| [tc9](tc9-gateway-revocation-takes-talk.md) | Revoking a gateway with `--keep-nothing` withdrew attendees' delivered messages | fixed | `VenueCommandTest.keepingNothingNamesTheSanctionsThatFallAndSparesWhatAServerRestored` | Such a revocation needs `--history` or `--force` |
+| [tc10](tc10-a-desk-skips-a-closed-room.md) | A desk handed on no ban from a room that was closed at the time | partly fixed | `DeskHandoverTest.aBanIsHandedOnInARoomThatSheHasClosed` | None |
+| [tc11](tc11-a-stroke-in-a-name-makes-a-second-badge.md) | A name that was corrected to ł, ø or đ got a second badge | fixed | `TicketExportsTest.aNameThatGainsAStrokeKeepsItsBadge` | None |
+| [td1](td1-second-ban-changes-what-is-restored.md) | A second ban published talk from after the first, or withdrew what had been restored | fixed | `KeepTest.aSecondBanPublishesNothingThatWasSaidAfterTheFirst`, `andWithdrawsNothingThatWasRestored` | A server lists up to 256 events of one person a second time |
+| [td4](td4-lifted-spam-ban-stops-restoring.md) | A ban for spam that was lifted stopped all later restoring for that person | fixed | `KeepTest.aBanForSpamThatWasLiftedBarsNoLaterTalk` | None |
+| [td5](td5-upgrade-revives-banned-talk.md) | After the upgrade, an unrelated act revived what an old ban had withdrawn | fixed | `KeepTest.whatABanWithdrewBeforeAnUpgradeStaysWithdrawn` | None |
+| [TD6](td6-talk-waits-behind-a-ban.md) | A moderator's own talk waits behind her ban | open | none yet | None |
+| [td7](td7-flood-holds-up-its-ban.md) | A flood held up its own author's ban at the home server | fixed | `CutGuardTest.aFloodBehindAThinLineDoesNotHoldUpItsAuthorsBan` | A sanction in one room can be signed without all of its subject's backlog if he goes on writing. Servers restore 256 messages of it |
+| [te1](te1-an-heir-takes-the-keys-along.md) | An heir that signed out took another device's keys along | fixed | `SignInKeysTest.anHeirThatSignsOutDoesNotTakeHerKeysAlong` | None |
+| [te2](te2-an-heir-grants-no-key.md) | An heir granted no key | fixed | `SignInKeysTest.anHeirGrantsWhatARestoredDeviceOwes` | None |
+| [te3](te3-second-copy-is-never-made-again.md) | A reader's cached copy passed for a file's second copy | fixed | `FileCustodyTest.aSecondCopyIsMadeAgainThoughAReaderHasOneOrTheHomeServerRestarts`, `aGatewaysStartCountsThoughItsEnrolmentComesLater` | After any server's start, each second copy is hashed and signed for again |
+| [te5](te5-an-invitation-lets-sign-ins-spend-a-badge.md) | One invitation let a script's sign-ins spend its badge | fixed | `SignInKeysTest.aBotWithNoPrivateTalkCanSignInWithoutEnd` | None |
+| [te6](te6-a-stock-clients-logout-never-counts.md) | A stock client's logout never counted as a sign-out | fixed | `SignInKeysTest.aStockClientsLogoutCountsUntilItLogsInAgain` | A damaged store that still has the mark of an earlier logout gives that device's keys to nobody, though it has logged in since |
+| [te7](te7-the-ninth-sign-in-shares-a-device.md) | The ninth sign-in was given a device that had signed out | partly fixed | `SignInKeysTest.aStockClientsLogoutCountsUntilItLogsInAgain`, for the mark | A badge that signs in again and again spends a fifth of its allowance, and not a twentieth |
+| [te8](te8-restored-keys-never-reach-the-sync.md) | Restored keys never reached a client that was syncing | partly fixed | `SignInKeysTest.aRestoreHasAClientThatIsSyncingReadTheRoomAgain` | None |
+| [te9](te9-files-mark-stays-for-good.md) | A file held its message's mark back for good | fixed | `FileCustodyTest.aMessageThatWasSentAtTheOnlyServerWaitsForNoSecondOne` | At a home server, or a venue's only server, only the file's own mark and the app say that it has one copy |
+| [tf1](tf1-left-but-lost-with-its-phone.md) | A message that had left was lost with its phone, since only a lost gateway had its past | fixed | `StrangersReceiptsTest.itAlsoBringsWhatOnlyALostGatewayHad` | While no home server is in reach, each stranger that gives a receipt is handed all that the author has said in the room since then |
+| [tf2](tf2-directory-drops-later-pages.md) | A phone's directory dropped rooms that were on a later page | fixed | `PartialPhoneTest.butNotOneThatItWouldListOnALaterPage` | A closed room stays listed until a search has been read to its end |
+| [tf3](tf3-unfetched-room-loses-its-mark.md) | A room that was joined offline could lose its mark without being fetched | open | none. A story of two phones on Bluetooth broadcasts did not show it | None |
+| [TG1](tg1-restored-desk-without-a-ledger.md) | A desk that is restored from before its first badge issues badges again | open | none yet | None |
+| [TG2](tg2-namesake-gets-her-badge.md) | `venue make` gave one person's badge to a later namesake | fixed | `VenueMakeTest.whoeverHasGainedAnEmailLosesNoBadgeToALaterNamesake` | None |
+| [TG3](tg3-purge-never-counts.md) | On a PostgreSQL whose transactions always overlap, a purge is repeated without end | open | none yet | None |
+| [TG4](tg4-renamed-talk-loses-its-room.md) | A renamed talk lost its room to the talk that took its title | fixed | `ProgrammeTest.aTalkKeepsItsRoomWhenAnotherTakesItsTitle` | None |
+| [TG5](tg5-restart-forgets-the-hours-off.md) | A restart forgets the hours for which the machine was off, so erasure comes late | open | expected to fail: `ErasureTest.soItDoesAfterAFurtherRestart` | None |
 | [W1](w1-refused-after-a-move.md) | After a move between split halls, queued messages were refused for good, and the user's rooms vanished | fixed | `MovingIT.aReplyToWhatTheNextGatewayLacksGoesAfterTheHealWithNoTap`, `BrowserKeyTest.aHostThatLacksWhatTheUserHasSeenNeitherCutsNorRefusesForGood`, `aMessageCanTakeAPlaceThatWasKeptBeforeLaterOnes`, `roaming.test.ts`: "a reply keeps its quote and its place…", "a reply whose target never comes…", `outbox.test.ts` | The browser keeps the bytes of all its events; the client API gains `chat.harbor.at`; a reply that waited for its target is inserted late, like a message from across a split, so it can appear after its writer's later ones have; a reaction whose target is missing may come after later messages |
 | [W2](w2-killed-browser-loses-outbox.md) | A message that the app called stored was lost if the browser was killed within a minute | fixed | `BrowserStorageIT.aKillThatLosesLocalStorageLosesNeitherTheKeyNorAMessage`, `outbox.test.ts` | One more synchronous disk write before the composer clears, and one read before the app opens |
 | [W3 (P1)](w3-p1-lost-target-strands-messages.md) | A reaction or reply to a message that was lost with its gateway stranded all that the user wrote afterwards | fixed | `MovingIT.sheBringsAlongWhatSheReactedToAndWhatSheWroteBeforeSheSignedOut`, `BrowserKeyTest.aBrowserIsGivenAllThatMayBeLostWithItsHostAndBringsItToTheNext`, `aBrowserBringsAlongALongTalkThatItsHostHadFromAnotherNode`, `whatTheHomeServerHasAcknowledgedIsCarriedOnlyIfItIsNearAndNotDeleted`, `knowingAnIdIsNotEnoughToReadAnEventAmongNeeds`, `RandomFaultsIT` | The client API gains `needs`, `more_needs` and `POST /needs`; without a home server, a browser's first reply in a room can fetch much of that room, 256 events a request; a member's browser can be given a deleted text that has not reached the home server |
@@ -242,7 +436,10 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [W12](w12-pushed-clock-swaps-messages.md) | Any badge could make another attendee's messages swap | fixed | `roaming.test.ts`: "a draft that would come before her last message is not signed", "messages keep their order, and show once, though no host could reach the first one's time" | A message waits while its host can reach neither her last one nor its time; under such an attack, a message may be replaced by a copy, and leave "Message deleted" behind |
 | [W13](w13-backdated-edit.md) | A backdated edit was hidden from the app, but shown by the node and the export | fixed | `session.test.ts`: "an edit counts even if a false clock puts it before its message" | None measured |
 | [W14](w14-blocked-storage.md) | A browser that blocks site data got a blank page | fixed | `BrowserStorageIT.aBrowserThatBlocksSiteDataWorksAndSaysThatItKeepsNothing` | None measured |
+| [W17](w17-old-disk-signs-cuts.md) | A node with an old or empty disk signed any cut after a bounded wait | partly fixed | `CutGuardTest.aGatewayWithAnOldDiskAndNoLineSignsNothingThatNoServerCouldMakeGood`; expected to fail: `andSaysThatItIsCatchingUp` | A gateway that has lost events makes no room private, and bans nobody from the venue, until it has reached its home server |
+| [W18](w18-empty-home-serves-alone.md) | A home server with an empty disk served alone after 9.5 s | fixed | `SiblingsTest.oneThatHasLostItsDiskDoesNotServeAlone`, `CutGuardTest.aHomeServerWithAnEmptyDiskServesOnceAGatewayHasRefilledIt` | One of several home servers that has lost its disk, or comes from a backup, answers 503 until it has caught up with some other node |
 | [W20](w20-lacking-called-withdrawn.md) | After a move, a message that the new host only lacked was shown as withdrawn | fixed | `session.test.ts`: "a message that the next node only lacks is not called withdrawn" | None measured |
+| [W27](w27-mark-is-ahead-of-the-file.md) | A message said that it had left while its file had one copy | fixed | `FileSendingIT.aMessageSaysThatItHasLeftOnlyOnceItsFileHas`, `FileCustodyTest.aMessagesMarkWaitsForItsFile` | On Bluetooth alone, a message with a file keeps its warning although others can read it |
 | [W40](w40-host-chooses-the-levels.md) | A hostile host could turn any promotion or demotion into a grant of power to anyone | fixed | `intents.test.ts`: "levels that the host made up change nobody…", `BrowserKeyTest.aDraftOfNewLevelsListsThoseThatItReplaces`, `DraftsIT` | A change of levels that a browser signs holds two tables instead of one; if another change arrives between the reading and the draft, the page leaves that host and the admin must try again |
 | [W41](w41-unreadable-draft-shuts-out-honest-hosts.md) | One draft from a hostile host could keep a browser from ever joining an honest one | fixed | `roaming.test.ts`: "a signed event that honest hosts cannot read…", "a need that is too large for honest hosts…" | None measured |
 | [W42](w42-unreachable-time-silences-a-browser.md) | A hostile host's time could silence a browser in a room, or cost all its later messages their order | fixed | `roaming.test.ts`: "a time beyond what an event can hold is not signed", "messages keep their order, and show once…" | None measured |
@@ -270,7 +467,10 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [X2](x2-costly-frames.md) | A third of a second of multicast from a stranger froze every node for many minutes | fixed | `FrameCostTest`, `LinkQueueTest` | None measured; a datagram is dropped once its link has spent 3 s on other frames |
 | [X3](x3-orders-outlive-their-peer.md) | A stranger killed a gateway or a phone by asking for events and leaving | fixed | `QueueLimitTest` | When the queues of all peers together pass a quarter of the heap, those with most waiting must ask again for some of it |
 | [X4](x4-lan-confines-nothing.md) | `--lan` confines nothing, so whoever can route a packet to a node reads every room | fixed | `GatewaySocketsTest.aGatewayIsDeafToWhoeverAsksOnAnInterfaceThatItWasNotToldToUse`, `ScopeTest` | Availability: phones with public addresses on another subnet than their gateway's are refused until it is given `--lan-allow` |
+| [X4](x4-deleted-file-is-served.md) | A deleted file could be fetched with no sign-in | fixed | `FileServingIT.aPictureKeepsItsKindAndItsNameAndIsNotServedOnceItIsDeleted` | A node keeps in memory which messages name which blobs, up to 3,200 for each badge. Until it has read its history after a start, a request with no token gets 504 for a file that the node does not keep |
 | [X5](x5-false-counts-mute-guests.md) | One false count every 100 s silenced a restarted gateway's hosted guests for ten minutes | fixed | `BoundedWaitTest.norDoAStrangersFalseCounts` | None measured |
+| [X5](x5-a-hosted-device-can-pass-for-a-browser.md) | A hosted device could pass for a browser | fixed | `SignInKeysTest.aHostedDeviceCannotPassForABrowser` | None |
+| [X14](x14-restore-takes-no-files.md) | `restore` into an existing folder took no files | fixed | `FileServingIT.backupsWorkWhileFilesAreHandedOverAndBringThemToARunningNode`, `FileCustodyTest.aRunningNodeTakesTheFilesOfABackup` | A server looks for that folder every 5 s, and a phone every minute |
 | [X20](x20-thin-wifi-collapses.md) | Thirty phones that shared 16 kbit/s of Wi-Fi without multicast filled it with upkeep, and messages never arrived | fixed | `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown`, `thoseThirtyPhonesSettleDownAfterTheirGatewayWasAway` | Where a round trip on Wi-Fi takes over 4 s, a small frame may wait for half of one, and a loss is repaired later; for ten minutes after a slow answer, a phone without a gateway keeps two peers instead of four, and finds them more slowly |
 | [X30](x30-small-delay-starves-carried-rooms.md) | A little jitter, or a slightly longer path, starved the rooms that phones only carry for ten minutes or more | **partly open again** | expected to fail: `RateControllerTest.aDelayJustAboveTheAimDoesNotStarveBackfill` | See [one queue](../one-queue.md) |
 | [X31](x31-old-pushes-are-sent-again.md) | Two phones that lost sight of each other on Wi-Fi sent each other events of long ago again | fixed | `MeshPeerTest.aPushOfLongAgoIsNotSentAgainToAPeerThatHasForgottenItsNumber` | None measured |

@@ -249,7 +249,8 @@ class VenueMakeTest {
     Files.writeString(csv, "name\nAna");
     Files.writeString(conf, "name = Fest\nhome = a.example, b.example:9");
     make(0);
-    assertThat(room(node(), "Announcements").setting("home")).isEqualTo("a.example:8428,b.example:9");
+    assertThat(room(node(), "Announcements").setting("home"))
+        .isEqualTo("a.example:8428,b.example:9");
 
     Files.writeString(conf, "name = Fest\nhome = c.example\naddress = http://192.0.2.1");
     make(0);
