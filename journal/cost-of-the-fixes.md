@@ -25,3 +25,17 @@ The later catch-up in `rejoin` is chance. On seed 9001 it took 13.8 s at `10a43f
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | `10a43fb8` | 13.8 | 17.6 | 20.9 | 21.0 | 27.7 | 25.3 | 24.0 | 27.1 | 21.7 | 15.4 | 21.5 |
 | `859c7227` | 25.6 | 13.1 | 20.5 | 18.7 | 27.7 | 15.3 | 14.8 | 20.8 | 20.6 | 27.4 | 20.5 |
+
+## Since `06b0d33a`
+
+Both builds ran `harbor bench clients --clients 2000 --seconds 15 --warm-up 5 --seed 2027 --cores 0-3` in turn, three times each, on a quiet AMD EPYC with 32 cores. Every reader got every message, once and in order.
+
+| | `06b0d33a` | `d45853f4` |
+| --- | --- | --- |
+| p99 in session rooms, ms | 193, 73, 106 | 77, 89, 115 |
+| p99 in the announcements, ms | 108, 88, 118 | 107, 118, 125 |
+| p99 of confirmations, ms | 100, 54, 76 | 55, 62, 77 |
+| Peak memory, MiB | 714, 659, 651 | 588, 671, 721 |
+| The server's cores | 2.79, 2.52, 2.92 | 2.46, 2.67, 2.98 |
+
+No cost shows there. Each bug's file has what its own fix cost, and [RG1](bugs/rg1-gates-missed-since-the-fixes-to-sync.md) has what the fixes cost in the simulator.

@@ -27,3 +27,9 @@
 **To try.** Compare again after giving an event up. Measure each gate over many seeds on both builds, to tell a shift from a new draw.
 
 **A test that was replaced.** `HostedTest.butNotBeyondTheBound` needs a catch-up that never pauses for 152 s. After a redraw it paused for 10 s, so the host had refused for only 142 s of its 150. Each comer now brings 40 messages and not 20. The assertions and the bound are the same.
+
+**What a second reading found to be weaker than at `06b0d33a`.**
+
+- The cases of `StrangerTest`, `BasinTest`, `OverloadedConnectionsTest` and `StrainedConnectionsTest` above, and the fuzzer's seed 90 with own rooms, no longer gate any promise. Each needs a companion that allows only the known finding. The idle and catch-up figures that the others tolerate have no ceiling.
+- `NodeAudit` takes a message to have left if each of its needs was on any other disk, even a lost one. It also lets a node name an event however long ago that was evicted.
+- `Promises.namesABan` accepts any listed ban, though `Restoring` checks the exact rule. `Tap` counts a loss alert as no question.
