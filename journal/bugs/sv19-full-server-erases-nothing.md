@@ -1,12 +1,18 @@
-# sv19. A full server erases nothing
+# sv19. A full server erased nothing
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** an outside test of the servers
-- **Test:** `ErasureWhenFullTest.aDeletedTextGoesAfterItsDay`, expected to fail
-- **Cost:** none
+- **Test:** `ErasureWhenFullTest`, `ErasurePropertyTest`, `FullDiskTest`
+- **Cost:** each SQLite store keeps a file of filler, 1 MiB larger than its log, so about 17 MiB in a busy one
 
 **How it showed.** A deleted text and file stayed on a gateway that had reached its `--quota`.
 
-**Cause.** `Replica` runs its duties only while the store takes writes, and a file goes only once its message is a stub.
+**Cause.** `Replica` ran its duties only while the store took writes, and a file goes only once its message is a stub. For the same reason a deletion that was small enough to be stored by a full node was never queued.
 
-**Fix.** None has been tried. Erasure should pass the quota, and needs room that is kept for it on a full disk.
+**Fix.** Each time that its probe fails, a full node erases in a small group of its own. That group may pass the quota, and deletes `harbor.db-reserve` to make room. Afterwards the log is emptied, and the reserve is taken back before another program can have it.
+
+A fixed reserve of 1 MiB would not do. The erased text leaves the file only when the log is copied into it, and that can need as much room as the log has. So the reserve grows with the log.
+
+Emptying the log more often showed a fault in backups, by reading: two empty logs passed for the same one, though a purge had changed the file in between. `SnapshotTest` covers it.
+
+**What stays.** The purge's second step, which moves small tables to fresh pages for the sake of one stray copy in a thousand, waits for room if the reserve is too small for them. A store that has never had 5 MiB free has no reserve. Harbor can keep no room on PostgreSQL's disk.

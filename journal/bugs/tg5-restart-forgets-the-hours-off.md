@@ -1,12 +1,14 @@
-# TG5. A restart forgets the hours for which the machine was off, so erasure comes late
+# TG5. A restart forgot the hours for which the machine was off, so erasure came late
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** an outside test of the fixes
-- **Test:** expected to fail: `ErasureTest.soItDoesAfterAFurtherRestart`
+- **Test:** `ErasureTest.soItDoesAfterAFurtherRestart`, `ErasurePropertyTest`
 - **Cost:** none
 
 **How it showed.** With `--erase-after=60`, a power-off and then one more restart, a text went after 97 s.
 
-**Cause.** [RU4](ru4-corrected-clock-erases-at-once.md)'s fix brought it in: the credit for the stop is only in memory. Erasing early, as before, is worse, since it is final.
+**Cause.** [RU4](ru4-corrected-clock-erases-at-once.md)'s fix brought it in: the credit for the stop was only in memory.
 
-**To try.** Keep each credit in the note, with the time before which entries get it.
+**Fix.** The clock's note keeps the reading from before each of the last 16 stops of the machine. A restart of the process alone is timed by the steady clock, and earns no credit. Before, it let a later correction of the venue's time count as time that had passed.
+
+**What was weighed.** Adding the credit to the clock once it is known is simpler, but an order that came between the start and that moment would get it too, and be carried out early.

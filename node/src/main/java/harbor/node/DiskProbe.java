@@ -44,8 +44,9 @@ final class DiskProbe {
         : new Refused(Refused.Reason.STORAGE_FAILED, "this device's storage has failed");
   }
 
-  void runIfDue() {
-    if (clock.steadyMillis() < dueAt) return;
+  /** Returns whether it has just found that the store still takes no writes. */
+  boolean failsAgain() {
+    if (clock.steadyMillis() < dueAt) return false;
     try {
       write();
       store.commit();
@@ -57,6 +58,7 @@ final class DiskProbe {
       if (stillFailing.isFatal()) throw stillFailing;
       setDueAt(clock.steadyMillis() + PAUSE_MILLIS);
     }
+    return !canStore();
   }
 
   /** Makes the present group fail, unless there is room. */

@@ -68,6 +68,17 @@ public final class Eraser implements BackgroundWriter {
 
   @Override
   public void write(boolean maySign) {
+    takeOrders();
+    eraseWhatIsDue(STEPS_PER_COMMIT);
+  }
+
+  /** As {@link #write}, in a group that is small enough for the store's reserve. */
+  void writeWhileFull() {
+    eraseWhatIsDue(STEPS_PER_COMMIT / 8);
+  }
+
+  /** Every group that stores events must do this much, or their orders are never carried out. */
+  void takeOrders() {
     if (queue.wasEverUsed()) stubs.complete(true);
     // An order's day begins anew when it is placed, since until then nobody could see it.
     for (Arrival each : storage.group().stored) consider(each.event());
@@ -78,8 +89,11 @@ public final class Eraser implements BackgroundWriter {
     }
     if (!hasReviewedStubs || storage.group().overdrawn) stubs.forEach(missing::suspect);
     hasReviewedStubs = true;
+  }
+
+  private void eraseWhatIsDue(int stepsMax) {
     if (queue.peek() != null) time.saveIfStale();
-    for (int steps = 0; steps < STEPS_PER_COMMIT && waitMillis() <= 0; steps++) step();
+    for (int steps = 0; steps < stepsMax && waitMillis() <= 0; steps++) step();
     if (purges.dueAt() > clock.steadyMillis()) return;
     erasures().waitingEditsOfStubs().forEach(this::erase);
     purges.runAfter(storage.group(), delayMillis);

@@ -2,6 +2,8 @@ package harbor.node;
 
 import harbor.node.store.Store;
 import harbor.node.time.Timekeeper;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * Times the wait before an erasure, which is final. It counts only time that is known to have
@@ -14,17 +16,26 @@ final class ErasureClock {
 
   private static final String NOTE = "erasures.clock";
 
+  /** Forgetting an older one only makes an erasure later. */
+  private static final int STOPS_MAX = 16;
+
   /** Both times at one moment, and whether the venue's was borne out. */
   private record Reading(long millis, long venueMillis, boolean isConfirmed) {
     long lag() {
       return venueMillis - millis;
     }
+
+    String text() {
+      return millis + " " + venueMillis + " " + isConfirmed;
+    }
   }
 
   private final Store store;
   private final Timekeeper time;
-  private final Reading last;
-  private final long startedAt;
+
+  /** The confirmed readings before the latest times that the machine was off, oldest first. */
+  private final Deque<Reading> stops = new ArrayDeque<>(0);
+
   private final long offset;
   private Reading saved;
 
@@ -35,12 +46,15 @@ final class ErasureClock {
     this.store = store;
     this.time = time;
     String note = store.note(NOTE);
-    last = note == null ? new Reading(firstMillis, time.venueMillis(), false) : parse(note);
+    if (note != null) for (String each : note.split(",", -1)) stops.add(parse(each));
+    Reading last =
+        note == null ? new Reading(firstMillis, time.venueMillis(), false) : stops.removeLast();
+    if (last.isConfirmed() && !time.ranOn()) stops.add(last);
+    if (stops.size() > STOPS_MAX) stops.remove();
     long timedStop = time.ranOn() ? Math.max(0, time.venueMillis() - last.venueMillis()) : 0;
     saved = last;
     // One more, to tell this run's times from the last one's.
-    startedAt = last.millis() + timedStop + 1;
-    offset = startedAt - time.elapsedMillis();
+    offset = last.millis() + timedStop + 1 - time.elapsedMillis();
   }
 
   private static Reading parse(String note) {
@@ -55,8 +69,11 @@ final class ErasureClock {
 
   long millisSince(long millis) {
     Reading now = read();
-    boolean countsStop = millis < startedAt && last.isConfirmed() && time.agreesWithOthers();
-    return now.millis() - millis + (countsStop ? Math.max(0, now.lag() - last.lag()) : 0);
+    long counted = now.millis() - millis;
+    if (time.agreesWithOthers())
+      for (Reading stop : stops)
+        if (millis <= stop.millis()) return counted + Math.max(0, now.lag() - stop.lag());
+    return counted;
   }
 
   private Reading read() {
@@ -74,6 +91,8 @@ final class ErasureClock {
 
   void save() {
     saved = read();
-    store.putNote(NOTE, saved.millis() + " " + saved.venueMillis() + " " + saved.isConfirmed());
+    StringBuilder note = new StringBuilder();
+    for (Reading stop : stops) note.append(stop.text()).append(',');
+    store.putNote(NOTE, note + saved.text());
   }
 }

@@ -39,6 +39,7 @@ final class PurgeSchedule {
   /** Part of the transaction that erases. */
   void owe() {
     store.putNote(NOTE, "owed");
+    store.markForPurge();
     isNoted = true;
     isOwed = true;
   }

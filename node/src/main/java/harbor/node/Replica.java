@@ -381,12 +381,10 @@ public final class Replica {
     sync();
     long wokeAt = clock.steadyMillis();
     if (hasOverslept()) noteFreeze();
-    disk.runIfDue();
-    if (canStore()) storeWiper.runIfDue();
-    long beganAt = clock.steadyMillis();
-    Group committed = commit(takeWrites());
-    // A failure of the store from here on stops the node: what is durable must not be refused.
-    if (committed != null) announce(committed, clock.steadyMillis() - beganAt);
+    if (disk.failsAgain()) storage.store.withReserve(() -> commit(List.of(), this::eraseWhileFull));
+    if (canStore() && storeWiper.dueAt() <= wokeAt) commit(List.of(), storeWiper::runIfDue);
+    List<Write> writes = takeWrites();
+    commit(writes, () -> write(writes));
     if (storage.isHome) standing.home().tell(standing::word);
     dueAt = Math.min(Math.min(sync().advance(), siblings.advance()), nextOwnDeadline());
     contactTracker.review();
@@ -417,20 +415,32 @@ public final class Replica {
     return writes;
   }
 
-  /** Returns null if the writes failed, and were refused. */
-  private @Nullable Group commit(List<Write> writes) {
+  /** If the group fails, these writes are refused. */
+  private void commit(List<Write> writes, Runnable work) {
+    long beganAt = clock.steadyMillis();
+    Group committed;
     try {
-      write(writes);
-      return storage.commit();
+      work.run();
+      committed = storage.commit();
     } catch (StorageException failure) {
       fail(failure, writes);
-      return null;
+      return;
     }
+    // A failure of the store from here on stops the node: what is durable must not be refused.
+    announce(committed, clock.steadyMillis() - beganAt);
+  }
+
+  private void eraseWhileFull() {
+    storeWiper.runIfDue();
+    storeWiper.write(false);
+    eraser.writeWhileFull();
   }
 
   private void write(List<Write> writes) {
     Group group = storage.group();
     List<Arrival> arrivals = sync.takeArrivals();
+    for (Arrival arrival : arrivals) storeWiper.hear(arrival.event());
+    for (Write write : writes) storeWiper.hear(write.incoming());
     List<Receipted> receipts = new ArrayList<>(sync.takeReceipts());
     List<Receipted> byServers = sync.takeServerReceipts();
     receipts.addAll(byServers);
@@ -462,6 +472,7 @@ public final class Replica {
     if (canStore())
       for (BackgroundWriter backgroundWriter : duties)
         backgroundWriter.write(!readiness.state.isHolding());
+    else if (!group.stored.isEmpty()) eraser.takeOrders();
     if (canStore()) recovery.write(storage, device.id());
     if (canStore()) homeCount.write(storage);
     if (canStore()) cargoNote.write(storage);

@@ -6,11 +6,15 @@ import harbor.node.store.Store;
 import harbor.node.time.Clock;
 import harbor.room.History;
 import harbor.room.event.Device;
+import harbor.room.event.Event;
 import harbor.room.event.Notary;
 import harbor.room.event.Revocation;
+import harbor.room.identity.Venue;
+import harbor.sync.lane.Arrival;
 import harbor.sync.time.Timers;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Empties the store once the organiser has ended the event. Only the node's own enrolment and the
@@ -37,6 +41,7 @@ public final class StoreWiper implements BackgroundWriter {
   private Supplier<Map<String, String>> keptNotes = Map::of;
   private long dueAt = Timers.NEVER;
   private boolean isEmptied;
+  private @Nullable Revocation heardEnd;
 
   StoreWiper(StoredHistory storage, Device device, Clock clock) {
     this.storage = storage;
@@ -49,8 +54,17 @@ public final class StoreWiper implements BackgroundWriter {
     keptNotes = notes;
   }
 
+  /** Keeps the end in mind, since a full store drops it with the rest of its group. */
+  void hear(@Nullable Event event) {
+    Venue venue = device.venue();
+    if (event instanceof Revocation end && end.endsTheEvent() && end.isSignedBy(venue, venue.key()))
+      heardEnd = end;
+  }
+
   @Override
   public void write(boolean maySign) {
+    if (heardEnd != null && storage.history().end() == null)
+      storage.add(new Arrival(heardEnd, null, false, false, 0));
     if (dueAt != Timers.NEVER || isEmptied || storage.history().end() == null) return;
     isEmptied = storage.store.note(NOTE) != null;
     if (!isEmptied) dueAt = clock.steadyMillis() + NOTICE_MILLIS;
@@ -62,7 +76,10 @@ public final class StoreWiper implements BackgroundWriter {
    * @throws StoreEmptied if it was due
    */
   void runIfDue() {
-    if (dueAt > clock.steadyMillis()) return;
+    if (dueAt <= clock.steadyMillis()) storage.store.withReserve(this::empty);
+  }
+
+  private void empty() {
     Revocation end = requireNonNull(storage.history().end());
     Map<String, String> notes = keptNotes.get();
     Store store = storage.store;
@@ -85,6 +102,6 @@ public final class StoreWiper implements BackgroundWriter {
 
   @Override
   public void reload() {
-    dueAt = Timers.NEVER;
+    if (storage.history().end() == null) dueAt = Timers.NEVER;
   }
 }

@@ -4,6 +4,7 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.Notary;
+import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.DeviceId;
 import harbor.room.wire.Malformed;
@@ -266,7 +267,7 @@ final class EventReceiver implements FecReceiver.Recipient {
     if (context.held.hasHint(hint) && context.holdings.holds(event.id())) {
       if (context.holdings.isVoid(event.id())) context.refusedIds.add(event.id());
       handler.heardAgain(arrival);
-    } else if (context.canStore()) {
+    } else if (context.canStore() || (event instanceof Revocation end && end.endsTheEvent())) {
       if (arrival.bulk()) antiEntropy.supplied(arrival.from());
       arrivalQueue.add(
           new Arrival(

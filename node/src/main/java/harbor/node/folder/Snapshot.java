@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 
 /**
@@ -48,9 +49,13 @@ public final class Snapshot {
     mirror(from.resolve(DataFolder.WITNESS), to.resolve(DataFolder.WITNESS));
     for (int attempt = 0; attempt < ATTEMPTS_MAX; attempt++) {
       byte[] header = headerOf(log);
+      FileTime changed = Files.getLastModifiedTime(database);
       Files.copy(database, to.resolve(DataFolder.DATABASE), REPLACE_EXISTING);
       logCopier.copy(log, to.resolve(DataFolder.LOG));
       cutWhereItDiffers(to.resolve(DataFolder.LOG), log);
+      // Each purge leaves the log empty, so two empty ones do not show that none came between.
+      boolean wasEmpty = Arrays.equals(header, new byte[LOG_HEADER_BYTES]);
+      if (wasEmpty && !changed.equals(Files.getLastModifiedTime(database))) continue;
       if (Arrays.equals(header, headerOf(log))) return;
     }
     throw new IOException("the node in " + from + " is too busy to be copied: try again");

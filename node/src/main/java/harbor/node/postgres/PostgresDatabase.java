@@ -43,6 +43,9 @@ class PostgresDatabase implements Database {
   private final Connection connection;
   private boolean inTransaction;
 
+  /** A transaction that is later than every erasure. A purge that is tried again keeps it. */
+  private @Nullable Long afterErasure;
+
   /**
    * @param name how the connection appears in pg_stat_activity
    * @param patienceSeconds for each answer. After that the connection is lost
@@ -148,6 +151,11 @@ ALTER TABLE notes ALTER value SET STATISTICS 0
 """);
   }
 
+  @Override
+  public final void markForPurge() {
+    afterErasure = null;
+  }
+
   /**
    * A plain {@code VACUUM} frees a row's room without overwriting it. A backup under way makes this
    * fail. So does any transaction of the whole server that is older than the erasure, for whose
@@ -155,8 +163,10 @@ ALTER TABLE notes ALTER value SET STATISTICS 0
    */
   @Override
   public final void purge(List<String> tables, boolean eventsHaveMoved) {
-    String now = first("SELECT txid_current() % 4294967296", row -> String.valueOf(row.number(0)));
-    awaitTransactionsBefore(String.valueOf(now));
+    if (afterErasure == null)
+      afterErasure = first("SELECT txid_current() % 4294967296", row -> row.number(0));
+    String horizon = String.valueOf(afterErasure);
+    awaitTransactionsBefore(horizon);
     update("SET lock_timeout = '1s'");
     try {
       withoutTimeout(() -> update("VACUUM FULL " + String.join(", ", tables)));
@@ -167,7 +177,7 @@ ALTER TABLE notes ALTER value SET STATISTICS 0
     String isHeldBack =
         "SELECT 1 FROM pg_class WHERE oid = ?::regclass AND age(relfrozenxid) > age(?::text::xid)";
     for (String table : tables)
-      if (first(isHeldBack, row -> true, table, String.valueOf(now)) != null)
+      if (first(isHeldBack, row -> true, table, horizon) != null)
         throw new StorageException(Reason.FAILED, url + " has an older transaction open", null);
   }
 

@@ -34,6 +34,19 @@ public interface Database extends AutoCloseable {
   /** Within a transaction. Fails unless any table can grow, if each has free space of its own. */
   default void requireRoom() {}
 
+  /** Within a transaction. Drops these tables' rows, which a {@link #purge} must follow. */
+  default void clear(List<String> tables) {
+    for (String table : tables) update("DELETE FROM " + table);
+  }
+
+  /** See {@link Store#markForPurge}. */
+  default void markForPurge() {}
+
+  /** See {@link Store#withReserve}. */
+  default void withReserve(Runnable work) {
+    work.run();
+  }
+
   /** Between transactions. Leaves no earlier version of any of these tables' rows in the files. */
   default void purge(List<String> tables, boolean eventsHaveMoved) {}
 

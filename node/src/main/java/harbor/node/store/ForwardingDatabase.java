@@ -33,6 +33,21 @@ abstract class ForwardingDatabase implements Database {
   }
 
   @Override
+  public void clear(List<String> tables) {
+    database.clear(tables);
+  }
+
+  @Override
+  public void markForPurge() {
+    database.markForPurge();
+  }
+
+  @Override
+  public void withReserve(Runnable work) {
+    database.withReserve(work);
+  }
+
+  @Override
   public void purge(List<String> tables, boolean eventsHaveMoved) {
     database.purge(tables, eventsHaveMoved);
   }

@@ -117,6 +117,17 @@ public final class MemoryStore implements Store {
   }
 
   @Override
+  public void withReserve(Runnable work) {
+    boolean wasFull = full;
+    full = false;
+    try {
+      work.run();
+    } finally {
+      full = wasFull;
+    }
+  }
+
+  @Override
   public void commit() {
     if (full && hasUncommittedWrites()) {
       rollback();

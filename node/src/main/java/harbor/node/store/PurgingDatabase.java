@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * Rids an SQLite store's files of what was erased. SQLite zeroes what it frees, once it is told to.
  * That leaves its log, and the copies that it leaves behind when it moves rows between pages.
- * {@code VACUUM} would see to both, but stops a large store for seconds and needs twice its room.
+ * {@code VACUUM} sees to both, but stops a large store for seconds and needs twice its room.
  */
 final class PurgingDatabase extends ForwardingDatabase {
   private final SqliteDatabase sqlite;
@@ -16,13 +16,30 @@ final class PurgingDatabase extends ForwardingDatabase {
     sqlite.pragma("secure_delete = ON");
   }
 
+  /** Zeroing a whole history would need a log as large. The purge cuts the file short instead. */
+  @Override
+  public void clear(List<String> tables) {
+    sqlite.pragma("secure_delete = OFF");
+    try {
+      super.clear(tables);
+    } finally {
+      sqlite.pragma("secure_delete = ON");
+    }
+  }
+
   @Override
   public void purge(List<String> tables, boolean eventsHaveMoved) {
-    begin();
-    // Only eviction moves placed events: see EventRows.
-    for (String table : tables)
-      if (eventsHaveMoved || !table.equals("events")) moveToFreshPages(table);
-    commit();
+    // This gives room for the rest, and does most of the work even if the rest finds none.
+    sqlite.emptyLog();
+    if (tables.equals(Schema.TABLES)) {
+      update("VACUUM");
+    } else {
+      begin();
+      // Only eviction moves placed events: see EventRows.
+      for (String table : tables)
+        if (eventsHaveMoved || !table.equals("events")) moveToFreshPages(table);
+      commit();
+    }
     sqlite.emptyLog();
   }
 

@@ -69,7 +69,7 @@ final class Schema {
 
   /** Within a transaction. */
   static void clear(Database database) {
-    for (String table : TABLES) database.update("DELETE FROM " + table);
+    database.clear(TABLES);
     noteNoRows(database);
   }
 

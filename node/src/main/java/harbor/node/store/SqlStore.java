@@ -115,12 +115,21 @@ public final class SqlStore implements Store {
   }
 
   @Override
-  public void purge(
-      boolean
-          mayHaveEvicted) { // What a store that was emptied has left of its other tables says who
-    // wrote when.
+  public void markForPurge() {
+    database.markForPurge();
+  }
+
+  @Override
+  public void withReserve(Runnable work) {
+    database.withReserve(work);
+  }
+
+  @Override
+  public void purge(boolean mayHaveEvicted) {
+    // What a store that was emptied has left of its other tables says who wrote when.
     boolean isSmall = events.log.get().table().blockCount() <= 1;
-    group.purge(isSmall ? Schema.TABLES : Schema.TABLES_WITH_TEXT, mayHaveEvicted);
+    List<String> tables = isSmall ? Schema.TABLES : Schema.TABLES_WITH_TEXT;
+    withReserve(() -> group.purge(tables, mayHaveEvicted));
   }
 
   @Override

@@ -18,11 +18,6 @@ public final class Sqlite {
 
   static final int PAGE_BYTES = 4096;
 
-  /** Four times the usual: a page of an index is then copied to the file once for many events. */
-  private static final long LOG_PAGES_MAX = 4000;
-
-  private static final int LOG_SHARES_OF_QUOTA = 8;
-
   /** SQLite checks so much in about a twentieth of a second. */
   private static final long CHECKED_BYTES_MAX = 32 << 20;
 
@@ -67,9 +62,11 @@ public final class Sqlite {
       syncLog(absolute);
       Database resumed = new ResumedDatabase(witnessed, database::checkpoint);
       Schema.migrate(resumed, () -> checkTables(database));
-      limit(database, quotaBytes);
+      Database purging = new PurgingDatabase(resumed, database);
+      Database rationed =
+          new RationedDatabase(purging, database, new Reserve(absolute), quotaBytes, hasRoom);
       witnessed.vouch();
-      return new SqlStore(new RationedDatabase(new PurgingDatabase(resumed, database), hasRoom));
+      return new SqlStore(rationed);
     } catch (RuntimeException e) {
       // Where only room was lacking, a close may free some.
       if (e instanceof StorageException failure && failure.reason() == Reason.FULL)
@@ -116,14 +113,6 @@ public final class Sqlite {
     } catch (IOException e) {
       throw new StorageException(Reason.FAILED, "cannot sync " + log + ": " + e.getMessage(), e);
     }
-  }
-
-  private static void limit(SqliteDatabase database, long quotaBytes) {
-    long pages = Math.min(quotaBytes / PAGE_BYTES, Integer.MAX_VALUE);
-    long logPages = Math.max(1, Math.min(pages / LOG_SHARES_OF_QUOTA, LOG_PAGES_MAX));
-    database.pragma("wal_autocheckpoint = " + logPages);
-    // The commit that crosses that mark is written whole, so the log needs more than its share.
-    database.pragma("max_page_count = " + Math.max(1, pages - logPages - logPages / 2));
   }
 
   /**

@@ -51,6 +51,17 @@ public interface Store extends AutoCloseable {
    */
   void clear();
 
+  /** Part of a transaction that replaces or drops what the next {@link #purge} is for. */
+  default void markForPurge() {}
+
+  /**
+   * Between transactions. Those that the work makes may pass the quota, and use the room that is
+   * kept for erasing on a full disk.
+   */
+  default void withReserve(Runnable work) {
+    work.run();
+  }
+
   /**
    * Between transactions. Rids the files of what commits have replaced or dropped. It may take
    * seconds.

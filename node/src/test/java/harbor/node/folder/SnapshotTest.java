@@ -7,6 +7,7 @@ import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -69,6 +70,26 @@ class SnapshotTest {
           Store saved = copied.openStore(Sqlite.NO_QUOTA)) {
         assertThat(saved.note("a")).startsWith(count + " ");
       }
+    }
+  }
+
+  @Test
+  void aCopyIsMadeAgainIfAPurgeRanDuringIt() throws Exception {
+    try (DataFolder folder = new DataFolder(original);
+        Store store = folder.openStore(QUOTA_BYTES)) {
+      write(store, 1);
+      store.purge(false);
+      Files.setLastModifiedTime(original.resolve(DataFolder.DATABASE), FileTime.fromMillis(0));
+      AtomicInteger copies = new AtomicInteger();
+
+      Snapshot.copyStore(
+          original,
+          copy,
+          (from, to) -> {
+            if (copies.incrementAndGet() == 1) store.purge(false);
+          });
+
+      assertThat(copies).hasValue(2);
     }
   }
 

@@ -1,6 +1,7 @@
 package harbor.node.store;
 
 import static harbor.node.store.Failures.assertFails;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -41,13 +42,72 @@ class FullDiskTest {
 
   @Test
   void aReallyFullFileSystemRefusesWritesUntilThereIsRoom() throws Exception {
+    runOnDiskOf("3m", OnSmallDisk.class);
+  }
+
+  @Test
+  void aStoreThatHasFilledItsDiskCanStillEraseAndBeEmptied() throws Exception {
+    runOnDiskOf("64m", ErasingOnFullDisk.class);
+  }
+
+  private void runOnDiskOf(String size, Class<?> main) throws Exception {
     Path disk = Files.createDirectory(folder.resolve("disk"));
-    Outcome probe = onSmallDisk(disk, List.of("true"));
+    Outcome probe = onSmallDisk(disk, size, List.of("true"));
     assumeTrue(probe.status() == 0, "cannot mount a tmpfs in a user namespace: " + probe.output());
 
-    Outcome story = onSmallDisk(disk, ChildJvm.command(OnSmallDisk.class, folder, disk));
+    Outcome story = onSmallDisk(disk, size, ChildJvm.command(main, folder, disk));
     assertThat(story.status()).as(story.output()).isZero();
     assertThat(story.output()).contains(OnSmallDisk.DONE);
+  }
+
+  /** Runs where the disk is mounted. Another program takes whatever room comes free. */
+  static final class ErasingOnFullDisk {
+    private ErasingOnFullDisk() {}
+
+    public static void main(String[] args) throws IOException {
+      Path disk = Path.of(args[0]);
+      Path file = disk.resolve("store.db");
+      try (Store store = Sqlite.open(file, Sqlite.NO_QUOTA)) {
+        for (String animal : List.of("walrus", "penguin", "narwhal"))
+          store.putNote(animal, "a " + animal);
+        store.commit();
+        assertFails(
+            Reason.FULL,
+            () -> {
+              for (int note = 0; ; note++) {
+                store.putNote("note " + note, "filler".repeat(KIB));
+                if (note % 16 == 0) store.commit();
+              }
+            });
+        for (String animal : List.of("walrus", "penguin", "narwhal")) {
+          OnSmallDisk.takeAllRoom(disk.resolve("before the " + animal));
+          assertThat(filesHave(file, "a " + animal)).isTrue();
+          store.withReserve(
+              () -> {
+                if (animal.equals("narwhal")) store.clear();
+                else store.putNote(animal, null);
+                store.commit();
+              });
+          purgeAsFarAsThereIsRoom(store);
+          assertThat(filesHave(file, "a " + animal)).as(animal).isFalse();
+        }
+        assertThat(Files.size(file)).isLessThan(100L * KIB);
+      }
+      System.out.println(OnSmallDisk.DONE);
+    }
+
+    private static void purgeAsFarAsThereIsRoom(Store store) {
+      try {
+        store.purge(false);
+      } catch (StorageException e) {
+        assertThat(e.reason()).isEqualTo(Reason.FULL);
+      }
+    }
+
+    private static boolean filesHave(Path file, String text) throws IOException {
+      return Files.readString(file, ISO_8859_1).contains(text)
+          || Files.readString(Sqlite.logOf(file), ISO_8859_1).contains(text);
+    }
   }
 
   /** Runs where the disk is mounted. */
@@ -157,8 +217,9 @@ class FullDiskTest {
 
   private record Outcome(int status, String output) {}
 
-  private static Outcome onSmallDisk(Path disk, List<String> command) throws Exception {
-    String mountAndRun = "mount -t tmpfs -o size=3m tmpfs \"$0\" && exec \"$@\"";
+  private static Outcome onSmallDisk(Path disk, String size, List<String> command)
+      throws Exception {
+    String mountAndRun = "mount -t tmpfs -o size=" + size + " tmpfs \"$0\" && exec \"$@\"";
     return run(List.of("env", "unshare", "-rm", "sh", "-c", mountAndRun, disk.toString()), command);
   }
 

@@ -59,6 +59,23 @@ class PostgresPurgeTest extends PurgeContract {
   }
 
   @Test
+  void aPurgeThatIsTriedAgainIsNotHeldBackByLaterTransactions() throws SQLException {
+    try (Store store = open();
+        Connection other = database.connect();
+        Statement statement = other.createStatement()) {
+      statement.execute("BEGIN; SELECT txid_current()");
+      store.markForPurge();
+      assertThatThrownBy(() -> store.purge(false)).hasMessageContaining("older transaction");
+      statement.execute("COMMIT; BEGIN; SELECT txid_current()");
+
+      store.purge(false);
+
+      store.markForPurge();
+      assertThatThrownBy(() -> store.purge(false)).hasMessageContaining("older transaction");
+    }
+  }
+
+  @Test
   void theLeaseOutlastsALockOnTheEvents() throws Exception {
     try (Store unused = open();
         Connection purge = database.connect();

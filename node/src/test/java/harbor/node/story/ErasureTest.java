@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ErasureTest {
   private static final long HOUR = 3_600_000;
@@ -227,9 +226,6 @@ class ErasureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The credit lasts only for one run",
-      withExceptions = AssertionError.class)
   void soItDoesAfterAFurtherRestart() {
     venue.home();
     venue.internet.connect(gateway);

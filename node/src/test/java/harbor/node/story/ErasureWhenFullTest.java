@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harbor.room.Action;
 import harbor.room.event.Event;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store that takes no more events must still give up what is erased. */
 class ErasureWhenFullTest {
@@ -15,7 +14,6 @@ class ErasureWhenFullTest {
   private final Event message = ana.post("walrus");
 
   @Test
-  @ExpectedToFail(value = "A full node runs no eraser", withExceptions = AssertionError.class)
   void aDeletedTextGoesAfterItsDay() {
     ana.act(new Action.Redact(message.id()));
     fill();
@@ -26,7 +24,6 @@ class ErasureWhenFullTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Emptying a store needs room", withExceptions = AssertionError.class)
   void theHistoryGoesAtTheEnd() {
     ana.publish(venue.end());
     fill();
@@ -34,6 +31,41 @@ class ErasureWhenFullTest {
     venue.pass(60_000);
 
     assertThat(ana.holds(message)).isFalse();
+  }
+
+  @Test
+  void aFullNodeStillHearsOfTheEnd() {
+    Peer gateway = venue.gateway("gateway");
+    venue.air.hall(ana, gateway);
+    venue.pass(60_000);
+    fill();
+
+    gateway.publish(venue.end());
+
+    venue.within(60_000, () -> !ana.holds(message));
+  }
+
+  @Test
+  void theEndCountsThoughItIsTheFirstThingThatDoesNotFit() {
+    ana.disk.setFull(true);
+
+    ana.tell(replica -> replica.publish(venue.end(), refusal -> {}));
+
+    for (int second = 0; second < 60 && ana.holds(message); second++) {
+      fill();
+      venue.pass(1_000);
+    }
+    assertThat(ana.holds(message)).isFalse();
+  }
+
+  @Test
+  void anotherVenuesEndEmptiesNothing() {
+    fill();
+
+    ana.tell(replica -> replica.publish(new Conference(2).end(), refusal -> {}));
+    venue.pass(60_000);
+
+    assertThat(ana.holds(message)).isTrue();
   }
 
   private void fill() {
