@@ -31,6 +31,8 @@ const { outputFiles } = await build({
   format: "esm",
   // Older than the browsers that run the app, so that these can still say why they do not.
   target: ["chrome80", "safari14.1", "firefox78"],
+  // They all parse `?.`. It would be written out, at 2 kB, for a fault of Chrome before 91.
+  supported: { "optional-chain": true },
   loader: { ".svg": "dataurl" },
   outdir: SITE,
   write: false,
