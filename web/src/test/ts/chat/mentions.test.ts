@@ -94,3 +94,16 @@ test("names are offered after any @ that is not an address's", async () => {
     undefined,
   ]);
 });
+
+test("a mention that is edited out no longer counts, unless it may be of an earlier name", async () => {
+  const { roll, mentions } = open();
+  await roll.loadAll();
+  const counts = (text: string) =>
+    mentions.includeUser({ text, mentioned: [ANA], edit: eventAt(9) });
+  assert.deepEqual(["Ask me", "Ask @Ana Lima", "Ask @Ana", "Ask @Annie"].map(counts), [
+    false,
+    false,
+    true,
+    true,
+  ]);
+});

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { open, whole } from "./app";
-import { ANA, eventAt, idAt, reactionTo, roomSync } from "./fakes";
+import { eventAt, idAt, reactionTo, roomSync } from "./fakes";
 
 /** It passes while the bug shows, and fails once that is fixed. */
 const expectedToFail = (name: string, story: () => Promise<void>) =>
@@ -20,10 +20,4 @@ expectedToFail("a reaction stays at a host that has only its message", async () 
   const { room, sync } = await open([eventAt(10), eventAt(11, reactionTo(idAt(10)))]);
   await sync(whole([eventAt(10)]), MOVED);
   assert.equal(room.message(idAt(10))!.reactions?.length, 1);
-});
-
-expectedToFail("a new device at another host does not count what she has read", async () => {
-  const events = [eventAt(10), eventAt(11, { sender: ANA }), eventAt(12)];
-  (await open(events)).readAll();
-  assert.equal((await open(events)).room.reading.unread.value, 0);
 });

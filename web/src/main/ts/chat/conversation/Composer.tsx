@@ -109,6 +109,7 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
           onInput={(event) => {
             const { value } = event.currentTarget;
             draft.type(value, !event.inputType || event.data === value);
+            setProblem(undefined);
             mention.look();
           }}
           {...mention.aria}

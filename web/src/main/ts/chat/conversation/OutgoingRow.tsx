@@ -8,9 +8,12 @@ import { Quote } from "./Quote";
 import { Text } from "./Text";
 import { lacksQuote, whyHeldUp, whyRefused } from "./words";
 
-function textOf(deed: Deed): string {
+function textOf(deed: Deed, room: Room): string {
   if (deed.kind === "react") return `Your reaction ${deed.key}`;
-  if (deed.kind === "redact") return "Your deletion";
+  if (deed.kind === "redact") {
+    const key = room.timeline.get(deed.target)?.content["m.relates_to"]?.key;
+    return key ? `Taking back ${key}` : "Your deletion";
+  }
   return deed.kind === "edit" ? `Your edit: ${deed.text}` : deed.text;
 }
 
@@ -43,9 +46,9 @@ export function OutgoingRow({ room, entry }: { room: Room; entry: Outgoing }) {
         <div class="bubble">
           <span class="unseen">You</span>
           {deed.kind === "post" && deed.replyTo && <Quote room={room} id={deed.replyTo} />}
-          {file && <FileView session={room.session} file={file} text={textOf(deed)} />}
+          {file && <FileView session={room.session} file={file} text={textOf(deed, room)} />}
           <div class="words">
-            {file?.name !== "" && <Text room={room} text={textOf(deed)} />}
+            {file?.name !== "" && <Text room={room} text={textOf(deed, room)} />}
             <span class="meta">
               <span class="delivery" role={refusal ? "alert" : undefined}>
                 <Icon name={refusal || waiting ? "warning" : "clock"} size={15} />

@@ -25,6 +25,12 @@ interface Props {
 export function FileView({ session, file, text }: Props) {
   const [tapped, setTapped] = useState(false);
   const [isOpen, setOpen] = useState(false);
+  // As a step in the history, so that Back closes the picture and not the room.
+  const open = () => {
+    history.pushState(history.state, "");
+    addEventListener("popstate", () => setOpen(false), { once: true });
+    setOpen(true);
+  };
   const [isBroken, setBroken] = useState(false);
   const wanted = tapped || (isPicture(file) && file.size <= UNASKED_BYTES_MAX);
   const fetched = useFile(session.files, file, wanted, tapped);
@@ -57,7 +63,7 @@ export function FileView({ session, file, text }: Props) {
       <button
         class="picture"
         style={{ aspectRatio: `${Math.min(3, Math.max(0.75, ratio))}` }}
-        onClick={() => (address ? setOpen(true) : setTapped(true))}
+        onClick={() => (address ? open() : setTapped(true))}
       >
         {address ? (
           <img src={address} alt={`Picture: ${name}`} onError={() => setBroken(true)} />
@@ -70,7 +76,7 @@ export function FileView({ session, file, text }: Props) {
         )}
       </button>
       {isOpen && (
-        <Dialog title={name} onClose={() => setOpen(false)}>
+        <Dialog title={name} onClose={() => history.back()}>
           <img class="whole-picture" src={address} alt={text} />
           {save}
         </Dialog>

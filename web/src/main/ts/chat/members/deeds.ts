@@ -76,7 +76,7 @@ function removals(room: Room, { user, name, membership }: Member): Deed[] {
     label: "Unban",
     icon: "check",
     question: `Unban ${name}?`,
-    consequence: "They may join again. What they wrote while banned stays withdrawn.",
+    consequence: `They may ${state.joinRule.value === "public" ? "join" : "be invited"} again. What they wrote while banned stays withdrawn.`,
     verb: "Unban",
     perform: () => session.request("POST", roomPath(id, "unban"), { user_id: user }),
   };

@@ -12,7 +12,8 @@ const ROLL_PATIENCE_MILLIS = 3_000;
 
 export type Wording = Pick<Message, "text" | "mentioned" | "edit">;
 
-const hasAt = (text: string) => /[@＠]/.test(text);
+const AT = /[@＠]/;
+const hasAt = (text: string) => AT.test(text);
 
 /**
  * Whom a room's messages mention. The writer's app turns names into ids, which no later name can
@@ -50,7 +51,10 @@ export class Mentions {
 
   includeUser(wording: Wording): boolean {
     const { text, mentioned, edit } = wording;
-    if (mentioned?.includes(this.user)) return true;
+    // She may have had another name then, so an edit keeps her while any `@` is unaccounted for.
+    const mayStillBeMeant = () =>
+      text.split(AT).length - 1 > mentionsIn(text, this.everyone.value).length;
+    if (mentioned?.includes(this.user) && (!edit || mayStillBeMeant())) return true;
     if ((mentioned && !edit) || !hasAt(text)) return false;
     return mentionsIn(text, this.namesIn(wording)).flat().includes(this.user);
   }

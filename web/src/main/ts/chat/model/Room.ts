@@ -94,6 +94,8 @@ export class Room {
   readonly removal = signal<RoomEvent | undefined>(undefined);
   private readonly seen: SeenEvents;
   private arrivals: RoomEvent[] = [];
+  /** What a ban of the user took off the screen. It is no news when it comes back. */
+  private readonly forgotten = new Set<string>();
 
   constructor(
     readonly id: string,
@@ -128,6 +130,7 @@ export class Room {
         this.seen.note(event, session.hosts?.visit ?? 0);
       },
       arrived: (event) => {
+        if (this.forgotten.delete(event.event_id)) return;
         this.reading.arrived(event);
         this.arrivals.push(event);
       },
@@ -178,8 +181,12 @@ export class Room {
     const isUnban =
       own?.unsigned.prev_content?.membership === "ban" && this.membership.value !== "ban";
     this.removal.value = isPutOut && !isUnban ? own : undefined;
-    if (this.membership.value === "ban")
-      this.timeline.forgetAllBut((event) => event.sender === user || event.redacts !== undefined);
+    if (this.membership.value === "ban") {
+      const stays = (event: RoomEvent) => event.sender === user || event.redacts !== undefined;
+      for (const event of this.timeline.events.peek())
+        if (!stays(event)) this.forgotten.add(event.event_id);
+      this.timeline.forgetAllBut(stays);
+    }
     this.arrivals = [];
     const written = this.outgoing.peek();
     this.timeline.apply(sync);

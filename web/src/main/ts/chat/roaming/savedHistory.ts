@@ -41,7 +41,7 @@ function asSync(room: Room, lengthMax: number): RoomSync {
     const delivery = deliveries.of(event.event_id);
     events.unshift({ ...event, unsigned: { ...event.unsigned, "chat.harbor.delivery": delivery } });
   }
-  const people = [user, ...events.map((event) => event.sender)];
+  const people = [user, room.state.partner.value ?? user, ...events.map((event) => event.sender)];
   return {
     summary: {
       "m.joined_member_count": room.state.joinedCount.value,

@@ -1,4 +1,5 @@
 import { allAt, type Choices, choose, laterIn, merged } from "../model/choices";
+import type { RoomEvent } from "../model/events";
 import { keepTrying, pause } from "../model/requests";
 import type { Session } from "../model/Session";
 
@@ -23,9 +24,12 @@ interface Shared {
  */
 export function shareSettings(session: Session): () => void {
   let stopped = false;
+  let hasGathered = false;
   void (async () => {
     while (!stopped) {
       const live = session.connection.value === "live";
+      if (live && !hasGathered) void gather(session);
+      hasGathered ||= live;
       if (live) await merge(session).catch(() => {});
       await pause(live ? EVERY_MILLIS : 500);
     }
@@ -67,9 +71,28 @@ function noteChoice({ shelf }: Session) {
   shelf.put("notifyChosenAt", Math.max(Date.now(), last + 1));
 }
 
-async function merge(session: Session) {
+/** A user's further device asks each host once, since her other devices may have used any. */
+async function gather(session: Session) {
+  const { hosts, shelf, user } = session;
+  if (!hosts) return;
+  const isFurtherDevice = session.rooms.value
+    .flatMap((room) => room.state.roll.eventsOf([user]) as RoomEvent[])
+    .some(({ sender, event_id }) => sender === user && !hosts.signer.log.nameOf(event_id));
+  const unanswered: string[] = [];
+  for (const address of shelf.get<string[]>("unasked") ??
+    (isFurtherDevice ? hosts.addresses() : [])) {
+    await hosts
+      .visitBriefly(address)
+      .then((request) => (session.isStopped ? undefined : merge(session, request)))
+      .catch(() => unanswered.push(address));
+    if (session.isStopped) return;
+  }
+  shelf.put("unasked", unanswered);
+}
+
+async function merge(session: Session, request = session.request) {
   const path = `/user/${encodeURIComponent(session.user)}/account_data/chat.harbor.app`;
-  const theirs = await session.request<Shared>("GET", path).catch((failure): Shared => {
+  const theirs = await request<Shared>("GET", path).catch((failure): Shared => {
     if (failure.status === 404) return {};
     throw failure;
   });
@@ -95,5 +118,5 @@ async function merge(session: Session) {
     notify = { chosenAt, ...notify, muted: all.chosen, mutedAt: all.times };
   const same =
     JSON.stringify([read, notify]) === JSON.stringify([theirs.read ?? {}, theirs.notify]);
-  if (!same) await session.request("PUT", path, { read, notify });
+  if (!same) await request("PUT", path, { read, notify });
 }

@@ -24,7 +24,12 @@ export function PollView({ room, message, poll }: { room: Room; message: Message
       attempt(room, { kind: "react", key: voteFor(choice), target: message.id });
   };
   return (
-    <div class="poll" role="group" aria-label="Poll">
+    <div
+      class="poll"
+      role="group"
+      aria-label="Poll"
+      style={{ "--choices": `${poll.choices.length}` }}
+    >
       <strong dir="auto">{poll.question}</strong>
       {poll.choices.map((words, choice) => {
         const count = [...votes.values()].filter((each) => each === choice).length;

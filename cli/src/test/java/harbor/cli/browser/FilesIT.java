@@ -66,6 +66,9 @@ class FilesIT extends BrowserTest {
     assertThat(new String(saved, ISO_8859_1)).contains("JFIF").doesNotContain(PLACE);
     gateways.get(1).node().join(venue.room);
     assertThat(download(gateways.get(1), venue.room).body()).isEqualTo(saved);
+    ben.page().goBack();
+    assertThat(ben.page().locator(".whole-picture")).hasCount(0);
+    assertThat(picture).isVisible();
   }
 
   @Test

@@ -161,6 +161,26 @@ class RoamingIT extends BrowserTest {
   }
 
   @Test
+  void aSecondDeviceAtAnotherGatewayKnowsWhatSheHasRead() throws Exception {
+    List<Host> gateways = startGateways();
+    Chat ana = arrive(gateways.get(0), "u3");
+    Chat ben = arrive(gateways.get(1), "u4");
+    ben.send("Read this");
+    assertThat(ana.message("Read this")).isVisible();
+    assertThat(ana.page()).hasTitle("Hall · Harbor");
+    ana.tab().button("^Back$").click();
+    ben.send("Not this");
+    assertThat(ana.tab().find(IMG, "^1 unread")).isVisible();
+    ana.page().waitForResponse("**/account_data/chat.harbor.app", () -> ana.page().reload());
+
+    Tab laptop = browsers.open(linkOf(gateways.get(1), "u3"));
+    laptop.button("Start chatting").click();
+
+    assertThat(laptop.find(LINK, "^Hall")).containsText("Not this");
+    assertThat(laptop.find(IMG, "^1 unread")).isVisible();
+  }
+
+  @Test
   void whatSheReadFollowsHerSheSeesWhoIsNearAndSheIsToldOfARevocation() throws Exception {
     Host gateway = start(SmallVenue.GATEWAY);
     Chat ana = arrive(gateway, "u3");

@@ -97,6 +97,34 @@ class SpeakersIT extends BrowserTest {
   }
 
   @Test
+  void theProjectorShowsAllOfNineChoicesAndAVoteCanBeChangedOffline() throws Exception {
+    ben.composer().fill("word ".repeat(3_000));
+    ben.tab().button("^Send$").click();
+    assertThat(ben.page().getByText("That is too long")).isVisible();
+    ben.composer().fill("word");
+    assertThat(ben.page().getByText("That is too long")).hasCount(0);
+    speaker.tab().button("Attach").click();
+    speaker.tab().find(MENUITEM, "Poll").click();
+    speaker.page().getByLabel("Question").fill("Which letter?");
+    speaker.page().getByLabel("Choices").fill("A\nB\nC\nD\nE\nF\nG\nH\nI");
+    speaker.tab().button("^Ask$").click();
+    ben.tab().button("^A 0").click();
+    assertThat(speaker.tab().button("^A 1")).isVisible();
+    assertThat(ben.row("Your reaction")).hasCount(0);
+    ben.page().route("**/redact/**", Route::abort);
+
+    ben.tab().button("^B 0").click();
+
+    assertThat(ben.row("Taking back")).isVisible();
+    ben.tab().audit("poll-changed-offline");
+    ben.tab().find(LINK, "By votes").click();
+    ben.tab().find(LINK, "Projector").click();
+    ben.page().setViewportSize(1280, 720);
+    assertThat(ben.page().locator(".projector .poll > .quiet")).isInViewport();
+    ben.tab().audit("projector-nine");
+  }
+
+  @Test
   void aFilesCaptionIsAQuestion() {
     FilePayload file = new FilePayload("graph.pdf", "application/pdf", new byte[99]);
     ben.page().locator("input[type=file][multiple]").setInputFiles(file);

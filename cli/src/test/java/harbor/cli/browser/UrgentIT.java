@@ -42,6 +42,34 @@ class UrgentIT extends BrowserTest {
   }
 
   @Test
+  void talkAFileAndAnAlarmCrossBetweenTwoGatewaysWhoseHomeServerIsDown() throws Exception {
+    venue.addOrganiser("Olga");
+    venue.addAnnouncements();
+    Cable internet = internetTo(startHome());
+    String line = " --home 127.0.0.1:" + internet.port();
+    String west = venue.shell.runHarbor("venue badge v --role gateway West").strip();
+    List<Host> gateways =
+        startRoamingHosts(SmallVenue.GATEWAY + line, "gateway --data west --badge " + west + line);
+    Chat olga = new Chat(browsers.open(linkOf(gateways.get(0), "u6")));
+    Chat ana = new Chat(browsers.open(linkOf(gateways.get(1), "u3")));
+    for (Chat each : List.of(olga, ana)) each.tab().button("Start chatting").click();
+    olga.send("Good morning");
+    olga.awaitDelivery("Good morning", "reached_home", "Reached the home server");
+    internet.cut();
+
+    olga.send("The line is down");
+    FilesIT.choose(olga, "exits.pdf", "application/pdf", new byte[99_000]);
+    FilesIT.confirm(olga);
+    olga.tab().button("Send an urgent announcement").click();
+    announce(olga.tab(), "Use the NORTH exit");
+
+    assertThat(ana.page().locator(".urgent-banner")).containsText("NORTH");
+    assertThat(ana.message("The line is down")).isAttached();
+    ana.tab().button("^Fetch").click();
+    assertThat(ana.tab().find(LINK, "^Save")).isVisible();
+  }
+
+  @Test
   void twoCorrectionsLeaveOneBannerAlsoOnTheProjector() throws Exception {
     venue.addOrganiser("Olga");
     venue.addAnnouncements();
