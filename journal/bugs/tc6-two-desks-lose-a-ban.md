@@ -1,10 +1,14 @@
-# tc6. A ban is lost when two desks have each replaced one of a person's badges
+# tc6. A ban was lost when two desks had each replaced one of a person's badges
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** an outside test of the operator's tools
-- **Test:** none yet
-- **Cost:** none
+- **Test:** `TwoDesksTest.aBanFollowsThroughReplacementsAtTwoDesks`; `OneBadgeEachTest`
+- **Cost:** that of tc4
 
-**How it shows.** The ban on her first badge goes to her dead second one, and her third joins the room.
+**How it showed.** The ban on her first badge went to her dead second one, and her third joined the room.
 
-**Cause.** Each desk follows only its own ledger, and no event says which badge replaces which. No fix has been tried.
+**Cause.** Each desk followed only its own ledger.
+
+**Fix.** Now [the history ties a person's badges](../one-holder-many-badges.md). A retirement hands on to her oldest badge that still works, from all that came before it.
+
+**Not chosen.** Handing on to her newest badge. A demotion of the one in between would then be lost, since the newest had been decided about already.

@@ -1,12 +1,12 @@
-# TG1. A desk that is restored from before its first badge issues badges again
+# TG1. A desk that was restored from before its first badge issued numbers again
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** an outside test of the fixes
-- **Test:** none yet
-- **Cost:** none
+- **Test:** `BackupTest.soIsADeskThatHadIssuedNothingYet`
+- **Cost:** a gateway that was ever restored issues no badges if it is later made a desk
 
-**How it showed.** With 501 badges before the restore and 501 after, 187 and 462 numbers were issued twice. With 100 on each side, none was.
+**How it showed.** With 501 badges before the restore and 501 after, 187 and 462 numbers were issued twice.
 
-**Cause.** OP8's fix marks the restored ledger, and such a backup has none.
+**Cause.** OP8's fix marked the restored ledger, and such a backup has none.
 
-**To try.** Mark the folder as restored, whether or not it has a ledger.
+**Fix.** Every restored folder is marked. A backup cannot tell whether its node became a desk later.

@@ -2,9 +2,9 @@ import { useSignal } from "@preact/signals";
 import { useEffect, useState } from "preact/hooks";
 import { SearchBox } from "../chat/ui/SearchBox";
 import { counted } from "../chat/ui/words";
-import { ask, change, changes, close, type Person, type State, trouble } from "./desk";
+import { ask, change, changes, close, issued, type Person, type State, trouble } from "./desk";
 import { dialog, Erase, Replace, Retire, Unlock, WalkIn } from "./dialogs";
-import { issued, NewBadge } from "./NewBadge";
+import { NewBadge } from "./NewBadge";
 
 const STANDINGS = {
   unused: "Not used yet",
@@ -16,6 +16,7 @@ const STANDINGS = {
 export function Counter({ state }: { state: State }) {
   const term = useSignal("");
   if (issued.value) return <NewBadge badge={issued.value} />;
+  const mayRetire = state.organiser !== null && !state.cut_off;
   const problem = trouble.value || state.obstacle;
   return (
     <>
@@ -39,8 +40,9 @@ export function Counter({ state }: { state: State }) {
           <p class="notice" role="status">
             <span>
               Signing as <bdi>{state.organiser}</bdi>, until five minutes pass unused.{" "}
-              {!state.caught_up &&
-                "Nothing can be retired until this desk has caught up with another server."}
+              {state.cut_off
+                ? "Nothing can be retired until you connect this desk to another server."
+                : !state.caught_up && "Nothing can be retired until this desk has caught up."}
             </span>
             <button onClick={() => change("lock").catch(close)}>Lock</button>
           </p>
@@ -51,15 +53,15 @@ export function Counter({ state }: { state: State }) {
             New badge
           </button>
         </div>
-        <Results term={term.value} isOrganiser={state.organiser !== null} />
-        {state.pending.length > 0 && <Pending state={state} />}
+        <Results term={term.value} mayRetire={mayRetire} />
+        {state.pending.length > 0 && <Pending badges={state.pending} mayRetire={mayRetire} />}
         {dialog.value}
       </main>
     </>
   );
 }
 
-function Results({ term, isOrganiser }: { term: string; isOrganiser: boolean }) {
+function Results({ term, mayRetire }: { term: string; mayRetire: boolean }) {
   const [found, setFound] = useState<{ people: Person[]; limited: boolean }>();
   useEffect(() => {
     if (!term.trim()) return setFound(undefined);
@@ -75,7 +77,7 @@ function Results({ term, isOrganiser }: { term: string; isOrganiser: boolean }) 
     <section aria-label="People">
       <ul class="rows">
         {found.people.map((each) => (
-          <Row key={each.badge} person={each} isOrganiser={isOrganiser} />
+          <Row key={each.badge} person={each} mayRetire={mayRetire} />
         ))}
       </ul>
       <p class="quiet hint" role="status">
@@ -87,7 +89,7 @@ function Results({ term, isOrganiser }: { term: string; isOrganiser: boolean }) 
   );
 }
 
-function Row({ person, isOrganiser }: { person: Person; isOrganiser: boolean }) {
+function Row({ person, mayRetire }: { person: Person; mayRetire: boolean }) {
   const { badge, name, email, organiser, sheet, standing, replaced_by } = person;
   const works = standing === "unused" || standing === "in_use";
   const facts = [
@@ -113,10 +115,10 @@ function Row({ person, isOrganiser }: { person: Person; isOrganiser: boolean }) 
           {!replaced_by && standing !== "banned" && (
             <button onClick={() => (dialog.value = <Replace person={person} />)}>Replace</button>
           )}
-          {isOrganiser && works && !replaced_by && (
+          {mayRetire && works && !replaced_by && (
             <button onClick={() => (dialog.value = <Retire holder={person} />)}>Revoke</button>
           )}
-          {isOrganiser && (
+          {mayRetire && (
             <button onClick={() => (dialog.value = <Erase person={person} />)}>Erase</button>
           )}
         </div>
@@ -125,23 +127,32 @@ function Row({ person, isOrganiser }: { person: Person; isOrganiser: boolean }) 
   );
 }
 
-function Pending({ state }: { state: State }) {
+function Pending({ badges, mayRetire }: { badges: State["pending"]; mayRetire: boolean }) {
   return (
     <section aria-labelledby="pending">
       <h2 id="pending">Waiting for an organiser</h2>
-      <p class="quiet">These badges were replaced, but work until an organiser retires them.</p>
+      <p class="quiet">
+        These badges were replaced. Retiring one ends it, and hands on its bans and rights.
+      </p>
       <ul class="rows">
-        {state.pending.map((holder) => (
+        {badges.map((holder) => (
           <li key={holder.badge} class="card person">
             <div class="lines">
               <strong>
                 <bdi>{holder.name}</bdi>
               </strong>
               <span class="quiet">
-                u{holder.badge} · Replaced by u{holder.replaced_by}
+                u{holder.badge} · Replaced by u{holder.replaced_by} ·{" "}
+                {holder.works ? "Still works" : STANDINGS.revoked}
               </span>
+              {holder.closed_rooms.length > 0 && mayRetire && (
+                <span class="ended">
+                  Only a moderator who is in a closed room can ban u{holder.replaced_by} there:{" "}
+                  <bdi>{holder.closed_rooms.join(", ")}</bdi>
+                </span>
+              )}
             </div>
-            {state.organiser !== null && (
+            {mayRetire && (
               <button onClick={() => (dialog.value = <Retire holder={holder} />)}>Retire</button>
             )}
           </li>

@@ -1,9 +1,5 @@
-import { signal } from "@preact/signals";
 import { useLayoutEffect, useRef } from "preact/hooks";
-import type { Issued } from "./desk";
-
-/** The desk keeps no badge's secret, so this is the only copy. */
-export const issued = signal<Issued>();
+import { type Issued, issued } from "./desk";
 
 export function NewBadge({ badge }: { badge: Issued }) {
   const [paper, printer] = [useRef<HTMLDivElement>(null), useRef<HTMLButtonElement>(null)];
@@ -18,11 +14,11 @@ export function NewBadge({ badge }: { badge: Issued }) {
       <h1>Badge u{badge.badge}</h1>
       <p class="quiet">
         Print it, or let <bdi>{badge.name}</bdi> scan it from this screen. It works at once, and
-        cannot be shown again.
+        cannot be shown again after Done.
       </p>
       <div class="paper" ref={paper} />
       <div class="sheet-buttons">
-        <button onClick={() => (issued.value = undefined)}>Done</button>
+        <button onClick={() => (issued.value = null)}>Done</button>
         <button class="primary" ref={printer} onClick={() => print()}>
           Print
         </button>

@@ -4,6 +4,7 @@ import { callUnlessSilent, HARBOR, Refusal } from "../common/api";
 
 /** Kept for this tab alone. */
 const KEY = "harbor.desk.password";
+const ISSUED_KEY = "harbor.desk.issued";
 const PATIENCE_MILLIS = 60_000;
 
 export interface Holder {
@@ -20,6 +21,12 @@ export interface Person extends Holder {
   standing: "unused" | "in_use" | "revoked" | "banned";
 }
 
+export interface Waiting extends Holder {
+  works: boolean;
+  /** Those in which only a member can hand its ban on. */
+  closed_rooms: string[];
+}
+
 export interface Issued {
   badge: number;
   name: string;
@@ -32,15 +39,22 @@ export interface State {
   left: number;
   obstacle: string | null;
   caught_up: boolean;
+  cut_off: boolean;
   organiser: string | null;
-  /** The badges that were replaced here, and still work. */
-  pending: Holder[];
+  /** The replaced badges that have yet to end, or to hand on their bans and levels. */
+  pending: Waiting[];
 }
 
 export const state = signal<State>();
 export const trouble = signal("");
 /** Counts what was done here, so that lists are read again. */
 export const changes = signal(0);
+
+/** The desk stores no badge's secret, so this is the only copy, and must outlast a reload. */
+export const issued = signal<Issued | null>(
+  JSON.parse(sessionStorage.getItem(ISSUED_KEY) ?? "null"),
+);
+issued.subscribe((badge) => sessionStorage.setItem(ISSUED_KEY, JSON.stringify(badge)));
 
 /** Only in memory, so a reload ends an organiser's turn. */
 let organiser = "";

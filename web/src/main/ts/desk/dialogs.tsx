@@ -6,23 +6,34 @@ import { advice } from "../chat/entry/signIn";
 import { AskToErase } from "../chat/staff/ErasePerson";
 import { Dialog } from "../chat/ui/Dialog";
 import { FormDialog, mustShow } from "../chat/ui/FormDialog";
-import { change, type Holder, type Issued, type Person, state, unlock } from "./desk";
-import { issued } from "./NewBadge";
+import { Refusal } from "../common/api";
+import { change, type Holder, type Issued, issued, type Person, state, unlock } from "./desk";
 
 export const dialog = signal<VNode>();
 
 const close = () => void (dialog.value = undefined);
-const issue = async (body: object) => void (issued.value = await change<Issued>("issue", body));
+
+/** It stays until a badge has come, so a repeat after a lost answer gets the same badge. */
+let request = Math.random();
+
+async function issue(body: object) {
+  issued.value = await change<Issued>("issue", { ...body, request });
+  request = Math.random();
+}
 
 export function WalkIn({ typed }: { typed: string }) {
   const isEmail = typed.includes("@");
+  const hasNamesake = useSignal(false);
+  async function admit({ name, email, namesake }: Record<string, string>) {
+    try {
+      await issue({ name: mustShow(name, "The name"), email, namesake: Boolean(namesake) });
+    } catch (failure) {
+      hasNamesake.value = failure instanceof Refusal && failure.errcode === "CHAT.HARBOR_NAMESAKE";
+      throw failure;
+    }
+  }
   return (
-    <FormDialog
-      title="A new badge"
-      verb="Make the badge"
-      onClose={close}
-      onSubmit={({ name, email }) => issue({ name: mustShow(name, "The name"), email })}
-    >
+    <FormDialog title="A new badge" verb="Make the badge" onClose={close} onSubmit={admit}>
       <label class="field">
         Name
         <input
@@ -38,6 +49,11 @@ export function WalkIn({ typed }: { typed: string }) {
         Email, if they want to give one
         <input name="email" type="email" autocomplete="off" defaultValue={isEmail ? typed : ""} />
       </label>
+      {hasNamesake.value && (
+        <label class="choice">
+          <input type="checkbox" name="namesake" /> This is someone else with the same name
+        </label>
+      )}
     </FormDialog>
   );
 }
@@ -74,10 +90,14 @@ export function Retire({ holder: { badge, name, replaced_by } }: { holder: Holde
       onSubmit={({ reason }) => change("retire", { badge, reason })}
     >
       <p>
-        This badge of <bdi>{name}</bdi> stops working for good. What it has written so far stays.{" "}
-        {replaced_by &&
-          `Badge u${replaced_by} gets its rights as a moderator, and its bans unless it was stolen. Once u${replaced_by} is in use, only the app bans it from the venue.`}
+        This badge of <bdi>{name}</bdi> stops working for good. What it has written so far stays.
       </p>
+      {replaced_by && (
+        <p>
+          Badge u{replaced_by} gets its rights as a moderator, and its bans unless it was stolen. A
+          ban from the venue is not handed on to a badge that is in use.
+        </p>
+      )}
       <Reasons />
     </FormDialog>
   );

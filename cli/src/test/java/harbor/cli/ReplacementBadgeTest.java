@@ -266,6 +266,22 @@ class ReplacementBadgeTest {
     assertThat(levelOf("Ben")).isEqualTo(50);
   }
 
+  @Test
+  void andABadgeThatWasUsedIsNotReplaced() throws Exception {
+    UserId eve = enrol("Eve").user();
+    act(olga, lobby.id(), new Action.Ban(eve));
+    store.commit();
+    venue(0, "revoke", eve.toString(), "--history=" + data, "--force");
+    Files.move(fest.resolve("nodes"), desk.resolve("forgotten"));
+
+    assertThat(make(1)).contains("--history");
+    assertThat(userOf("Eve")).isEqualTo(eve);
+    make(0, "--history=" + data);
+
+    assertThat(userOf("Eve")).isNotEqualTo(eve);
+    assertThat(lobby.membership(userOf("Eve"))).isEqualTo(Membership.BANNED);
+  }
+
   private String replace(String... names) throws IOException {
     for (String name : names) {
       String history = "--history=" + data;

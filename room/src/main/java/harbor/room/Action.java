@@ -6,6 +6,7 @@ import harbor.room.event.MessageOptions;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
+import harbor.room.identity.Issuance;
 import harbor.room.identity.UserId;
 import java.util.List;
 import java.util.function.Function;
@@ -118,6 +119,9 @@ public sealed interface Action {
 
   /** In {@link EventId#VENUE}: the version of the rules that a server follows. */
   record AnnounceRules(int version) implements Action {}
+
+  /** In any room, whether or not its author is a member. See {@link Issuances}. */
+  record AnnounceBadge(Issuance issuance) implements Action {}
 
   /** In {@link EventId#VENUE}. */
   record Rename(String name) implements Action {}

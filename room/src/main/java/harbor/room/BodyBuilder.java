@@ -9,11 +9,13 @@ import harbor.room.event.Kind;
 import harbor.room.graph.CutBuilder;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
+import harbor.room.identity.Issuance;
 import harbor.room.identity.UserId;
 import harbor.room.limit.Accounts;
 import harbor.room.state.Member;
 import harbor.room.state.RoomState;
 import harbor.room.state.Verdict;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -49,6 +51,8 @@ final class BodyBuilder {
     if (action instanceof Action.Configure set) return new Body.Setting(set.key(), set.value());
     if (action instanceof Action.Rename rename) return new Body.Profile(rename.name());
     if (action instanceof Action.AnnounceRules rules) return new Body.Rules(rules.version());
+    if (action instanceof Action.AnnounceBadge badge)
+      return new Body.Opaque(Issuance.OPAQUE_CODE, ByteBuffer.wrap(badge.issuance().encode()));
     if (action instanceof Action.Keep keep)
       return new Body.Keep(new ArrayList<>(new TreeSet<>(keep.talk())));
     if (room == null && action instanceof Action.Ban ban) {

@@ -11,9 +11,25 @@ interface Props {
   onClose(): void;
 }
 
+/** It is the host that names their other badges, so the organiser is asked about each. */
 export function ErasePerson({ session, user, name, onClose }: Props) {
-  const erase = () => session.request("POST", `${HARBOR}/erase`, { user_id: user });
-  return <AskToErase badge={badgeOf(user)} name={name} erase={erase} onClose={onClose} />;
+  const next = useSignal(user);
+  const user_id = next.value;
+  const erase = async () => {
+    const answer = await session.request<{ remaining: string[] }>("POST", `${HARBOR}/erase`, {
+      user_id,
+    });
+    next.value = answer.remaining[0] ?? user_id;
+  };
+  return (
+    <AskToErase
+      key={user_id}
+      badge={badgeOf(user_id)}
+      name={user_id === user ? name : `their other badge ${badgeOf(user_id)}`}
+      erase={erase}
+      onClose={() => next.value !== user_id || onClose()}
+    />
+  );
 }
 
 type Question = Pick<Props, "name" | "onClose"> & { badge: string; erase(): Promise<unknown> };

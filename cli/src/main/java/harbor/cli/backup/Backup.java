@@ -101,8 +101,8 @@ final class Backup {
       throw new IOException(file + " is not a backup, or is damaged", e);
     }
     DataFolder.venueOf(data);
-    if (Files.exists(data.resolve(DataFolder.DESK_LEDGER)))
-      PrivateFiles.write(data.resolve(DataFolder.DESK_RESTORED), new byte[0]);
+    // The node may have become a desk, or issued its first badge, since the backup.
+    PrivateFiles.write(data.resolve(DataFolder.DESK_RESTORED), new byte[0]);
     return check(data);
   }
 

@@ -1,17 +1,28 @@
 package harbor.cli.desk;
 
+import static java.util.stream.Collectors.toSet;
+
 import harbor.cli.venue.DeskFile;
 import harbor.cli.venue.DeskFile.Person;
+import harbor.cli.venue.Inheritance;
 import harbor.cli.venue.plan.Holder;
 import harbor.cli.venue.plan.Shortening;
 import harbor.matrix.http.MatrixError;
+import harbor.node.Answer;
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.node.Request;
 import harbor.node.folder.DataFolder;
+import harbor.room.Action;
 import harbor.room.History;
-import harbor.room.event.JoinRule;
+import harbor.room.Issuances;
+import harbor.room.Lineages;
+import harbor.room.event.Device;
+import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
 import harbor.room.identity.Badge;
 import harbor.room.identity.BadgeRange;
+import harbor.room.identity.Issuance;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
@@ -23,8 +34,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +74,9 @@ final class Desk {
   private final Venue venue;
   private final Random random = new SecureRandom();
   private final boolean isRestored;
+  private final Issuances issuances;
+  private final Announcer announcer = new Announcer(this);
+  private Lineages lineages = new Lineages(List.of());
   private FileTime readAt;
   private DeskFile file;
   private GuestList guests = new GuestList();
@@ -67,6 +86,7 @@ final class Desk {
     this.path = path;
     this.venue = venue;
     this.node = node;
+    issuances = new Issuances(venue);
     ledger = new Ledger(data.resolve(DataFolder.DESK_LEDGER));
     isRestored = Files.exists(data.resolve(DataFolder.DESK_RESTORED));
     readAt = Files.getLastModifiedTime(path);
@@ -84,7 +104,19 @@ final class Desk {
     return node.ask(question).join();
   }
 
-  /** Takes in a new list of attendees, and the badges of other desks that have come into use. */
+  EventId sign(Device author, EventId room, Action action) {
+    CompletableFuture<RoomEvent> made = new CompletableFuture<>();
+    Request request = new Request(author, room, action, null);
+    node.tell(replica -> replica.submit(request, Answer.completing(made)));
+    return made.join().id();
+  }
+
+  /** As of the last {@link #refresh}, with all that has been issued here since. */
+  Lineages lineages() {
+    return lineages;
+  }
+
+  /** Takes in a new list of attendees, and the badges that others have issued. */
   void refresh() throws IOException {
     try {
       FileTime changedAt = Files.getLastModifiedTime(path);
@@ -106,6 +138,56 @@ final class Desk {
       guests.put(
           new Person(each.user().number(), each.name(), "", each.role() == Role.ORGANISER, 0));
     }
+    Lineages announced = ask(replica -> issuances.in(replica.history()));
+    Set<Integer> issuedHere = ledger.lines().stream().map(Ledger.Line::badge).collect(toSet());
+    for (Issuance.Claims each : announced.issued())
+      hasTwin |= own.contains(each.badge()) && !issuedHere.contains(each.badge().number());
+    announcer.announceAllBut(announced);
+    addLedgerTo(announced);
+    lineages.all().forEach(this::listAlike);
+  }
+
+  private void addLedgerTo(Lineages known) {
+    List<Issuance.Claims> claims = new ArrayList<>(known.issued());
+    for (Ledger.Line each : ledger.lines()) claims.add(each.claims(0));
+    lineages = new Lineages(claims);
+  }
+
+  /** No event has an email, and none has the name on a badge that is not in use. */
+  private void listAlike(List<UserId> badgesOfOne) {
+    Person holder =
+        badgesOfOne.stream()
+            .flatMap(each -> Stream.ofNullable(guests.get(each.number())))
+            .max(Comparator.comparing(each -> !each.email().isEmpty()))
+            .orElse(null);
+    if (holder == null) return;
+    for (UserId each : badgesOfOne) {
+      Person listed = guests.get(each.number());
+      if (listed == null)
+        guests.put(new Person(each.number(), holder.name(), holder.email(), holder.organiser(), 0));
+    }
+  }
+
+  /** Also strikes from the ledger's waiting lines what has been seen to, here or elsewhere. */
+  List<Pending> pending() throws IOException {
+    List<Pending> pending = ask(replica -> Pending.thatWork(lineages, replica.history()));
+    List<Ledger.Line> done = new ArrayList<>();
+    for (Ledger.Line line : ledger.lines()) {
+      UserId earlier = new UserId(line.replaces());
+      if (!line.pending() || !ask(replica -> replica.history().isBadgeRevoked(earlier))) continue;
+      Optional<Pending> handover =
+          ask(
+              replica ->
+                  Optional.ofNullable(Pending.handoverFrom(earlier, lineages, replica.history())));
+      handover.ifPresentOrElse(pending::add, () -> done.add(line));
+    }
+    if (Supervisor.isCaughtUp(this)) ledger.settle(done);
+    return pending;
+  }
+
+  String nameOn(UserId badge) {
+    Person person = guests.get(badge.number());
+    return person == null ? "" : person.name();
   }
 
   /** A line stays while the badge that it replaces has yet to be ended. */
@@ -188,14 +270,31 @@ final class Desk {
     if (obstacle != null) throw MatrixError.forbidden(obstacle);
   }
 
+  /**
+   * Refuses a newcomer who may have a badge already.
+   *
+   * @param isNamesake the volunteer's word that it is someone else, which no shared email allows
+   */
+  void requireUnknown(String name, String email, boolean isNamesake) {
+    String address = Holder.tidy(email);
+    for (Person each : guests.alike(Holder.tidy(name), address)) {
+      if (ask(replica -> isErased(each.badge(), replica.history()))) continue;
+      UserId held = ask(replica -> lineages.currentOf(new UserId(each.badge()), replica.history()));
+      String fact =
+          "%s has the badge %s already. If it is lost, replace it.".formatted(each.name(), held);
+      if (!address.isEmpty() && !each.email().isEmpty()) throw MatrixError.forbidden(fact);
+      if (!isNamesake) throw new MatrixError(409, "CHAT.HARBOR_NAMESAKE", fact);
+    }
+  }
+
   PrintedBadge admit(String name, String email) throws IOException {
     String tidy = Holder.tidy(name);
     if (tidy.codePoints().noneMatch(Character::isLetterOrDigit))
       throw MatrixError.invalid("A badge needs a name.");
-    return issue(
-        Shortening.to(Badge.NAME_BYTES_MAX, tidy),
-        Shortening.to(EMAIL_BYTES_MAX, Holder.tidy(email)),
-        Ledger.NONE);
+    String fitted = Shortening.to(Badge.NAME_BYTES_MAX, tidy);
+    if (!fitted.equals(tidy))
+      throw MatrixError.invalid("Shorten the name: a badge has room only for “" + fitted + "”.");
+    return issue(tidy, Shortening.to(EMAIL_BYTES_MAX, Holder.tidy(email)), Ledger.NONE);
   }
 
   /**
@@ -207,8 +306,7 @@ final class Desk {
     UserId user = new UserId(lost);
     if (ask(replica -> replica.history().erasures().isErased(user)))
       throw MatrixError.forbidden("This person has been erased.");
-    if (ledger.replacementOf(lost).isPresent())
-      throw MatrixError.forbidden("That badge has been replaced already. Replace the newer one.");
+    requireCurrent(lost);
     Standing standing = ask(replica -> Standing.of(user, replica.history()));
     if (standing == Standing.BANNED)
       throw MatrixError.forbidden("This person is banned from the venue.");
@@ -218,10 +316,19 @@ final class Desk {
     return issue(holder.name(), holder.email(), lost);
   }
 
+  void requireCurrent(int badge) {
+    UserId user = new UserId(attendee(badge).badge());
+    UserId current = ask(replica -> lineages.currentOf(user, replica.history()));
+    if (!current.equals(user))
+      throw MatrixError.forbidden(
+          "That badge has been replaced already. If %s is lost too, replace that."
+              .formatted(current));
+  }
+
   private static boolean isSanctioned(UserId user, History history) {
     return history.roomsConcerning(user).stream()
         .flatMap(id -> Stream.ofNullable(history.room(id)))
-        .filter(room -> room.joinRule() == JoinRule.PUBLIC)
+        .filter(Inheritance::isOrWasPublic)
         .anyMatch(room -> room.membership(user) == Membership.BANNED || room.levels().of(user) < 0);
   }
 
@@ -235,6 +342,8 @@ final class Desk {
             venue, file.certified(), file.key(), new UserId(line.badge()), name, secret);
     ledger.add(line);
     guests.put(personOn(line));
+    announcer.announceAllBut(lineages);
+    addLedgerTo(lineages);
     return new PrintedBadge(venue, badge, secret, ask(Replica::device).frameKey());
   }
 

@@ -28,6 +28,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,6 +49,10 @@ public final class DeskApi {
   private static final Logger LOG = LoggerFactory.getLogger(DeskApi.class);
   private static final String PATH = "/_matrix/client/unstable/chat.harbor/desk/";
   private static final int FOUND_MAX = 20;
+  private static final int TYPED_BYTES_MAX = 400;
+
+  /** So many pages can each repeat a request whose answer was lost. */
+  private static final int ANSWERS_KEPT = 16;
 
   private interface Job {
     JsonNode answer(Fields body) throws IOException;
@@ -59,6 +64,10 @@ public final class DeskApi {
   private final String password;
   private final boolean isSecure;
   private final Document style;
+
+  /** By the request, if it has an id. They are only in memory, since each holds a secret. */
+  private final Map<JsonNode, PrintedBadge> latestIssued = new LinkedHashMap<>();
+
   private @Nullable Supervisor supervisor;
 
   /**
@@ -120,6 +129,7 @@ public final class DeskApi {
   private JsonNode run(Job job, Fields body) {
     if (supervisor != null && supervisor.hasExpired()) supervisor = null;
     try {
+      desk.refresh();
       return job.answer(body);
     } catch (IOException e) {
       LOG.warn("The desk cannot write its ledger", e);
@@ -131,7 +141,6 @@ public final class DeskApi {
   }
 
   private JsonNode state(Fields body) throws IOException {
-    desk.refresh();
     Supervisor present = holderOf(body);
     ObjectNode json =
         Json.object()
@@ -139,21 +148,26 @@ public final class DeskApi {
             .put("left", desk.badgesLeft())
             .put("obstacle", desk.obstacle())
             .put("caught_up", Supervisor.isCaughtUp(desk))
+            .put("cut_off", Supervisor.isCutOff(desk))
             .put("organiser", present == null ? null : present.name());
     ArrayNode pending = json.putArray("pending");
-    for (Ledger.Line each : desk.ledger.lines()) {
-      if (each.pending())
-        pending
-            .addObject()
-            .put("badge", each.replaces())
-            .put("name", each.name())
-            .put("replaced_by", each.badge());
+    for (Pending each : desk.pending()) {
+      ArrayNode closed =
+          pending
+              .addObject()
+              .put("badge", each.badge().number())
+              .put("name", desk.nameOn(each.badge()))
+              .put("replaced_by", each.replacedBy().number())
+              .put("works", each.works())
+              .putArray("closed_rooms");
+      each.closedRooms().forEach(closed::add);
     }
     return json;
   }
 
   private JsonNode find(Fields body) {
-    List<Person> found = desk.find(Shortening.to(400, body.text("term")), FOUND_MAX + 1);
+    List<Person> found =
+        desk.find(Shortening.to(TYPED_BYTES_MAX, body.text("term")), FOUND_MAX + 1);
     ObjectNode json = Json.object().put("limited", found.size() > FOUND_MAX);
     json.putArray("people")
         .addAll(
@@ -167,6 +181,7 @@ public final class DeskApi {
   }
 
   private ObjectNode describe(Person person, History history) {
+    int current = desk.lineages().currentOf(new UserId(person.badge()), history).number();
     return Json.object()
         .put("badge", person.badge())
         .put("name", person.name())
@@ -174,40 +189,46 @@ public final class DeskApi {
         .put("organiser", person.organiser())
         .put("sheet", person.sheet())
         .put("standing", Ids.word(Desk.Standing.of(new UserId(person.badge()), history)))
-        .put(
-            "replaced_by",
-            desk.ledger.replacementOf(person.badge()).map(Ledger.Line::badge).orElse(null));
+        .put("replaced_by", current == person.badge() ? null : current);
   }
 
+  /** With an organiser, a replacement is shown only once it has the old badge's bans. */
   private JsonNode issue(Fields body) throws IOException {
-    desk.refresh();
-    PrintedBadge badge =
-        body.has("replaces")
-            ? replace(body)
-            : desk.admit(body.text("name"), body.text("email", ""));
+    JsonNode request = body.copy().retain("request", "replaces", "name", "email");
+    PrintedBadge badge = latestIssued.get(request);
+    if (badge == null) badge = body.has("replaces") ? replace(body) : admitNewcomer(body);
+    if (body.has("request")) latestIssued.put(request, badge);
+    if (latestIssued.size() > ANSWERS_KEPT)
+      latestIssued.remove(latestIssued.keySet().iterator().next());
+    if (body.has("replaces") && body.has("reason"))
+      organiserIn(body).retire(body.number("replaces", Ledger.NONE), reasonIn(body));
     return Json.object()
         .put("badge", badge.badge().user().number())
         .put("name", badge.badge().name())
         .put("card", desk.file().imprint().card(badge));
   }
 
-  /**
-   * With an organiser, the old badge ends first, and the new badge is shown only once it has the
-   * old one's bans.
-   */
+  private PrintedBadge admitNewcomer(Fields body) throws IOException {
+    String name = Shortening.to(TYPED_BYTES_MAX, body.text("name"));
+    String email = Shortening.to(TYPED_BYTES_MAX, body.text("email", ""));
+    desk.requireNoObstacle();
+    desk.requireUnknown(name, email, body.flag("namesake"));
+    return desk.admit(name, email);
+  }
+
+  /** With an organiser, the old badge ends first. */
   private PrintedBadge replace(Fields body) throws IOException {
     int lost = body.number("replaces", Ledger.NONE);
     if (!body.has("reason")) return desk.replace(lost, false);
     Supervisor organiser = organiserIn(body);
     Revocation.Reason reason = reasonIn(body);
     desk.requireNoObstacle();
+    desk.requireCurrent(lost);
     organiser.retire(lost, reason);
-    PrintedBadge badge = desk.replace(lost, true);
-    organiser.retire(lost, reason);
-    return badge;
+    return desk.replace(lost, true);
   }
 
-  private JsonNode retire(Fields body) throws IOException {
+  private JsonNode retire(Fields body) {
     organiserIn(body).retire(body.number("badge", Ledger.NONE), reasonIn(body));
     return Json.object();
   }
@@ -218,10 +239,10 @@ public final class DeskApi {
     return Json.object();
   }
 
-  /** The ledger must heed an erasure, and the end of the event, with no page open too. */
+  /** The desk must announce its badges, and heed an erasure, with no page open too. */
   private void tidyUp() {
     try {
-      desk.forgetTheErased();
+      desk.refresh();
     } catch (IOException e) {
       LOG.warn("The desk cannot write its ledger", e);
     }

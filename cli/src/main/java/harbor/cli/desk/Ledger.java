@@ -3,13 +3,13 @@ package harbor.cli.desk;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import harbor.node.folder.PrivateFiles;
+import harbor.room.identity.Issuance;
+import harbor.room.identity.UserId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -25,9 +25,14 @@ final class Ledger {
 
   /**
    * @param replaces the holder's earlier badge, or {@link #NONE}
-   * @param pending whether an organiser has yet to retire that one
+   * @param pending whether that one has yet to end, or to hand on its bans and levels
    */
-  record Line(int badge, String name, String email, int replaces, boolean pending) {}
+  record Line(int badge, String name, String email, int replaces, boolean pending) {
+    Issuance.Claims claims(long holderTag) {
+      return new Issuance.Claims(
+          new UserId(badge), replaces == NONE ? null : new UserId(replaces), holderTag);
+    }
+  }
 
   private final Path file;
   private List<Line> lines = List.of();
@@ -47,40 +52,22 @@ final class Ledger {
     return lines;
   }
 
-  Optional<Line> replacementOf(int badge) {
-    return lines.stream().filter(each -> badge != NONE && each.replaces() == badge).findFirst();
-  }
-
-  /** This one, those that it replaces, and those that replace it. */
-  List<Integer> badgesOfHolder(int badge) {
-    List<Integer> badges = new ArrayList<>(List.of(badge));
-    for (int i = lines.size() - 1; i >= 0; i--) {
-      Line line = lines.get(i);
-      if (line.replaces() != NONE && badges.contains(line.badge())) badges.add(line.replaces());
-    }
-    for (Line line : lines)
-      if (badges.contains(line.replaces()) && !badges.contains(line.badge()))
-        badges.add(line.badge());
-    return badges;
-  }
-
   /** Drops the names and emails on these lines. Their numbers stay taken. */
   void forget(Collection<Line> erased) throws IOException {
-    if (!erased.isEmpty())
-      save(
-          lines.stream()
-              .map(
-                  each ->
-                      erased.contains(each) ? new Line(each.badge(), "", "", NONE, false) : each)
-              .toList());
+    amend(erased, line -> new Line(line.badge(), "", "", line.replaces(), false));
+  }
+
+  void settle(Collection<Line> done) throws IOException {
+    amend(done, line -> new Line(line.badge(), line.name(), line.email(), line.replaces(), false));
   }
 
   void add(Line line) throws IOException {
     save(Stream.concat(lines.stream(), Stream.of(line)).toList());
   }
 
-  void amend(int badge, UnaryOperator<Line> change) throws IOException {
-    save(lines.stream().map(each -> each.badge() == badge ? change.apply(each) : each).toList());
+  private void amend(Collection<Line> some, UnaryOperator<Line> change) throws IOException {
+    if (!some.isEmpty())
+      save(lines.stream().map(each -> some.contains(each) ? change.apply(each) : each).toList());
   }
 
   private void save(List<Line> all) throws IOException {

@@ -6,9 +6,7 @@ import harbor.cli.venue.Inheritance;
 import harbor.cli.venue.Thefts;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.session.Secrets;
-import harbor.node.Answer;
 import harbor.node.Replica;
-import harbor.node.Request;
 import harbor.node.folder.LagFile;
 import harbor.node.time.Clock;
 import harbor.room.Action;
@@ -21,18 +19,15 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Revocation;
-import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
 import harbor.room.identity.VerifyingKey;
-import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +51,11 @@ final class Supervisor {
   static boolean isCaughtUp(Desk desk) {
     LagFile.Lag lag = desk.ask(LagFile.Lag::of);
     return lag == LagFile.Lag.LEVEL || (lag == LagFile.Lag.ALONE && desk.file().onlyServer());
+  }
+
+  /** Waiting does not help then. */
+  static boolean isCutOff(Desk desk) {
+    return desk.ask(LagFile.Lag::of) == LagFile.Lag.ALONE && !desk.file().onlyServer();
   }
 
   VerifyingKey deviceKey() {
@@ -89,24 +89,24 @@ final class Supervisor {
   }
 
   /**
-   * Ends a badge, and hands its bans and levels on if it was replaced here. A repeat finishes what
-   * is left.
+   * Ends a badge and those that it replaces, and hands their bans and levels on to its holder's
+   * next one, wherever that was issued. A repeat finishes what is left.
    */
-  void retire(int badge, Revocation.Reason reason) throws IOException {
+  void retire(int badge, Revocation.Reason reason) {
     usedAt = Clock.SYSTEM.steadyMillis();
-    Ledger.Line replacement = desk.ledger.replacementOf(badge).orElse(null);
-    UserId user = new UserId(replacement != null ? badge : desk.attendee(badge).badge());
+    UserId user = new UserId(desk.attendee(badge).badge());
     requireCaughtUp();
+    retire(user, reason);
+  }
+
+  private void retire(UserId user, Revocation.Reason reason) {
     // Someone who has lost two badges gets the first one's bans by way of the second.
-    for (Ledger.Line each : desk.ledger.lines())
-      if (each.badge() == badge && each.pending()) retire(each.replaces(), Revocation.Reason.LOST);
+    UserId predecessor = desk.lineages().predecessorOf(user);
+    if (predecessor != null) retire(predecessor, Revocation.Reason.LOST);
     if (!desk.ask(replica -> isEndedAs(reason, user, replica.history())))
-      sign(request(EventId.VENUE, new Action.Retire(user, reason)));
-    if (replacement == null) return;
-    handOver(user, new UserId(replacement.badge()));
-    desk.ledger.amend(
-        replacement.badge(),
-        line -> new Ledger.Line(line.badge(), line.name(), line.email(), badge, false));
+      sign(EventId.VENUE, new Action.Retire(user, reason));
+    List<UserId> working = desk.ask(replica -> desk.lineages().workingOf(user, replica.history()));
+    if (!working.isEmpty()) handOverTo(working.get(0));
   }
 
   /** A theft is put on record even if the badge has ended, since it decides what is handed on. */
@@ -116,16 +116,13 @@ final class Supervisor {
         : history.isBadgeRevoked(user);
   }
 
-  /**
-   * Erases the holder of this badge, under each of the badges that this desk knows to be theirs.
-   */
+  /** Erases the holder of this badge, under each of their badges. */
   void erase(int badge) {
     usedAt = Clock.SYSTEM.steadyMillis();
     requireCaughtUp();
-    for (int each : desk.ledger.badgesOfHolder(desk.attendee(badge).badge())) {
-      UserId user = new UserId(each);
+    for (UserId user : desk.lineages().of(new UserId(desk.attendee(badge).badge()))) {
       if (!desk.ask(replica -> replica.history().erasures().isErased(user)))
-        sign(request(EventId.VENUE, new Action.Retire(user, Revocation.Reason.ERASED)));
+        sign(EventId.VENUE, new Action.Retire(user, Revocation.Reason.ERASED));
     }
   }
 
@@ -135,26 +132,17 @@ final class Supervisor {
           new Refused(Refused.Reason.CATCHING_UP, "the desk may lack events"));
   }
 
-  /** The venue file can give a level in a room that the badge has never joined. */
-  private void handOver(UserId earlier, UserId heir) {
-    if (desk.ask(replica -> Inheritance.mayIncludeVenueBan(replica.history(), heir, earlier)))
-      sign(request(EventId.VENUE, new Action.Ban(heir)));
-    List<EventId> rooms =
-        desk.ask(
-            replica ->
-                Stream.concat(
-                        Stream.of(earlier),
-                        replica.history().users().stream().filter(UserId::isVenue))
-                    .flatMap(user -> replica.history().roomsConcerning(user).stream())
-                    .distinct()
-                    .toList());
-    for (EventId id : rooms) {
-      for (Action step : desk.ask(replica -> stepsIn(id, replica, earlier, heir)))
-        sign(request(id, step));
+  private void handOverTo(UserId heir) {
+    List<UserId> earlier = desk.lineages().before(heir);
+    if (desk.ask(replica -> Inheritance.includesVenueBan(replica.history(), heir, earlier)))
+      sign(EventId.VENUE, new Action.Ban(heir));
+    for (EventId id :
+        desk.ask(replica -> Inheritance.roomsThatMayName(earlier, replica.history()))) {
+      for (Action step : desk.ask(replica -> stepsIn(id, replica, earlier, heir))) sign(id, step);
     }
   }
 
-  private List<Action> stepsIn(EventId id, Replica replica, UserId earlier, UserId heir) {
+  private List<Action> stepsIn(EventId id, Replica replica, List<UserId> earlier, UserId heir) {
     UserId signer = requireNonNull(device).user();
     Room room = replica.history().room(id);
     if (room == null || (room.joinRule() != JoinRule.PUBLIC && !room.isOfficial(signer)))
@@ -166,13 +154,7 @@ final class Supervisor {
         .toList();
   }
 
-  private Request request(EventId room, Action action) {
-    return new Request(requireNonNull(device), room, action, null);
-  }
-
-  private void sign(Request request) {
-    CompletableFuture<RoomEvent> made = new CompletableFuture<>();
-    desk.node.tell(replica -> replica.submit(request, Answer.completing(made)));
-    made.join();
+  private void sign(EventId room, Action action) {
+    desk.sign(requireNonNull(device), room, action);
   }
 }

@@ -11,6 +11,7 @@ import harbor.matrix.session.Secrets;
 import harbor.node.folder.PrivateFiles;
 import harbor.room.identity.BadgeRange;
 import harbor.room.identity.DeskCertificate;
+import harbor.room.identity.Issuance;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,12 +63,23 @@ public record DeskFile(
    */
   public record Person(int badge, String name, String email, boolean organiser, int sheet) {}
 
-  static DeskFile of(UserId desk, Plan plan, VenueFolder venue, Allotment allotment) {
-    BadgeRange range = requireNonNull(venue.desks().of(desk));
+  static SigningKey keyOf(UserId desk, VenueFolder venue) {
     WireWriter which = new WireWriter();
     desk.write(which);
-    range.write(which);
-    SigningKey key = new SigningKey(venue.organiser().derive("desk", which.toBytes()));
+    requireNonNull(venue.desks().of(desk)).write(which);
+    return new SigningKey(venue.organiser().derive("desk", which.toBytes()));
+  }
+
+  /** Lets the venue's folder know a walk-in who is later listed, and tells others nothing. */
+  public static long tagOf(SigningKey deskKey, String name, String email) {
+    WireWriter holder =
+        new WireWriter().sizedText(Spelling.lettersOf(name)).text(email.toLowerCase(Locale.ROOT));
+    return new WireReader(deskKey.derive("holder", holder.toBytes())).fixed(Issuance.TAG_BYTES);
+  }
+
+  static DeskFile of(UserId desk, Plan plan, VenueFolder venue, Allotment allotment) {
+    BadgeRange range = requireNonNull(venue.desks().of(desk));
+    SigningKey key = keyOf(desk, venue);
     WireWriter certificate = new WireWriter();
     DeskCertificate.issue(venue.organiser(), range, key.verifyingKey()).write(certificate);
     List<Person> people = new ArrayList<>();

@@ -1,7 +1,6 @@
 package harbor.cli.venue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import harbor.cli.venue.plan.Holder;
 import harbor.cli.venue.plan.HostNames;
@@ -35,17 +34,20 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
     }
     Map<Register.Entry, PrintedBadge> minted =
         allotment.badges().values().parallelStream()
+            .filter(each -> !allotment.withoutCode().contains(each.user()))
             .collect(Collectors.toMap(each -> each, venue.mint()::badge));
     // Without the byte order mark, Excel does not read the names as UTF-8.
     StringBuilder table = new StringBuilder("\uFEFFbadge,name,email,role,code\n");
     for (Map.Entry<Holder, Register.Entry> each : allotment.badges().entrySet()) {
       Holder holder = each.getKey();
-      PrintedBadge badge = requireNonNull(minted.get(each.getValue()));
-      if (holder.isPerson()) {
+      PrintedBadge badge = minted.get(each.getValue());
+      if (badge == null) {
+        table.append(row(holder, each.getValue(), ""));
+      } else if (holder.isPerson()) {
         sheets
             .computeIfAbsent(each.getValue().sheet(), unused -> new ArrayList<>())
             .add(new BadgeSheet.Card(holder, badge));
-        table.append(row(holder, badge));
+        table.append(row(holder, each.getValue(), plan.link(badge)));
       } else {
         for (Path setup : setupsOf(holder)) {
           setUp(setup, holder, badge);
@@ -142,14 +144,10 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
     return venue.register().entries().get(user.number()).holder();
   }
 
-  private String row(Holder holder, PrintedBadge badge) {
+  private static String row(Holder holder, Register.Entry badge, String code) {
     return "%s,%s,%s,%s,%s\n"
         .formatted(
-            badge.badge().user(),
-            cell(badge.badge().name()),
-            cell(holder.email()),
-            Ids.word(badge.badge().role()),
-            plan.link(badge));
+            badge.user(), cell(badge.name()), cell(holder.email()), Ids.word(badge.role()), code);
   }
 
   /** Attendees choose their names, and a spreadsheet would run one that looks like a formula. */

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import harbor.room.Action;
 import harbor.room.History;
+import harbor.room.Issuances;
+import harbor.room.Lineages;
 import harbor.room.Refused;
 import harbor.room.Room;
 import harbor.room.event.Body.Setting;
@@ -11,6 +13,7 @@ import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
+import harbor.room.identity.Issuance;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import java.io.IOException;
@@ -47,6 +50,7 @@ final class Handover {
    * @param force whether a history will do that may lack the latest bans and demotions
    */
   void toAll(List<Replacement> all, boolean force) throws IOException, Refused {
+    announce(all);
     // A blind cut would undo what the holder has done since with a badge that is in use.
     List<Replacement> due =
         all.stream().filter(each -> each.isFresh() || live.isCaughtUp()).toList();
@@ -58,11 +62,34 @@ final class Handover {
     }
   }
 
+  /** So that desks and the app know these badges for one person's. */
+  private void announce(List<Replacement> all) throws Refused {
+    Lineages announced = new Issuances(venue.venue()).in(history);
+    for (Replacement each : all) {
+      UserId badge = each.badge().user();
+      for (Register.Entry earlier : each.earlier()) {
+        if (!announced.includes(badge) && !venue.desks().contain(badge)) {
+          Issuance.Claims claims = new Issuance.Claims(badge, earlier.user(), 0);
+          Issuance issuance = Issuance.sign(venue.venue(), venue.organiser(), null, claims);
+          sign(EventId.VENUE, new Action.AnnounceBadge(issuance));
+        }
+        badge = earlier.user();
+      }
+    }
+  }
+
   private boolean mayGoOnBlindly(List<Replacement> fresh, boolean force) throws IOException {
     String badges = String.join(", ", fresh.stream().map(Replacement::toString).toList());
     // No later run looks at a badge that was issued by hand.
     boolean isFinal = fresh.get(0).badge().holder().isEmpty();
     if (live.data() == null && !force) {
+      // A badge that keeps nothing was never used, or was stolen, and has no ban to hand on.
+      if (fresh.stream()
+          .anyMatch(each -> each.earlier().stream().anyMatch(venue::wasRevokedByHistory)))
+        throw new IOException(
+            ("no server's history is at hand, so a ban could be lost with the new badge %s. Nothing"
+                    + " was changed: name a server's data folder with --history, or give --force")
+                .formatted(badges));
       notes.accept(
           "No server's history is at hand, so no ban and no level was handed on to %s. %s"
               .formatted(
@@ -73,7 +100,8 @@ final class Handover {
       return false;
     }
     // A revocation that went by a history has checked it just now, or was told not to.
-    if (!force && !fresh.stream().allMatch(each -> venue.keepsAnythingOf(each.earlier().get(0)))) {
+    if (!force
+        && !fresh.stream().allMatch(each -> venue.wasRevokedByHistory(each.earlier().get(0)))) {
       throw new IOException(
           ("the node in %s is stopped, alone or catching up, so a ban or a demotion could be lost"
                   + " with the new badge %s. Nothing was changed: try again when it is up to date,"
@@ -115,7 +143,7 @@ final class Handover {
   private boolean isSurelyEarned(Replacement replacement, Register.Entry banned) {
     return replacement.isFresh()
         && banned.equals(replacement.earlier().get(0))
-        && (venue.keepsAnythingOf(banned) || history.badgeOf(banned.user()) == null);
+        && (venue.wasRevokedByHistory(banned) || history.badgeOf(banned.user()) == null);
   }
 
   private void noteTheft(Replacement fresh) {
@@ -128,6 +156,10 @@ final class Handover {
   private void handOver(Room room, List<Replacement> due) throws Refused {
     Inheritance inheritance = Inheritance.in(room, history, due);
     List<Action> steps = inheritance.stepsFor(VenueFolder.FOUNDER, room);
+    if (steps.isEmpty() && inheritance.hasBanInClosed(room))
+      notes.accept(
+          "'%s' is closed, so only a member can see to it that %s there."
+              .formatted(room.setting(Setting.NAME), String.join(" and ", inheritance.results())));
     if (steps.isEmpty()) return;
     for (Action step : steps) sign(room.id(), step);
     for (String result : inheritance.results()) {

@@ -6,6 +6,7 @@ import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Room;
 import harbor.room.event.Body;
+import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
@@ -19,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * What gives replacement badges the bans and levels that the earlier ones have in a room.
@@ -38,17 +40,48 @@ public record Inheritance(List<Action> actions, List<String> results) {
         && !Thefts.in(history).include(earlier);
   }
 
-  /** Between two attendees' badges. */
-  public static Inheritance in(Room room, History history, UserId heir, UserId earlier) {
+  /**
+   * With nobody to ask, it is handed on only from the badge just before.
+   *
+   * @param earlier the latest first
+   */
+  public static boolean includesVenueBan(History history, UserId heir, List<UserId> earlier) {
+    return !earlier.isEmpty() && mayIncludeVenueBan(history, heir, earlier.get(0));
+  }
+
+  /** The venue file can give a level in a room that a badge has never joined. */
+  public static List<EventId> roomsThatMayName(List<UserId> badges, History history) {
+    return Stream.concat(badges.stream(), history.users().stream().filter(UserId::isVenue))
+        .flatMap(user -> history.roomsConcerning(user).stream())
+        .distinct()
+        .filter(id -> history.room(id) != null)
+        .toList();
+  }
+
+  /** Such a room may be opened again, and a ban then matters. */
+  public static boolean isOrWasPublic(Room room) {
+    return room.joinRule() == JoinRule.PUBLIC
+        || ((Body.Create) room.creation().roomEvent().body()).rule() == JoinRule.PUBLIC;
+  }
+
+  /**
+   * Among an attendee's badges.
+   *
+   * @param earlier the latest first
+   */
+  public static Inheritance in(Room room, History history, UserId heir, List<UserId> earlier) {
     // Few rooms say anything of a badge, and this spares reading the others' events.
-    if (room.membership(earlier) != Membership.BANNED
-        && levelOf(earlier, room) == room.levels().of(heir))
+    if (earlier.stream()
+        .allMatch(
+            each ->
+                room.membership(each) != Membership.BANNED
+                    && levelOf(each, room) == room.levels().of(heir)))
       return new Inheritance(List.of(), List.of());
     Function<UserId, Register.Entry> badge = user -> Register.Entry.byHand(user, Role.ATTENDEE, "");
     return in(
         room,
         history,
-        List.of(new Replacement(badge.apply(heir), List.of(badge.apply(earlier)), false)));
+        List.of(new Replacement(badge.apply(heir), earlier.stream().map(badge).toList(), false)));
   }
 
   static Inheritance in(Room room, History history, List<Replacement> due) {
@@ -79,6 +112,13 @@ public record Inheritance(List<Action> actions, List<String> results) {
     if (!levels.equals(room.levels())) actions.add(new Action.SetPower(levels));
 
     return new Inheritance(actions, results);
+  }
+
+  /** Only a member can hand that ban on. */
+  public boolean hasBanInClosed(Room room) {
+    return room.joinRule() != JoinRule.PUBLIC
+        && isOrWasPublic(room)
+        && actions.stream().anyMatch(Action.Ban.class::isInstance);
   }
 
   /** The actions, between a join and a leave if this organiser needs them. */

@@ -6,6 +6,8 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
+import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -15,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "list", description = "List the badges, rooms and revocations made here.")
+@Command(
+    name = "list",
+    description = "List the badges, those of desks too, and the rooms and revocations made here.")
 final class ListAll extends Chore {
   @Option(
       names = "--history",
@@ -26,9 +30,10 @@ final class ListAll extends Chore {
   @Override
   void run(PrintWriter out) throws IOException {
     try (VenueFolder venue = new VenueFolder(path)) {
-      for (Register.Entry badge : venue.register().entries()) {
-        out.printf("badge    %-7s %-10s %s%n", badge.user(), lower(badge.role()), badge.name());
-      }
+      KnownBadges known = KnownBadges.read(path, venue, data, spec.commandLine().getErr()::println);
+      for (Register.Entry each : venue.register().entries())
+        listBadge(each.user(), each.role(), known, out);
+      for (UserId each : known.fromDesks()) listBadge(each, Role.ATTENDEE, known, out);
       if (data != null) listDevices(venue, data, out);
       for (Event event : venue.events()) {
         if (event instanceof Revocation each && each.endsTheEvent()) {
@@ -47,6 +52,11 @@ final class ListAll extends Chore {
         }
       }
     }
+  }
+
+  private static void listBadge(UserId badge, Role role, KnownBadges known, PrintWriter out) {
+    String state = known.works(badge) ? "" : known.isBanned(badge) ? " (banned)" : " (retired)";
+    out.printf("badge    %-7s %-10s %s%s%n", badge, lower(role), known.nameOf(badge), state);
   }
 
   private static void listDevices(VenueFolder venue, Path data, PrintWriter out)

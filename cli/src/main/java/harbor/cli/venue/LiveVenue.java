@@ -4,8 +4,13 @@ import harbor.node.folder.DataFolder;
 import harbor.node.folder.LagFile;
 import harbor.node.folder.LagFile.Lag;
 import harbor.node.store.StorageException;
+import harbor.room.Erasures;
 import harbor.room.History;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
 import harbor.room.event.Notary;
+import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.MemoryEventStore;
 import harbor.room.identity.UserId;
@@ -15,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,6 +98,17 @@ final class LiveVenue implements Closeable {
   /** Whether that node was running, and knew of nothing that it lacked. */
   boolean isCaughtUp() {
     return isCaughtUp;
+  }
+
+  /** Whether its text is to leave every disk, though the node may keep it for a day yet. */
+  boolean isErased(Event event) {
+    Erasures erasures = history.erasures();
+    if (!event.isErasable() || event.isStub()) return false;
+    if (erasures.isErased(event.id().author())) return true;
+    EventId edited = event.kind() == Kind.EDIT ? ((RoomEvent) event).target() : null;
+    return Stream.concat(Stream.of(event.id()), Stream.ofNullable(edited))
+        .flatMap(id -> Stream.ofNullable(erasures.redactionOrdering(id)))
+        .anyMatch(order -> erasures.orderedBy(order.event()) != null);
   }
 
   History history() {

@@ -49,7 +49,10 @@ final class Make extends Chore {
     try (VenueFolder venue = new VenueFolder(path);
         LiveVenue live = LiveVenue.open(path, venue, handover.data, notes::add)) {
       venue.requireNotEnded();
-      Allotment allotment = Allotment.of(plan, venue, notes::add);
+      if (live.data() == null && !venue.desks().desks().isEmpty())
+        notes.add(
+            "No server's history is at hand. If a desk has issued badges, run this again with --history.");
+      Allotment allotment = Allotment.of(plan, venue, live.history(), notes::add);
       venue.enter(allotment.fresh());
       RoomKeeper keeper = new RoomKeeper(venue, live, allotment, notes::add);
       int newRooms = keeper.follow(plan);
@@ -59,6 +62,7 @@ final class Make extends Chore {
       GatewayRoll.complete(venue, allotment.badges().values());
       for (Holder each : plan.holders())
         if (plan.desks().contains(each.key())) venue.desks().add(allotment.userOf(each));
+      venue.dropCarried(live::isErased);
       venue.save();
       out.printf(
           "%s: %d rooms (%d new), %d badges (%d new).%n",

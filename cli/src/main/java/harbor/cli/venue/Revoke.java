@@ -6,7 +6,6 @@ import harbor.node.folder.GatewaysFile;
 import harbor.node.folder.HeardFile;
 import harbor.node.folder.LagFile;
 import harbor.node.time.Clock;
-import harbor.room.History;
 import harbor.room.event.Cut;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
@@ -23,8 +22,10 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -120,18 +121,24 @@ final class Revoke extends Chore {
           target
               + " is a desk. Give --reason stolen to revoke all the badges that it issued too, or --reason ended to keep them");
 
-      if (erase) confirmErasure(user, venue.nameOf(user), out);
+      KnownBadges known = KnownBadges.read(path, venue, data, out::println);
+      List<UserId> badges = erase ? known.allOfHolder(user) : List.of(user);
+      if (erase) confirmErasure(user, known.nameOf(user), badges, out);
+      else if (device == null) nameOtherBadges(user, known, out);
       if (data != null) nameUnheardGateways(data, venue, reason, out);
-      else weighFallout(venue, user, device, out);
-      Cut cut = data == null ? Cut.KEEPS_NOTHING : cutFrom(data, venue, user, device, out);
+      else for (UserId each : badges) weighFallout(venue, each, device, out);
+      Map<UserId, Cut> cuts = data == null ? Map.of() : cutsFrom(data, venue, badges, device, out);
       if (erase)
         venue.dropCarried(
-            event -> user.equals(event.author()) && event.isErasable() && !event.isStub());
+            event -> badges.contains(event.id().author()) && event.isErasable() && !event.isStub());
       long now = System.currentTimeMillis();
-      venue.add(
-          device == null
-              ? Revocation.ofBadge(venue.organiser(), user, reason, cut, now)
-              : Revocation.ofDevice(venue.organiser(), device, reason, cut, now));
+      for (UserId each : badges) {
+        Cut cut = cuts.getOrDefault(each, Cut.KEEPS_NOTHING);
+        venue.add(
+            device == null
+                ? Revocation.ofBadge(venue.organiser(), each, reason, cut, now)
+                : Revocation.ofDevice(venue.organiser(), device, reason, cut, now));
+      }
       if (deskRange != null && reason != Reason.ENDED)
         DeskRecall.revoke(venue, deskRange, data, out);
       if (data != null) KnownNodes.remember(path, data);
@@ -142,13 +149,32 @@ final class Revoke extends Chore {
     }
   }
 
-  private static void confirmErasure(UserId user, String name, PrintWriter out) throws IOException {
+  private static void confirmErasure(UserId user, String name, List<UserId> badges, PrintWriter out)
+      throws IOException {
     Confirmation.require(
         ("All messages of %s (%s) and that name will leave every node, and the badge will stop working."
                 + " The name stays in this folder and your own lists, and the messages in backups and exports.")
-            .formatted(name, user),
+            .formatted(name, listOf(badges)),
         user.toString(),
         out);
+  }
+
+  /** Whoever names a badge that a desk has replaced most likely means its holder. */
+  private void nameOtherBadges(UserId user, KnownBadges known, PrintWriter out) throws IOException {
+    List<UserId> others =
+        known.lineageOf(user).stream()
+            .filter(each -> !each.equals(user) && known.works(each))
+            .toList();
+    if (others.isEmpty()) return;
+    if (!known.works(user) && !force && known.fromDesks().containsAll(others))
+      throw new IOException(
+          "%s has been retired already, and %s now has %s: revoke that, or give --force"
+              .formatted(user, known.nameOf(user), listOf(others)));
+    out.printf("%s also has %s, which goes on working.%n", known.nameOf(user), listOf(others));
+  }
+
+  private static String listOf(List<UserId> badges) {
+    return String.join(", ", badges.stream().map(UserId::toString).toList());
   }
 
   /** Only whoever revokes can tell a thief's sanctions from the owner's, so they are named. */
@@ -232,13 +258,17 @@ final class Revoke extends Chore {
   }
 
   /** A history that does not know the target would keep nothing, which is rarely what was meant. */
-  private Cut cutFrom(
-      Path data, VenueFolder venue, UserId user, @Nullable DeviceId device, PrintWriter out)
+  private Map<UserId, Cut> cutsFrom(
+      Path data, VenueFolder venue, List<UserId> badges, @Nullable DeviceId device, PrintWriter out)
       throws IOException {
     boolean isSilent = !force && HistoryDoubt.about(data) == null && !hearsOthers(data, out);
     HistoryDoubt ofNode = HistoryDoubt.about(data);
     try (NodeHistory node = new NodeHistory(data, venue.venue())) {
-      List<DeviceId> known = node.enrolmentsOf(user).stream().map(Enrolment::device).toList();
+      List<DeviceId> known =
+          badges.stream()
+              .flatMap(each -> node.enrolmentsOf(each).stream())
+              .map(Enrolment::device)
+              .toList();
       if (device == null ? known.isEmpty() : !known.contains(device)) {
         throw new IOException(
             "the node in "
@@ -248,7 +278,7 @@ final class Revoke extends Chore {
                 + ": try another, or --keep-nothing");
       }
       String doubt = ofNode == null ? null : ofNode.words;
-      if (doubt == null && node.hasWaitingEventOf(user))
+      if (doubt == null && badges.stream().anyMatch(node::hasWaitingEventOf))
         doubt = "waits for some of that badge's events";
       if (doubt == null && isSilent) {
         doubt =
@@ -260,19 +290,27 @@ final class Revoke extends Chore {
                     + " try again when it is up to date, name another, or give --force")
                 .formatted(data, doubt, target));
       }
-      History history = node.history();
-      out.printf(
-          "The node holds %d messages of %s (%s).%n",
-          node.messageCountOf(user), user, history.displayName(user));
-      Cut cut = wholeCut(node, user, device, out);
-      // The revocation withdraws nothing on a node that lacks these, and this one may be cut off.
-      List<Event> needs = node.needsNotAtHome(erase ? cut.tips() : cut.all());
-      if (erase)
-        needs.replaceAll(
-            each -> user.equals(each.author()) && each.isErasable() ? each.stub() : each);
-      venue.carry(needs);
-      return cut;
+      Map<UserId, Cut> cuts = new HashMap<>();
+      for (UserId each : known.stream().map(DeviceId::user).distinct().toList())
+        cuts.put(each, cutAndCarry(node, venue, each, device, out));
+      return cuts;
     }
+  }
+
+  private Cut cutAndCarry(
+      NodeHistory node, VenueFolder venue, UserId user, @Nullable DeviceId device, PrintWriter out)
+      throws IOException {
+    out.printf(
+        "The node holds %d messages of %s (%s).%n",
+        node.messageCountOf(user), user, node.history().displayName(user));
+    Cut cut = wholeCut(node, user, device, out);
+    // The revocation withdraws nothing on a node that lacks these, and this one may be cut off.
+    List<Event> needs = node.needsNotAtHome(erase ? cut.tips() : cut.all());
+    if (erase)
+      needs.replaceAll(
+          each -> user.equals(each.author()) && each.isErasable() ? each.stub() : each);
+    venue.carry(needs);
+    return cut;
   }
 
   /**

@@ -149,6 +149,7 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
     for (UserId user : levels.users().keySet()) {
       if (levels.of(user) != RoomKind.MODERATOR_LEVEL) continue;
       if (moderators.contains(user) || venue.revokedBadges().contains(user)) continue;
+      if (live.history().isBadgeRevoked(user)) continue;
       notes.accept(user + " still moderates '" + plan.name() + "': demote them in the app.");
     }
   }

@@ -7,7 +7,7 @@ import java.util.Locale;
  * Tells a corrected name from another person's, as when a ticket goes to a colleague under the same
  * email. In doubt it is another's: that costs a sheet of paper, and the opposite an identity.
  */
-final class Spelling {
+public final class Spelling {
   /** Unicode does not take these letters apart. */
   private static final String STROKED = "łøđħŧ";
 
@@ -24,7 +24,7 @@ final class Spelling {
   }
 
   /** Only Latin accents go. In other scripts a mark may be a vowel. */
-  static String lettersOf(String name) {
+  public static String lettersOf(String name) {
     String bare = Normalizer.normalize(name, Normalizer.Form.NFKD).toLowerCase(Locale.ROOT);
     for (int i = 0; i < STROKED.length(); i++)
       bare = bare.replace(STROKED.charAt(i), UNSTROKED.charAt(i));

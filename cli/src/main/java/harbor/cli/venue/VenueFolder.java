@@ -155,12 +155,6 @@ final class VenueFolder implements Closeable {
           "the event of " + path + " has ended, so no badge of it works: name a new folder");
   }
 
-  String nameOf(UserId issued) {
-    return desks.contain(issued)
-        ? "a badge from a desk"
-        : register.entries().get(issued.number()).name();
-  }
-
   /** Those that were made here, and not the ones that it only {@link #carry carries}. */
   List<Event> events() {
     return events.stream().filter(VenueFolder::isMadeHere).toList();
@@ -196,13 +190,14 @@ final class VenueFolder implements Closeable {
   }
 
   /** Whether a revocation of this badge went by a node's history. */
-  boolean keepsAnythingOf(Register.Entry badge) {
+  boolean wasRevokedByHistory(Register.Entry badge) {
     return events.stream()
         .anyMatch(
             event ->
                 event instanceof Revocation each
                     && each.coversBadge(badge.user())
-                    && !each.cut().equals(Cut.KEEPS_NOTHING));
+                    && (each.reason() == Revocation.Reason.LOST
+                        || !each.cut().equals(Cut.KEEPS_NOTHING)));
   }
 
   /** The gateways and the home server whose badges are valid. */

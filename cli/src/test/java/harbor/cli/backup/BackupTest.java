@@ -94,6 +94,15 @@ class BackupTest {
   }
 
   @Test
+  void soIsADeskThatHadIssuedNothingYet(@TempDir Path again) throws IOException {
+    Backup.make(data, backups.resolve("saved.zip"));
+
+    Backup.unpack(backups.resolve("saved.zip"), again);
+
+    assertThat(again.resolve("desk-restored")).exists();
+  }
+
+  @Test
   void damageToTheDirectoryOfABackupIsReportedOrHarmless() throws IOException {
     Path file = backups.resolve("saved.zip");
     Backup.make(data, file);

@@ -21,6 +21,7 @@ import harbor.node.folder.DataFolder;
 import harbor.node.link.badge.BadgeLink;
 import harbor.room.Action;
 import harbor.room.History;
+import harbor.room.Issuances;
 import harbor.room.Room;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
@@ -100,13 +101,10 @@ class DeskIT extends BrowserTest {
     tab.button("^Close$").click();
     unlock(tab, organiser.badges().get(0));
     assertThat(tab.page().getByText("Nothing can be retired until")).isVisible();
-    tab.button("^Retire$").click();
-    assertThat(
-            tab.page()
-                .waitForResponse("**/desk/retire", () -> tab.button("Retire it").click())
-                .status())
-        .isEqualTo(503);
-    tab.button("Cancel").click();
+    assertThat(tab.button("^Retire$")).hasCount(0);
+    String turn = tab.page().waitForRequest("**/desk/state", () -> {}).postData();
+    assertThat(call(desk, "retire", turn.replace("{", "{\"badge\": 4, \"reason\": \"lost\", ")))
+        .contains("CHAT.HARBOR_CATCHING_UP");
 
     desk.crash();
     arriveWith(startKnowingNothing(HOME), wanda);
@@ -114,6 +112,45 @@ class DeskIT extends BrowserTest {
     assertThat(organiser.fest().resolve("setup/gateway-front/desk"))
         .content()
         .doesNotContain(Secrets.text(masterKey), "harbor:badge");
+  }
+
+  @Test
+  void noReloadNorLostAnswerNorListedNameMakesASecondBadge() throws Exception {
+    Host desk = startKnowingNothing(DESK);
+    Tab tab = browsers.open(desk.localAddress() + "/desk#token=" + password());
+    tab.page()
+        .route(
+            "**/desk/issue",
+            route -> {
+              route.fetch();
+              route.abort();
+            },
+            new Page.RouteOptions().setTimes(1));
+    find(tab, "Wanda O'Brien");
+    tab.button("New badge").click();
+    tab.button("Make the badge").click();
+    assertThat(tab.page().getByRole(ALERT)).containsText("Try again");
+    tab.button("Make the badge").click();
+    assertThat(tab.button("Print")).isVisible();
+    tab.page().reload();
+    UserId wanda = take(tab).badge().user();
+    assertThat(tab.page().getByText("999 badges left")).isVisible();
+    assertThat(find(tab, "O’Brien")).containsText(wanda.toString());
+
+    find(tab, "zoe astrom");
+    tab.button("New badge").click();
+    tab.page().getByLabel("Email, if").fill("Z@a.example");
+    tab.button("Make the badge").click();
+    assertThat(tab.page().getByRole(ALERT)).containsText("has the badge u4 already");
+    assertThat(tab.page().getByLabel("someone else")).hasCount(0);
+    tab.page().getByLabel("Email, if").fill("");
+    tab.button("Make the badge").click();
+    tab.page().getByLabel("someone else").check();
+    tab.audit("desk-namesake");
+    tab.button("Make the badge").click();
+    assertThat(take(tab).badge().name()).isEqualTo("zoe astrom");
+    assertThat(call(desk, "issue", "{\"name\": \"%s\"}".formatted("名".repeat(30))))
+        .contains("Shorten the name");
   }
 
   @Test
@@ -225,6 +262,40 @@ class DeskIT extends BrowserTest {
     venue.shell.answer("venue end fest", "y", "end the event");
     assertThat(tab.page().getByRole(ALERT)).containsText("The event is over.");
     Shell.await("no file has a walk-in's name", () -> filesWith("Xaver").isEmpty());
+  }
+
+  @Test
+  void theAppErasesSomeoneUnderTheBadgeThatADeskReplacedToo() throws Exception {
+    Host home = startKnowingNothing(HOME);
+    Host desk = startKnowingNothing(DESK + " --home 127.0.0.1:" + internetTo(home).port());
+    PrintedBadge second =
+        replace(browsers.open(desk.localAddress() + "/desk#token=" + password()), "tom");
+    UserId first = new UserId(5);
+    await("home", history -> new Issuances(second.venue()).in(history).of(first).size() == 2);
+    Chat tom = enterTheLobby(arriveWith(home, second));
+    tom.send("Hello");
+    Chat olga = enterTheLobby(arriveWith(home, organiser.badges().get(0)));
+
+    olga.choose(olga.message("Hello"), "About the sender");
+    olga.tab().button("Erase this person").click();
+    for (UserId each : List.of(second.badge().user(), first)) {
+      if (each.equals(first)) {
+        assertThat(olga.tab().find(AriaRole.HEADING, "their other badge u5")).isVisible();
+        olga.tab().audit("erasure-other-badge");
+      }
+      olga.tab().button("Continue").click();
+      olga.page().getByLabel("Type their badge number").fill(each.toString());
+      olga.tab().button("^Erase$").click();
+    }
+
+    await("home", history -> history.erasures().isErased(first));
+  }
+
+  private static Chat enterTheLobby(Tab tab) {
+    tab.page().evaluate("() => { location.hash = '#/' }");
+    tab.find(AriaRole.LINK, "Browse rooms").click();
+    tab.button("Join Lobby").click();
+    return new Chat(tab);
   }
 
   private void make(String people) throws IOException {

@@ -84,7 +84,7 @@ class DeskTest {
     List<UserId> issued = new ArrayList<>();
     for (int i = 0; i < 1_000; i++) {
       if (i % 97 == 0) desk = new Desk(file, organiser.folder(), olga.venue(), node);
-      issued.add(PrintedBadge.parse(desk.admit("名".repeat(30), "").code()).badge().user());
+      issued.add(PrintedBadge.parse(desk.admit("名".repeat(21) + "x", "").code()).badge().user());
     }
 
     assertThat(issued.stream().sorted().toList())
@@ -123,6 +123,7 @@ class DeskTest {
     assertThat(desk.<Boolean>ask(replica -> replica.history().isBanned(third))).isTrue();
     assertThat(desk.<Integer>ask(replica -> requireNonNull(replica.room(lobby)).levels().of(third)))
         .isEqualTo(50);
+    assertThat(desk.pending()).isEmpty();
     assertThat(desk.ledger.lines()).noneMatch(Ledger.Line::pending);
     assertThatThrownBy(() -> desk.replace(third.number(), true)).hasMessageContaining("banned");
   }

@@ -1,14 +1,18 @@
 package harbor.matrix.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.view.Ids;
+import harbor.node.Replica;
 import harbor.room.Action;
 import harbor.room.History;
+import harbor.room.Issuances;
 import harbor.room.event.EventId;
 import harbor.room.event.Revocation;
+import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Badge;
 import harbor.room.identity.UserId;
@@ -27,11 +31,39 @@ final class ErasureApi {
     api.addExtension("POST", "/erased", ErasureApi::erased);
   }
 
+  /** A browser signs for one badge in a request, so it is told of the holder's other ones. */
   private static CompletableFuture<JsonNode> erase(Exchange exchange) {
     UserId user = Ids.parseUser(exchange.call().body().text("user_id"));
-    return exchange
-        .submit(EventId.VENUE, new Action.Retire(user, Revocation.Reason.ERASED))
-        .thenApply(Exchange::receipt);
+    return retire(exchange, user)
+        .thenCompose(
+            order ->
+                exchange
+                    .node()
+                    .ask(replica -> unerasedBadgesOfHolder(user, replica))
+                    .thenCompose(others -> eraseOrName(others, Exchange.receipt(order), exchange)));
+  }
+
+  private static List<UserId> unerasedBadgesOfHolder(UserId badge, Replica replica) {
+    History history = replica.history();
+    return new Issuances(replica.device().venue())
+        .in(history).of(badge).stream()
+            .filter(each -> !each.equals(badge) && !history.erasures().isErased(each))
+            .toList();
+  }
+
+  private static CompletableFuture<JsonNode> eraseOrName(
+      List<UserId> others, ObjectNode answer, Exchange exchange) {
+    ArrayNode remaining = answer.putArray("remaining");
+    CompletableFuture<JsonNode> done = CompletableFuture.completedFuture(answer);
+    for (UserId each : others) {
+      if (exchange.session().keyInBrowser()) remaining.add(Ids.user(each));
+      else done = done.thenCompose(json -> retire(exchange, each).thenApply(order -> json));
+    }
+    return done;
+  }
+
+  private static CompletableFuture<RoomEvent> retire(Exchange exchange, UserId user) {
+    return exchange.submit(EventId.VENUE, new Action.Retire(user, Revocation.Reason.ERASED));
   }
 
   private static CompletableFuture<JsonNode> erased(Exchange exchange) {

@@ -1,0 +1,197 @@
+package harbor.cli.desk;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harbor.node.Replica;
+import harbor.room.Action;
+import harbor.room.event.Device;
+import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.event.PowerLevels;
+import harbor.room.identity.UserId;
+import harbor.room.state.Membership;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.StdIo;
+
+/** Each desk, and the venue's folder, knows what the others did. Each story has its own people. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class TwoDesksTest {
+  private TwoDesks venue;
+
+  @BeforeAll
+  void open(@TempDir Path folder) throws Exception {
+    venue = new TwoDesks(folder, List.of("Ana", "Ben", "Cy", "Dee", "Eve", "Flo", "Gus", "Hal"));
+  }
+
+  @AfterAll
+  void close() throws IOException {
+    venue.close();
+  }
+
+  @Test
+  void aBadgeThatOneDeskHasReplacedIsRetiredAtTheOtherAndNotReplacedAgain() throws Exception {
+    UserId first = signIn("Ana");
+    UserId second = replace(venue.front, first);
+    venue.sync();
+
+    assertThatThrownBy(() -> replace(venue.side, first)).hasMessageContaining(second.toString());
+    assertThat(venue.side.pending()).contains(new Pending(first, second, true, List.of()));
+    venue.retire(venue.side, first);
+
+    assertThat(venue.front.pending()).map(Pending::badge).doesNotContain(first);
+  }
+
+  @Test
+  void ofTwoReplacementsThatWereMadeApartOneIsListedToBeRetired() throws Exception {
+    UserId first = signIn("Ben");
+    List<UserId> all = List.of(first, replace(venue.front, first), replace(venue.side, first));
+    venue.sync();
+
+    assertThat(venue.front.pending())
+        .map(Pending::badge)
+        .filteredOn(all::contains)
+        .hasSize(2)
+        .contains(first)
+        .isSubsetOf(venue.side.pending().stream().map(Pending::badge).toList());
+  }
+
+  @Test
+  void aBanFollowsThroughReplacementsAtTwoDesks() throws Exception {
+    UserId first = signIn("Cy");
+    UserId second = venue.signIn(venue.front.replace(first.number(), false)).user();
+    venue.moderate("Lobby", new Action.Ban(first));
+    venue.sync();
+    UserId third = replace(venue.side, second);
+
+    venue.retire(venue.side, second);
+    venue.retire(venue.front, first);
+
+    assertThat(venue.room("Lobby").membership(third)).isEqualTo(Membership.BANNED);
+  }
+
+  @Test
+  void theFolderActsOnTheBadgeThatADeskGaveHer() throws Exception {
+    UserId first = signIn("Dee");
+    UserId second = replace(venue.front, first);
+    venue.retire(venue.front, first);
+
+    venue.rooms += "moderators = Dee\n";
+    venue.make();
+
+    assertThat(venue.room("Bar").levels().of(second)).isEqualTo(50);
+    assertThat(venue.rowOf("Dee")).isEqualTo(second + ",Dee,Dee@example.org,attendee,");
+    assertThat(venue.organiser.venue(0, "list"))
+        .containsPattern(first + " +attendee +Dee \\(retired\\)")
+        .containsPattern(second + " +attendee +Dee\n");
+    assertThat(venue.organiser.venue(1, "revoke", first.toString(), "--keep-nothing"))
+        .contains("Dee now has " + second);
+  }
+
+  @Test
+  void theFolderGivesAVolunteersReplacementNoRightsBeforeAnOrganiserHasSeenIt() throws Exception {
+    UserId first = signIn("Eve");
+    venue.moderate("Lobby", new Action.SetPower(venue.room("Lobby").levels().with(first, 50)));
+    UserId second = replace(venue.front, first);
+
+    assertThat(venue.make()).contains("Eve also has " + second);
+    assertThat(venue.room("Lobby").levels().of(second)).isZero();
+  }
+
+  @Test
+  void aWalkInWhoIsListedLaterKeepsHerBadge() throws Exception {
+    UserId badge = venue.side.admit("Wanda", "wanda@example.org").badge().user();
+    UserId namesake = venue.side.admit("Walt", "").badge().user();
+    venue.list("Wanda");
+    venue.list("Walt");
+
+    assertThat(venue.make()).contains("who gave no email, has " + namesake);
+    assertThat(venue.rowOf("Wanda")).startsWith(badge + ",");
+  }
+
+  @Test
+  void aBanInAClosedRoomWaitsAtTheDeskUntilItIsHandedOn() throws Exception {
+    Device host = venue.signIn(venue.front.admit("Host", ""));
+    EventId room =
+        venue.act(host, EventId.VENUE, new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL));
+    UserId first = signIn("Flo");
+    venue.act(host, room, new Action.Configure("name", "Den"));
+    venue.act(host, room, new Action.Ban(first));
+    venue.act(host, room, new Action.SetJoinRule(JoinRule.INVITE));
+    venue.sync();
+
+    assertThatThrownBy(() -> replace(venue.front, first)).hasMessageContaining("Only an organiser");
+    UserId second = venue.front.replace(first.number(), true).badge().user();
+    venue.retire(venue.front, first);
+
+    assertThat(venue.front.pending()).contains(new Pending(first, second, false, List.of("Den")));
+    assertThat(venue.make()).contains("'Den' is closed");
+    venue.act(host, room, new Action.SetJoinRule(JoinRule.PUBLIC));
+    venue.retire(venue.side, first);
+    assertThat(venue.room("Den").membership(second)).isEqualTo(Membership.BANNED);
+    assertThat(venue.front.pending()).map(Pending::badge).doesNotContain(first);
+  }
+
+  @Test
+  void aCopyOfADeskStopsBeforeAnyBadgeOfTheOtherIsUsed(@TempDir Path data) throws Exception {
+    venue.front.admit("Xaver", "");
+    venue.sync();
+    Path file = venue.organiser.fest().resolve("setup/gateway-front/desk");
+    Desk copy = new Desk(file, data, venue.side.ask(Replica::device).venue(), venue.side.node);
+
+    copy.refresh();
+
+    assertThat(copy.obstacle()).contains("Another copy");
+  }
+
+  @Test
+  @StdIo({"yes", "u11"})
+  void theFolderErasesHimUnderEachOfHisBadges() throws Exception {
+    UserId first = signIn("Gus");
+    venue.revoke(first, "--reason=lost");
+    venue.make();
+    UserId second = signIn("Gus");
+    venue.sync();
+    UserId third = replace(venue.side, second);
+
+    assertThat(venue.revoke(first, "--erase"))
+        .contains("(%s, %s, %s)".formatted(first, second, third));
+    assertThat(List.of(first, second, third)).allMatch(venue.office.erasures()::isErased);
+  }
+
+  @Test
+  void soDoesADeskAndHisMessagesThenLeaveTheFolder() throws Exception {
+    Device phone = venue.signIn(venue.printedFor("Hal"));
+    EventId lobby = venue.room("Lobby").id();
+    venue.act(phone, lobby, new Action.Join());
+    venue.act(phone, lobby, new Action.Post("Call 555-0101", null));
+    venue.revoke(phone.user(), "--reason=lost");
+    venue.make();
+    UserId second = signIn("Hal");
+    venue.sync();
+    Path events = venue.organiser.fest().resolve("setup/gateway-side/venue.events");
+    assertThat(events).content(ISO_8859_1).contains("555-0101");
+
+    venue.olgaAt(venue.front).erase(second.number());
+    venue.make();
+
+    assertThat(venue.office.erasures().isErased(phone.user())).isTrue();
+    assertThat(events).content(ISO_8859_1).doesNotContain("555-0101");
+  }
+
+  private UserId signIn(String name) throws IOException {
+    return venue.signIn(venue.printedFor(name)).user();
+  }
+
+  private static UserId replace(Desk desk, UserId lost) throws IOException {
+    return desk.replace(lost.number(), false).badge().user();
+  }
+}
