@@ -1,8 +1,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import type { RoomEvent } from "../../../main/ts/chat/model/events";
+import type { Request } from "../../../main/ts/chat/model/requests";
+import { shelfOf } from "../../../main/ts/chat/model/Session";
+import { shareSettings } from "../../../main/ts/chat/roaming/sharedSettings";
+import { Finder } from "../../../main/ts/chat/rooms/Finder";
 import { historyToSave } from "../../../main/ts/chat/roaming/savedHistory";
 import { MEMBERS, open, whole } from "./app";
-import { ANA, BEN, eventAt, memberAt, memoryStorage, roomSync } from "./fakes";
+import { ANA, BEN, editOf, eventAt, idAt, memberAt, memoryStorage, roomSync } from "./fakes";
 
 test("opened with no host, a direct conversation has the name of a partner who never wrote", async () => {
   const state = [
@@ -27,4 +32,36 @@ test("what she had read before a ban is not late when she is back", async () => 
 
   assert.equal(room.messages.value.length, 2);
   assert.deepEqual(room.reading.late.value, []);
+});
+
+test("a search at a host that is behind goes by the edits and deletions that the page has", async () => {
+  const said = [eventAt(10), eventAt(11), eventAt(12)];
+  const deletion = eventAt(14, { type: "m.room.redaction", redacts: idAt(11), content: {} });
+  const { room } = await open([...said, eventAt(13, editOf(idAt(10), "hall 9")), deletion]);
+  const find = async (term: string, atHost: RoomEvent[]) => {
+    const results = atHost.map((event) => ({ result: { ...event, room_id: room.id } }));
+    const request = async () => ({ search_categories: { room_events: { results } } });
+    const finder = new Finder(request as Request, term, undefined, [], [room]);
+    await finder.findMore();
+    return finder.hits.value.map(({ message }) => message.text);
+  };
+
+  assert.deepEqual(await find("message", said), ["message 12"]);
+  assert.deepEqual(await find("hall", []), ["hall 9"]);
+});
+
+test("an earlier release's unblocking and unmuting beat an older list at another host", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const storage = memoryStorage();
+  const shelf = shelfOf(ANA, storage);
+  shelf.put("blocked", { ignored_users: {}, "chat.harbor.changed_at": 9 });
+  shelf.put("notifyChosenAt", 9);
+  const atHost = { "chat.harbor.app": { notify: { muted: ["!room"], chosenAt: 5 } } };
+  const { session, sync } = await open([], storage, atHost);
+  const content = { ignored_users: { [BEN]: {} }, "chat.harbor.changed_at": 5 };
+
+  t.after(shareSettings(session));
+  await sync(undefined, { account_data: { events: [{ type: "m.ignored_user_list", content }] } });
+
+  assert.deepEqual([session.blocked.all(), session.muted.value], [[], []]);
 });

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { gistOf } from "../../../main/ts/chat/conversation/useMessage";
 import { chooseInterest, setMuted } from "../../../main/ts/chat/roaming/sharedSettings";
+import { followUse } from "../../../main/ts/chat/shell/tabs";
 import { MEMBERS, open, whole } from "./app";
 import {
   ANA,
@@ -210,4 +211,21 @@ test("of six tabs only the three that were used last keep a stream, and the othe
   const streams = tabs.map(({ paths }) => paths.filter((path) => path.includes("/sync")).length);
   assert.deepEqual(streams, [1, 1, 3, 3, 3, 2]);
   for (const { room } of tabs) assert.equal(room.messages.value.length, 2);
+});
+
+test("a tab keeps no stream while it is frozen", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const document = new EventTarget();
+  Object.assign(globalThis, { document, addEventListener() {} });
+  const { session, paths } = await open([]);
+  t.after(followUse(session));
+  const streamsAfter = async (type: string) => {
+    document.dispatchEvent(new Event(type));
+    if (type === "resume") t.mock.timers.tick(3_000);
+    await settle();
+    return paths.filter((path) => path.includes("/sync")).length;
+  };
+
+  assert.deepEqual([await streamsAfter("freeze"), session.lease.hold()], [1, false]);
+  assert.deepEqual([await streamsAfter("resume"), session.lease.hold()], [2, true]);
 });

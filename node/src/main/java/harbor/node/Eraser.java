@@ -50,8 +50,7 @@ public final class Eraser implements BackgroundWriter {
     purges = new PurgeSchedule(storage, clock);
     queue = new ErasureQueue(storage.store, QUEUE_NOTE);
     stubs = new StubList(storage.store);
-    ErasureQueue.Entry first = queue.peek();
-    time = new ErasureClock(storage.store, storage.time, first == null ? 0 : first.since());
+    time = new ErasureClock(storage.store, storage.time);
   }
 
   public void setDelay(long millis) {
@@ -136,7 +135,7 @@ public final class Eraser implements BackgroundWriter {
     return isAhead(first) ? 0 : delayMillis - time.millisSince(first.since());
   }
 
-  /** One that an earlier release noted by a clock far ahead must not hold up the rest. */
+  /** An earlier release noted the time of day. Such an entry gets a new day at once. */
   private boolean isAhead(ErasureQueue.Entry entry) {
     return entry.since() > time.nowMillis();
   }

@@ -39,16 +39,12 @@ final class ErasureClock {
   private final long offset;
   private Reading saved;
 
-  /**
-   * @param firstMillis where it starts in a store that has no reading
-   */
-  ErasureClock(Store store, Timekeeper time, long firstMillis) {
+  ErasureClock(Store store, Timekeeper time) {
     this.store = store;
     this.time = time;
     String note = store.note(NOTE);
     if (note != null) for (String each : note.split(",", -1)) stops.add(parse(each));
-    Reading last =
-        note == null ? new Reading(firstMillis, time.venueMillis(), false) : stops.removeLast();
+    Reading last = note == null ? new Reading(0, time.venueMillis(), false) : stops.removeLast();
     if (last.isConfirmed() && !time.ranOn()) stops.add(last);
     if (stops.size() > STOPS_MAX) stops.remove();
     long timedStop = time.ranOn() ? Math.max(0, time.venueMillis() - last.venueMillis()) : 0;

@@ -77,7 +77,7 @@ export class BlockList {
   }
 
   private merge() {
-    const own = choicesIn(this.own.value);
+    const own = choicesIn(this.own.value, usersIn(this.hosts));
     const hosts = choicesIn(this.hosts, own.chosen);
     if (laterIn(hosts, own).length > 0) {
       const names = { ...this.hosts.ignored_users, ...this.own.value.ignored_users };

@@ -6,11 +6,14 @@ const STREAMS_MAX = 3;
 /** Only the tabs that were used last keep a stream open. The others ask now and then. */
 export class StreamLease {
   private readonly tab = crypto.getRandomValues(new Uint32Array(1))[0]!;
+  /** A frozen tab hears nothing, so it could not give its stream up later. */
+  isFrozen = false;
 
   constructor(private readonly shelf: Shelf) {}
 
   /** Takes a lease if one is free. */
   hold(): boolean {
+    if (this.isFrozen) return false;
     if (this.holders().includes(this.tab)) return true;
     if (this.holders().length >= STREAMS_MAX) return false;
     this.shelf.put("streams", [...this.holders(), this.tab]);

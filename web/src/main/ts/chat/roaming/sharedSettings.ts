@@ -51,11 +51,12 @@ export function setMuted(session: Session, room: string, isMuted: boolean) {
   keepTrying(async () => session.isStopped || merge(session));
 }
 
-function mutedIn({ muted, shelf }: Session): Choices {
+/** @param others those that a list without a time for each room has left out on purpose */
+function mutedIn({ muted, shelf }: Session, others: readonly string[] = []): Choices {
   const times = shelf.get<Choices["times"]>("mutedAt");
   return {
     chosen: muted.value,
-    times: times ?? allAt(muted.value, shelf.get("notifyChosenAt") ?? 0),
+    times: times ?? allAt([...muted.value, ...others], shelf.get("notifyChosenAt") ?? 0),
   };
 }
 
@@ -102,7 +103,7 @@ async function merge(session: Session, request = session.request) {
     if (reading.readThrough) read[id] = reading.readThrough;
   }
   let { notify } = theirs;
-  const own = mutedIn(session);
+  const own = mutedIn(session, notify?.muted);
   const chosenAt = session.shelf.get<number>("notifyChosenAt") ?? 0;
   if (chosenAt > (notify?.chosenAt ?? 0)) {
     notify = { ...notify, interest: session.shelf.get<string>("notify"), chosenAt };
@@ -111,7 +112,10 @@ async function merge(session: Session, request = session.request) {
     session.shelf.put("notifyChosenAt", notify.chosenAt);
   }
   const { muted = [], mutedAt, chosenAt: theirTime = 0 } = theirs.notify ?? {};
-  const hosts = { chosen: muted, times: mutedAt ?? allAt(muted, theirTime) };
+  const hosts = {
+    chosen: muted,
+    times: mutedAt ?? allAt([...muted, ...(theirs.notify?.muted ? own.chosen : [])], theirTime),
+  };
   const all = merged(own, hosts);
   if (laterIn(hosts, own).length > 0) keepMuted(session, all);
   if (laterIn(own, hosts).length > 0)

@@ -28,7 +28,7 @@ export class Finder {
   readonly gaps = signal<Record<string, Gap>>({});
   private next: string | undefined;
   private isAtEnd = false;
-  /** The hits in `sealed` that are not shown yet, the latest first. */
+  /** The hits of the page's own search that are not shown yet, the latest first. */
   private own: Hit[] | undefined;
   private stopped = false;
 
@@ -38,6 +38,8 @@ export class Finder {
     private readonly room?: string,
     /** The rooms that only this browser can read, and so must search itself. */
     private readonly sealed: Room[] = [],
+    /** The others. The page may know of edits and deletions there which its host lacks. */
+    private readonly open: Room[] = [],
   ) {}
 
   async findMore() {
@@ -45,7 +47,7 @@ export class Finder {
     this.phase.value = "searching";
     this.failure.value = undefined;
     try {
-      this.own ??= await this.findInSealed();
+      this.own ??= await this.findInPage();
       // The words that are sought in a sealed room are no business of its host.
       this.isAtEnd ||= this.sealed.some(({ id }) => id === this.room);
       while (!this.isAtEnd && this.hits.value.length < wanted && !this.stopped)
@@ -98,7 +100,11 @@ export class Finder {
     this.gaps.value = { ...answer["chat.harbor.gaps"], ...this.gaps.value };
     const reached = hits[hits.length - 1]?.message.order ?? "~";
     const passed = this.own!.filter(({ message }) => message.order >= reached).length;
-    const plainHits = hits.filter((hit) => !this.sealed.some(({ id }) => id === hit.room));
+    const plainHits = hits.filter(
+      ({ room, message }) =>
+        !this.sealed.some(({ id }) => id === room) &&
+        !isAmended(this.open.find(({ id }) => id === room)?.message(message.id)),
+    );
     this.show([...plainHits, ...this.own!.splice(0, passed)]);
     [this.next, this.isAtEnd] = [next_batch, !next_batch];
   }
@@ -107,14 +113,17 @@ export class Finder {
     this.hits.value = [...this.hits.value, ...hits.sort(latestFirst)];
   }
 
-  private async findInSealed(): Promise<Hit[]> {
+  private async findInPage(): Promise<Hit[]> {
     const words = wordsOf(this.term);
     const hits: Hit[] = [];
     for (const room of this.sealed) {
       await room.timeline.loadAll();
       const gap = room.timeline.missing.value;
       if (gap) this.gaps.value = { ...this.gaps.value, [room.id]: gap };
-      for (const message of room.messages.value) {
+    }
+    for (const room of [...this.sealed, ...this.open]) {
+      const all = room.messages.value;
+      for (const message of this.sealed.includes(room) ? all : all.filter(isAmended)) {
         const text = spaced(searchedTextOf(message));
         if (!message.isLocked && text && words.every((word) => text.includes(word)))
           hits.push({ room: room.id, message });
@@ -123,6 +132,8 @@ export class Finder {
     return hits.sort(latestFirst);
   }
 }
+
+const isAmended = (message?: Message) => message?.edit || message?.deletion || message?.withdrawn;
 
 const latestFirst = (a: Hit, b: Hit) => (a.message.order < b.message.order ? 1 : -1);
 

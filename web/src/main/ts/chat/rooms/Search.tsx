@@ -64,7 +64,7 @@ export function Search({ session, room }: { session: Session; room?: Room }) {
                 Looks through {hasGap ? "what this device has so far" : "the whole history"} of{" "}
                 {room ? "this room" : "your rooms"}. It needs no internet.
               </p>
-              {sealedAmong(session, room).length > 0 && (
+              {searchedRooms(session, room)[0].length > 0 && (
                 <p class="quiet">
                   {room
                     ? "This room is searched in your browser, so the gateway does not see the words."
@@ -90,7 +90,8 @@ function Results({ session, term, room }: { session: Session; term: string; room
   );
   const finder = useMemo(
     () =>
-      resumed?.finder ?? new Finder(session.request, term, room?.id, sealedAmong(session, room)),
+      resumed?.finder ??
+      new Finder(session.request, term, room?.id, ...searchedRooms(session, room)),
     [term],
   );
   useLayoutEffect(() => {
@@ -130,10 +131,13 @@ function Results({ session, term, room }: { session: Session; term: string; room
 }
 
 /** The rooms of a search that the host cannot read. */
-const sealedAmong = (session: Session, room?: Room) =>
-  (room ? [room] : session.rooms.value).filter(
-    (each) => session.hosts && each.readers.isSealed.value && each.membership.value === "join",
+function searchedRooms(session: Session, room?: Room): [sealed: Room[], open: Room[]] {
+  const joined = (room ? [room] : session.rooms.value).filter(
+    (each) => each.membership.value === "join",
   );
+  const sealed = joined.filter((each) => session.hosts && each.readers.isSealed.value);
+  return [sealed, joined.filter((each) => !sealed.includes(each))];
+}
 
 interface ResultProps {
   session: Session;

@@ -8,6 +8,12 @@ export function followUse(session: Session): () => void {
   for (const use of ["visibilitychange", "pointerdown", "keydown"])
     addEventListener(use, seize, options);
   addEventListener("pagehide", () => session.lease.release(), options);
+  const freezeOrResume = ({ type }: Event) => {
+    session.lease.isFrozen = type === "freeze";
+    session.lease.release();
+    session.reconnect();
+  };
+  for (const type of ["freeze", "resume"]) document.addEventListener(type, freezeOrResume, options);
   seize();
   return () => following.abort();
 }

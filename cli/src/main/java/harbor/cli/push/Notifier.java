@@ -86,6 +86,8 @@ final class Notifier implements Listener {
       Edition edition = new Edition(urgent.pin().id(), urgent.text());
       if (!edition.equals(editions.put(id, edition)))
         admit(new News(id, room.id(), true), ageMillis);
+    } else if (editions.remove(id) != null) {
+      tell(new News(id, room.id(), true));
     } else if (room.entry(placed).verdict().isAccepted()) {
       if (id.equals(placed.id())) admit(new News(id, room.id(), false), ageMillis);
       else if (UrgentAnnouncement.isUrgentPin(placed, room, replica)) wording.noteUrgent(id);
@@ -116,7 +118,9 @@ final class Notifier implements Listener {
     Room room = replica.room(news.room());
     if (placed == null || room == null) return;
     List<UserId> users = candidates(room.entry(placed), room);
-    if (!users.isEmpty() && wording.payloadOf(news) != null) tellInTurns(news, users);
+    if (users.isEmpty() || wording.payloadOf(news) == null) return;
+    if (news.isUrgent()) wording.noteRaised(news.event());
+    tellInTurns(news, users);
   }
 
   private List<UserId> candidates(Entry entry, Room room) {

@@ -24,10 +24,12 @@ import org.jspecify.annotations.Nullable;
 /** What a push says, by the history as it is now. Only for the node's thread. */
 final class Wording {
   private static final int LETTERS_MAX = 200;
+  private static final String TAKEN_BACK = "An earlier announcement has been corrected or ended.";
 
   private final Replica replica;
   private final Names names;
   private final Set<EventId> onceUrgent = new HashSet<>();
+  private final Set<EventId> raised = new HashSet<>();
 
   Wording(Replica replica, Names names) {
     this.replica = replica;
@@ -39,23 +41,29 @@ final class Wording {
     onceUrgent.add(message);
   }
 
-  /** Null if it has been deleted or withdrawn, or is over. */
+  /** Its words may now be on lock screens, or wait for a phone at its push service. */
+  void noteRaised(EventId announcement) {
+    raised.add(announcement);
+  }
+
+  /** Null if it has been deleted or withdrawn, or is over, unless an alarm must be taken back. */
   @Nullable String payloadOf(News news) {
     Placed placed = replica.history().placed(news.event());
     Room room = replica.room(news.room());
     if (placed == null || room == null) return null;
     Entry entry = room.entry(placed);
-    if (!stands(news, entry, room)) return null;
+    boolean stands = stands(news, entry, room);
+    if (!stands && !(news.isUrgent() && raised.contains(news.event()))) return null;
     UserId sender = placed.roomEvent().sender();
     Person person = names.of(sender);
     String name = person == null ? sender.toString() : person.name();
     String place = Objects.toString(room.shownSetting(Body.Setting.NAME), "");
     return Json.object()
         .put("title", shortened(place.isEmpty() ? name : name + " in " + place))
-        .put("body", bodyOf(entry, room))
+        .put("body", stands ? bodyOf(entry, room) : TAKEN_BACK)
         .put("route", "#/room/" + Ids.room(room.id()))
         .put("tag", news.tag())
-        .put("urgent", news.isUrgent())
+        .put("urgent", stands && news.isUrgent())
         .toString();
   }
 

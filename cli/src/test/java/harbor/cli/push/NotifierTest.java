@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import harbor.cli.Organiser;
 import harbor.cli.role.Shell;
 import harbor.matrix.http.Json;
@@ -146,6 +147,20 @@ class NotifierTest {
     assertThat(nextBody()).isEqualTo("South door");
     act(olga, news, new Action.Redact(correction));
     assertThat(nextBody()).isEqualTo("North door");
+  }
+
+  @Test
+  void anAlarmThatHasEndedIsReplacedWhereverItWaits() throws Exception {
+    EventId alarm = raiseAlarm("North door");
+    JsonNode raised = service.next();
+
+    act(olga, news, pin(alarm, ""));
+
+    JsonNode ended = service.next();
+    assertThat(ended.path("tag").asText()).isEqualTo(raised.path("tag").asText());
+    assertThat(ended.path("body").asText()).contains("ended").doesNotContain("North");
+    assertThat(ended.path("urgent").asBoolean()).isFalse();
+    assertNothingElseComes();
   }
 
   @Test

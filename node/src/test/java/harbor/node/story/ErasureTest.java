@@ -269,6 +269,41 @@ class ErasureTest {
   }
 
   @Test
+  void allThatAnEarlierReleaseHadQueuedGoesADayAfterTheUpgrade() {
+    ana.act(new Action.Redact(ana.post("walrus").id()));
+    pass(20, ana);
+    ana.act(new Action.Redact(ana.post("walrus again").id()));
+    ana.disk.putNote("erasures.clock", null);
+    ana.disk.commit();
+
+    pass(0, ana);
+    pass(23, ana);
+    assertThat(has(ana, "walrus")).isTrue();
+    pass(1, ana);
+    assertThat(has(ana, "walrus")).isFalse();
+  }
+
+  @Test
+  void clocksThatWereEquallyWrongShortenNoDayAfterARestartEither() {
+    List<Peer> halls = new ArrayList<>();
+    for (String name : List.of("east", "west", "north"))
+      halls.add(new Peer(venue, venue.enrol(name, Role.GATEWAY), -72 * HOUR));
+    venue.air.hall(halls.toArray(new Peer[0]));
+    venue.pass(120_000);
+    Peer hall = halls.get(0);
+    ana.act(new Action.Redact(ana.post("walrus").id()));
+    hall.publish(ana.device.enrolment());
+    ana.timeline().forEach(hall::publish);
+
+    hall.restart();
+    venue.home();
+    halls.forEach(venue.internet::connect);
+    venue.pass(120_000);
+
+    assertThat(has(hall, "walrus")).isTrue();
+  }
+
+  @Test
   void aBanFromTheVenueCancelsNoneOfItsSubjectsOwnDeletions() {
     RoomEvent message = ben.post("walrus");
     ben.act(new Action.Edit(message.id(), "walrus again"));
