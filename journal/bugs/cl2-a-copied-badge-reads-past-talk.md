@@ -13,4 +13,10 @@
 
 **What was weighed.** A new device only after a logout leaves the usual case, in which Ana is signed in. A new device that replaces the old one lets the copy destroy her history.
 
-**What stays.** After an upgrade, a restore or a change of the host's password, the badge is all that a guest can show, and she must not lose her talk ([cn7](cn7-a-new-store-loses-hosted-keys.md)). A host cannot tell every such start from a plain one. So the first sign-in after a start inherits the keys of the devices that have not signed out, and have not been used since. A copy that comes before Ana's client does is that heir. It is announced.
+**Who inherits.** After an upgrade, a lost store or a change of the host's password, the badge is all that a guest can show, and she must not lose her talk ([cn7](cn7-a-new-store-loses-hosted-keys.md)). So the first sign-in then inherits the keys of the devices that have not signed out, and have not been used since. At first that held after every start, and without end. A host now notes outside its store a digest of what opened each device when its client last called. If that still fits, no token was lost, and the device can be inherited only for ten minutes after the start.
+
+**What stays, and why no fix can remove it.** A copy that comes before Ana's client does is the heir, and is announced.
+
+- Where the tokens are lost, Ana and the copy hold the same secret and send the same requests. Either both read or neither does.
+- After a plain start, a client that signed in with its badge again read its talk at `06b0d33a`. Those too are the very requests of a copy, and lost talk was judged the worse. [The strict variant](cl2-no-grace-after-a-plain-start.patch) has no such ten minutes, and passes the test that is expected to fail.
+- A standby has its own folder, so it has no digest of a device that has not yet called there. Sharing the digests through the database was not tried, since an older dump would bring older ones along.

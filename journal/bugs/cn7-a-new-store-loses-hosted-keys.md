@@ -1,9 +1,9 @@
 # cn7. A host's new store made its stock clients' private talk unreadable for good
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** an outside test of the connectors
-- **Test:** `RestoredDevicesIT`. `SignInKeysTest.aGuestReadsOnAfterHerHostHasLostItsStoreWithNoBackup` is expected to fail
-- **Cost:** a restore leaves one more file, `restored-devices`, until the node has taken it in
+- **Test:** `RestoredDevicesIT`, `SignInKeysTest.aGuestReadsOnAfterHerHostHasLostItsStoreWithNoBackup`
+- **Cost:** a restore leaves one more file, `restored-devices`, until the node has taken it in. A server keeps one more, `hosted-devices`, and a hosted login or logout waits for it to be synced. That file and `keys/` together open what `store/` and `keys/` do
 
 **How it showed.** Two stock clients talked in private at a gateway. Its operator followed the steps for a damaged database, or those for a move to PostgreSQL. Both signed in again, and could read nothing.
 
@@ -19,4 +19,13 @@
 | Bring back the tokens and passwords | A backup would undo a logout. Clients have also dropped their tokens by then, at the first 401 |
 | Tell from the note of sessions who has signed out | A damaged store has old and new versions of it, in no sure order. The mark is in the device's own line, and counts if any version has it |
 
-**What stays.** A device that signed in after the last backup has no key left if its store is wholly lost. A salt that is short enough to search for, or one that is kept in `keys/`, would mend that. Neither was built: `keys/` alone would then open private talk and sign as every guest, and nothing would say who had signed out.
+**With no backup.** The audit's `keep --seed 9420 --homes 2 --seconds 100` once broke "guests' private talk outlasts a store" 12 times of 40. A seed does not fix the timing, and in a second run `lose_store` hit only a phone, and the check held. With `--without lose_server lose_writer damage_store` it hit a gateway, and the check broke 9 times of 47. The five that were printed were all of that gateway's guest, and from before the loss. That fault deletes `store/` and restores nothing.
+
+A server now keeps a copy of those notes in `hosted-devices`. A sign-in with a badge takes from it the devices that the store lacks, and they read as restored ones do. A device of an earlier release is copied when its client first calls.
+
+| Option | Why not |
+| --- | --- |
+| The salts in `keys/`, or salts that are short enough to search for | `keys/` alone would open private talk and sign as every guest |
+| Only each run's salt in the file, which spares a write at each sign-in | Nothing would say which stock client had logged out |
+
+**Its limit.** If the whole folder is lost, so are the keys that no backup has, as with a phone. The documents promise no more.

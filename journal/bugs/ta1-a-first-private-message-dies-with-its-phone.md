@@ -9,4 +9,4 @@
 
 **Cause and fix.** Those of [co6](co6-a-late-phones-report-cannot-be-read.md): the writer no longer waits for the join.
 
-**What stays.** If the invitee has no device at all until the writer's is lost, nothing exists that the key could be sealed to but her badge. The message's mark does not say so.
+**What stays, and why no fix is possible.** The writer's device is lost, with its key, before it has heard of any device of the invitee's, and no other member has the epoch. A badge's public key travels only in its enrolments, so the writer knew no key of hers at all. Whatever it left behind is then as open to any carrier as to her. So either nobody reads the message, or a server can, against the first promise of private talk. Giving every phone every badge's key beforehand would grow with the venue, and would let a copied badge read such talk at any later time.

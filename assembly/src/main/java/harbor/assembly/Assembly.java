@@ -4,6 +4,7 @@ import harbor.assembly.monitor.Health;
 import harbor.assembly.monitor.OverviewApi;
 import harbor.matrix.MatrixServer;
 import harbor.matrix.http.Routes;
+import harbor.matrix.session.DeviceLedger;
 import harbor.matrix.session.Sessions;
 import harbor.node.Node;
 import harbor.node.PooledNotary;
@@ -72,6 +73,7 @@ public final class Assembly implements AutoCloseable {
   private final List<Runnable> closes = new ArrayList<>();
   private @Nullable MatrixServer api;
   private @Nullable Media media;
+  private DeviceLedger ledger = new DeviceLedger();
 
   /** For a node that is never started again: its order marks are kept in memory. */
   public Assembly(Device device, boolean hasRunBefore, StoreLease storeLease, Clock clock) {
@@ -156,9 +158,18 @@ public final class Assembly implements AutoCloseable {
 
   /** To be said before {@link #serve}. Without it the node takes no pictures or files. */
   public void keepFilesIn(Path folder) throws IOException {
-    EventExecutor writer = new DefaultEventExecutor(new DefaultThreadFactory("harbor-files", true));
+    media = Media.open(folder, node, replica, openWriter("harbor-files"));
+  }
+
+  /** To be said before {@link #serve}. Without it a lost store takes its guests' keys along. */
+  public void keepHostedDevicesIn(Path file) throws IOException {
+    ledger = new DeviceLedger(file, openWriter("harbor-devices"));
+  }
+
+  private EventExecutor openWriter(String name) {
+    EventExecutor writer = new DefaultEventExecutor(new DefaultThreadFactory(name, true));
     onClose(() -> writer.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly());
-    media = Media.open(folder, node, replica, writer);
+    return writer;
   }
 
   /**
@@ -227,7 +238,9 @@ public final class Assembly implements AutoCloseable {
         };
     try {
       EventLoopGroup loops = isServer ? openClientLoops() : network.loop();
-      api = MatrixServer.start(address, https, node, media, password, pages, loops);
+      api =
+          MatrixServer.start(
+              address, https, node, media, password, ledger, Clock.SYSTEM, pages, loops);
     } catch (IOException e) {
       throw Network.cannotListen(address, e);
     }

@@ -4,10 +4,12 @@ import harbor.matrix.api.Api;
 import harbor.matrix.http.HttpLimits;
 import harbor.matrix.http.HttpServer;
 import harbor.matrix.http.Routes;
+import harbor.matrix.session.DeviceLedger;
 import harbor.matrix.session.Sessions;
 import harbor.node.Node;
 import harbor.node.media.Media;
 import harbor.node.monitor.Reading;
+import harbor.node.time.Clock;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -45,10 +47,12 @@ public final class MatrixServer implements AutoCloseable {
       Node node,
       @Nullable Media media,
       String password,
+      DeviceLedger ledger,
+      Clock clock,
       BiConsumer<Routes, Sessions> pages,
       EventLoopGroup loops)
       throws IOException {
-    Sessions sessions = new Sessions(node, password);
+    Sessions sessions = new Sessions(node, password, ledger, clock);
     Routes routes =
         Api.routes(
             node,

@@ -3,6 +3,7 @@ package harbor.matrix;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.matrix.session.DeviceLedger;
 import harbor.matrix.view.Ids;
 import harbor.node.Listener;
 import harbor.node.Node;
@@ -41,7 +42,10 @@ final class Phone implements AutoCloseable {
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final Device device;
+  private final AtomicLong agoMillis = new AtomicLong();
   private MemoryStore disk = new MemoryStore();
+  private DeviceLedger ledger = new DeviceLedger();
+  private String password = PASSWORD;
   private Replica replica;
   private Node node;
   private MatrixServer server;
@@ -65,7 +69,7 @@ final class Phone implements AutoCloseable {
 
   private void start() {
     // A node that has just started holds its sends, so this one is told that it started long ago.
-    AtomicLong agoMillis = new AtomicLong(60_000);
+    agoMillis.set(60_000);
     Clock clock = Clocks.behindBy(agoMillis::get);
     replica = new Replica(device, disk, Notary.PLAIN, clock, new Random(user().number()));
     node = new Node(replica);
@@ -73,7 +77,8 @@ final class Phone implements AutoCloseable {
     try {
       InetSocketAddress loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
       server =
-          MatrixServer.start(loopback, null, node, null, PASSWORD, (routes, sessions) -> {}, loops);
+          MatrixServer.start(
+              loopback, null, node, null, password, ledger, clock, (routes, sessions) -> {}, loops);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -90,6 +95,21 @@ final class Phone implements AutoCloseable {
   void restart() {
     stop();
     start();
+  }
+
+  void restartWithAnotherPassword() {
+    password += "!";
+    restart();
+  }
+
+  /** As after an upgrade, or in a folder that a backup has filled. */
+  void restartWithoutItsLedger() {
+    ledger = new DeviceLedger();
+    restart();
+  }
+
+  void passMinutes(int minutes) {
+    agoMillis.addAndGet(-60_000L * minutes);
   }
 
   void wipe() {
@@ -163,7 +183,7 @@ final class Phone implements AutoCloseable {
   }
 
   Client owner() {
-    return client(PASSWORD);
+    return client(password);
   }
 
   /** Returns once all of them are durable, and have taken effect. */

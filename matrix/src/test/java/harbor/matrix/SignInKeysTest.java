@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.session.Devices;
+import harbor.node.store.MemoryStore;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.identity.EncryptionKey;
 import harbor.room.identity.SigningKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -76,7 +78,7 @@ class SignInKeysTest {
   }
 
   @Test
-  @ExpectedToFail("a host that has started cannot tell whether a guest still has her token")
+  @ExpectedToFail("for ten minutes after a start, her own badge must be enough to read on")
   void aCopyThatComesFirstAfterAStartReadsNothingEarlier() {
     gateway.restart();
 
@@ -84,13 +86,66 @@ class SignInKeysTest {
   }
 
   @Test
-  @ExpectedToFail("a hosted key's salt is only in the store")
   void aGuestReadsOnAfterHerHostHasLostItsStoreWithNoBackup() {
     List<Event> elsewhere = gateway.eventsIn(room);
     gateway.wipe();
     gateway.receive(elsewhere);
 
     assertThat(badge.signIn(gateway).texts(room)).containsExactly("walrus");
+  }
+
+  @Test
+  void aCopyThatComesLaterAfterAPlainStartReadsNothingEarlier() {
+    ana.post(Client.HARBOR + "/password", "");
+    gateway.restart();
+    gateway.passMinutes(11);
+
+    assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY);
+    assertThat(ana.texts(room)).containsExactly("walrus");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a new password", "an older store", "no store", "an upgrade"})
+  void whoeverMayHaveLostHerTokenReadsOnHoweverLateSheComes(String cause) {
+    MemoryStore older = gateway.backUp();
+    List<Event> elsewhere = gateway.eventsIn(room);
+    ana.post(Client.HARBOR + "/password", "");
+    switch (cause) {
+      case "a new password" -> gateway.restartWithAnotherPassword();
+      case "an older store" -> gateway.restore(older);
+      case "no store" -> gateway.wipe();
+      default -> gateway.restartWithoutItsLedger();
+    }
+    gateway.receive(elsewhere);
+    gateway.restart();
+    gateway.passMinutes(11);
+
+    assertThat(badge.signIn(gateway).texts(room)).containsExactly("walrus");
+  }
+
+  @Test
+  void aLostStoreDoesNotUndoASignOut() {
+    ana.post("/logout", "");
+    List<Event> elsewhere = gateway.eventsIn(room);
+    gateway.wipe();
+    gateway.receive(elsewhere);
+
+    assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY);
+  }
+
+  @Test
+  void aGuestOfAnEarlierReleaseReadsOnAfterTwoLostStores() {
+    gateway.restartWithoutItsLedger();
+    Client now = ana;
+    for (String text : List.of("one", "two")) {
+      now.say(room, text);
+      List<Event> elsewhere = gateway.eventsIn(room);
+      gateway.wipe();
+      gateway.receive(elsewhere);
+      now = badge.signIn(gateway);
+    }
+
+    assertThat(now.texts(room)).containsExactly("walrus", "one", "two");
   }
 
   @Test
@@ -118,6 +173,7 @@ class SignInKeysTest {
     List<Event> elsewhere = gateway.eventsIn(room);
     String saved = gateway.node().ask(replica -> String.valueOf(replica.note("hosted/u17"))).join();
     gateway.wipe();
+    gateway.restartWithoutItsLedger();
     gateway.receive(elsewhere);
     return () -> Devices.restore(gateway.node(), "hosted/u17", saved).join();
   }
@@ -150,13 +206,33 @@ class SignInKeysTest {
   }
 
   @Test
-  @ExpectedToFail("after 32 sign-ins, someone with no private talk gets the last device again")
-  void aCopyIsANewDeviceHoweverOftenTheBadgeHasSignedIn() {
+  void noTwoSignInsShareADeviceHoweverOftenTheBadgeHasSignedIn() {
     Browser cleo = new Browser(19, "Cleo");
-    for (int i = 0; i < 33; i++) cleo.signIn(gateway);
+    List<Client> clients = new ArrayList<>();
+    for (int i = 0; i < 40; i++) clients.add(cleo.signIn(gateway));
     ben.post("/rooms/" + room + "/invite", "{'user_id': '@u19:harbor'}");
 
-    assertThat(deviceCount()).isEqualTo(2 + 33);
+    assertThat(clients)
+        .filteredOn(each -> each.call("GET", "/account/whoami", "").status() == 200)
+        .containsAll(clients.subList(9, 40))
+        .hasSize(deviceCount() - 2);
+  }
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES)
+  void devicesThatWereKeptForLaterSignInsEndOncePrivateTalkBegins() throws InterruptedException {
+    Browser cleo = new Browser(19, "Cleo");
+    List<Client> clients = new ArrayList<>();
+    for (int i = 0; i < 32; i++) clients.add(cleo.signIn(gateway));
+    for (Client each : clients) each.post("/logout", "");
+    ben.post("/rooms/" + room + "/invite", "{'user_id': '@u19:harbor'}");
+    Client last = cleo.signIn(gateway);
+    last.post("/join/" + room, "");
+
+    while (deviceCount() > 3) Thread.sleep(50);
+
+    ben.say(room, "welcome");
+    assertThat(last.texts(room)).containsExactly(NO_KEY, "welcome");
   }
 
   @Test
@@ -225,11 +301,33 @@ class SignInKeysTest {
   }
 
   @Test
-  @ExpectedToFail("only the venue's key can revoke a device")
   void aDeviceThatHasSignedOutIsGivenNoNewKey() {
     ana.post("/logout", "");
 
     assertThat(deviceCount()).isOne();
+  }
+
+  @Test
+  void aSignOutIsNoChangeOfName() {
+    String since = ben.get("/sync").path("next_batch").asText();
+    ana.post("/logout", "");
+
+    assertThat(ben.get("/sync?since=" + since).findValues("displayname")).isEmpty();
+    assertThat(ben.get("/profile/@u17:harbor").path("displayname").asText()).isEqualTo("Ana");
+  }
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES)
+  void aHostStillGrantsWhatADeviceOwedWhenItSignedOut() throws InterruptedException {
+    String chat = ana.post("/createRoom", "{'invite': ['@u19:harbor']}").path("room_id").asText();
+    ana.say(chat, "for Cleo");
+    ana.post("/logout", "");
+    Client cleo = new Browser(19, "Cleo").signIn(gateway);
+    cleo.post("/join/" + chat, "");
+
+    while (cleo.texts(chat).toString().contains("Waiting")) Thread.sleep(50);
+
+    assertThat(cleo.texts(chat)).containsExactly("for Cleo");
   }
 
   private static List<String> highlights(Client client) {

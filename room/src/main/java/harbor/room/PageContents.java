@@ -12,6 +12,7 @@ import harbor.room.graph.OrderKey;
 import harbor.room.graph.Pages;
 import harbor.room.graph.Placed;
 import harbor.room.graph.Relation;
+import harbor.room.graph.SignOuts;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.state.Member;
@@ -101,6 +102,7 @@ final class PageContents {
         devices.add(each.device());
         put(each);
       }
+      for (RoomEvent each : new SignOuts(store).of(member.user())) put(each);
       if (isFull()) return false;
     }
     return true;

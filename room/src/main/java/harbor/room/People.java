@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.event.SignOut;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Pages;
 import harbor.room.graph.Placed;
@@ -109,7 +110,9 @@ final class People {
   }
 
   private static boolean isProfile(Placed placed) {
-    return placed.kind() == Kind.PROFILE && placed.room().equals(EventId.VENUE);
+    return placed.kind() == Kind.PROFILE
+        && placed.room().equals(EventId.VENUE)
+        && !SignOut.is(placed.event());
   }
 
   private static boolean isMembership(Placed placed) {

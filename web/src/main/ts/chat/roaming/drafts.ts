@@ -254,6 +254,17 @@ export function deletionOf(message: Known, copy: Known): Uint8Array {
   );
 }
 
+/** As in docs/encryption.md. Its sequence, clock, room and salt are zeros. */
+export const draftOfSignOut = ({ user, device }: Pick<Parsed, "user" | "device">) =>
+  join(
+    [(VERSION << 5) | KINDS.indexOf("profile"), 0],
+    varint(user),
+    hexToBytes(device),
+    new Uint8Array(1 + 6 + ID_BYTES + SALT_BYTES),
+    [0xfd],
+    new Uint8Array(SIGNATURE_BYTES),
+  );
+
 export const varint = (value: number): number[] =>
   value < 128 ? [value] : [(value % 128) + 128, ...varint(Math.floor(value / 128))];
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.matrix.MatrixServer;
+import harbor.matrix.session.DeviceLedger;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.link.Network;
@@ -60,6 +61,8 @@ class HealthTest implements Clock {
             node,
             null,
             "a long enough password",
+            new DeviceLedger(),
+            this,
             (routes, sessions) -> health.addTo(routes),
             network.loop());
     node.start();

@@ -206,6 +206,7 @@ abstract class RoleCommand implements Callable<Integer> {
             launch.folder().orderMarks(),
             Clock.skewed(skewMillis))) {
       assembly.keepFilesIn(data.resolve(DataFolder.FILES));
+      if (isServer()) assembly.keepHostedDevicesIn(data.resolve("hosted-devices"));
       List<String> facts = new ArrayList<>();
       facts.add("Matrix API on " + openApi(assembly, launch));
       openLinks(assembly, facts::add);

@@ -264,6 +264,27 @@ class PrivateTalkIT extends BrowserTest {
     assertThat(ben.message(NO_KEY)).hasCount(1);
   }
 
+  @Test
+  void aBrowserThatSignsOutWithNoHostLeavesTheReadersOnceItReachesOne() throws Exception {
+    Chat ana = enter(start(SmallVenue.ANA), venue.room);
+    Chat ben = arrive(east, "u4");
+    ben.send("Here");
+    assertThat(ana.message("Here")).isVisible();
+    writeTo(ana, "Ben");
+    accept(ben, "Ana");
+    awaitReaders(ana, 2);
+    east.toBrowsers().cut();
+    west.toBrowsers().cut();
+    goTo(ben, "settings");
+    ben.tab().button("Sign out").click();
+    ben.page().locator("dialog").locator(ben.tab().button("Sign out")).click();
+    assertThat(ben.page().getByText("Welcome to Harbor")).isVisible();
+
+    east.toBrowsers().mend();
+
+    awaitReaders(ana, 1);
+  }
+
   private static void awaitReaders(Chat chat, int devices) {
     chat.tab().button("Who can read").click();
     assertThat(chat.tab().find(DIALOG, "Who can read").locator("li")).hasCount(devices);

@@ -57,6 +57,32 @@ class RestoredDevicesIT {
     assertThat(textsFor(signIn())).hasSize(1).doesNotContain("walrus");
   }
 
+  @Test
+  void aStoreThatIsLostWithNoBackupTakesNoKeyAlong() throws Exception {
+    venue.shell.runHarbor("backup home saved.zip");
+    home.kill();
+    // Only the events come back, as they would from other nodes.
+    venue.shell.runHarbor("restore saved.zip home");
+    Files.delete(folder.resolve("home/restored-devices"));
+    Files.move(folder.resolve("home/store"), folder.resolve("lost"));
+    home = venue.startHome();
+    home.url();
+    awaitTheImport();
+
+    assertThat(textsFor(signIn())).containsExactly("walrus");
+  }
+
+  @Test
+  void aDamagedCopyOfTheDevicesStopsNobody() throws Exception {
+    home.kill();
+    Files.writeString(folder.resolve("home/hosted-devices"), "u3=rubbish\nu4=\\u12");
+    home = venue.startHome();
+    home.url();
+
+    assertThat(textsFor(token)).containsExactly("walrus");
+    assertThat(textsFor(signIn())).hasSize(1);
+  }
+
   private String signIn() throws Exception {
     String code = Files.readString(folder.resolve("v/badges/u3.badge")).strip();
     return Guest.tokenOn(home, PrintedBadge.parse(code));
@@ -66,12 +92,18 @@ class RestoredDevicesIT {
     venue.shell.runHarbor("backup home saved.zip");
     home.kill();
     Files.move(folder.resolve("home/store"), folder.resolve("damaged"));
+    // An earlier release kept no such file.
+    Files.delete(folder.resolve("home/hosted-devices"));
     home = venue.startHome();
     home.url();
   }
 
   private void restore(String source) throws Exception {
     venue.shell.runHarbor("restore " + source + " home");
+    awaitTheImport();
+  }
+
+  private void awaitTheImport() throws Exception {
     for (String file :
         List.of("home/restored.events", "home/restored-unsent.events", "home/restored-devices"))
       Shell.await("it is taken in", () -> !Files.exists(folder.resolve(file)));

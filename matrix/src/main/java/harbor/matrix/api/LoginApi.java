@@ -183,6 +183,11 @@ final class LoginApi {
     return badgeSignIn
         .verifyLogout(enrolment, proof, checks.forCaller(call.peer()))
         .thenCompose(proved -> sessions.closeAll(enrolment.device()))
+        .thenCompose(
+            closed ->
+                call.body().has("sign_out")
+                    ? badgeSignIn.signOut(enrolment, decode(call.body(), "sign_out", Event::decode))
+                    : completedFuture(null))
         .thenApply(done -> Json.object());
   }
 

@@ -13,6 +13,7 @@ import harbor.node.time.Clock;
 import harbor.room.Change;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.event.SignOut;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
@@ -224,7 +225,7 @@ final class SyncNotifier implements Listener {
     Placed placed = change.placed();
     if (change.before() != null) noteChangeOfVerdict(placed.room());
     if (placed.room().equals(EventId.VENUE)) {
-      if (placed.subject() != null) notePersonal(placed.subject());
+      if (placed.subject() != null && !SignOut.is(placed.event())) notePersonal(placed.subject());
       return;
     }
     boolean unsettles = placed.kind().governs() || (placed.kind().isState() && change.withdraws());

@@ -9,10 +9,11 @@ import harbor.matrix.http.MatrixError;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.time.Clock;
-import harbor.room.History;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
-import harbor.room.event.Kind;
+import harbor.room.event.Event;
+import harbor.room.event.RoomEvent;
+import harbor.room.event.SignOut;
 import harbor.room.identity.Badge;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
@@ -20,7 +21,6 @@ import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
 import harbor.room.identity.VerifyingKey;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -40,9 +40,6 @@ public final class BadgeSignIn {
 
   /** The salt is null if the device is kept already. */
   private record Guest(Device device, @Nullable String salt) {}
-
-  /** Each device costs allowance, so no more are made for someone who has no private talk. */
-  private static final int DEVICES_WITHOUT_NEED_MAX = 32;
 
   private final Node node;
   private final CompletableFuture<Venue> venue;
@@ -97,6 +94,27 @@ public final class BadgeSignIn {
         caller);
   }
 
+  /** For a browser whose logout is verified. Completes once the event is durable. */
+  public CompletableFuture<@Nullable Void> signOut(Enrolment enrolment, Event signOut) {
+    if (!SignOut.is(signOut) || !((RoomEvent) signOut).device().equals(enrolment.device()))
+      throw MatrixError.invalid("That is not this device's sign-out.");
+    // This host may never have heard of the device.
+    return Durably.write(
+            node,
+            (replica, done) -> {
+              if (replica.history().placed(enrolment.id()) != null) done.accept(null);
+              else replica.publish(enrolment, done);
+            })
+        .thenCompose(
+            known ->
+                Durably.write(
+                    node,
+                    (replica, done) -> {
+                      if (Devices.hasEnded(replica, enrolment.device())) done.accept(null);
+                      else replica.publish(signOut, done);
+                    }));
+  }
+
   private CompletableFuture<Void> verify(
       Enrolment enrolment, VerifyingKey prover, byte[] challenge, byte[] proof, Executor caller) {
     return venue.thenAcceptAsync(
@@ -113,6 +131,8 @@ public final class BadgeSignIn {
     if (host.equals(enrolment.badge())) throw notHosted("This is the node's own badge.");
     requireWelcome(host, enrolment.badge());
     if (replica.history().isRevoked(enrolment.device())) throw revoked(replica, enrolment.author());
+    if (Devices.hasEnded(replica, enrolment.device()))
+      throw MatrixError.forbidden("This device has signed out. Sign in with the badge.");
     return Session.browserDevice(replica.device().venue(), enrolment);
   }
 
@@ -192,28 +212,10 @@ public final class BadgeSignIn {
     return key;
   }
 
-  /** Null if the sign-in is to make a new device, so that a copy of a badge reads no past talk. */
+  /** Null if the sign-in is to make a new device. */
   private static @Nullable Device present(Replica replica, Badge badge) {
     if (badge.user().equals(replica.device().user())) return replica.device();
-    List<DeviceId> ids = Devices.idsOf(replica, badge.user());
-    if (ids.size() < DEVICES_WITHOUT_NEED_MAX) return null;
-    if (hasHadPrivateTalk(badge.user(), replica.history())) return null;
-    Device device = Devices.of(replica, ids.get(ids.size() - 1));
-    if (device == null || !Devices.maySign(replica, device.id())) return null;
-    boolean usable =
-        device.enrolment().badge().equals(badge) && !replica.history().isRevoked(device.id());
-    return usable ? device : null;
-  }
-
-  /** An invitation is none. Anyone can send one, and any device that accepts it gets its keys. */
-  private static boolean hasHadPrivateTalk(UserId user, History history) {
-    return history.roomsConcerning(user).stream()
-        .filter(room -> history.sealedRoom(room) != null)
-        .flatMap(room -> history.stateEvents(room).stream())
-        .anyMatch(
-            act ->
-                user.equals(act.subject())
-                    && (act.kind() == Kind.JOIN || act.kind() == Kind.CREATE));
+    return DeviceReuse.deviceFor(replica, badge);
   }
 
   private static void requireIssued(Badge badge, Venue here) {

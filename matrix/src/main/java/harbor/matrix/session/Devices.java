@@ -4,19 +4,26 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.node.time.Clock;
 import harbor.room.event.Device;
+import harbor.room.event.RoomEvent;
+import harbor.room.event.SignOut;
 import harbor.room.identity.Badge;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
+import harbor.room.seal.Sealing;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +31,15 @@ import org.jspecify.annotations.Nullable;
  * node's thread.
  *
  * <p>A hosted key is derived from the node's own key and a salt in the store. So a copy of the
- * store can sign nothing, and a key is lost together with the chains that it signed: after a lost
- * disk the guest gets a new device, which has no chain to fork. A restored key only reads.
+ * store can sign nothing. After a lost store the guest gets a new device, which has no chain to
+ * fork. The old key comes back from the {@link DeviceLedger} or by a restore, and only reads.
  */
 public final class Devices {
   /** What the name of each user's note begins with. */
   public static final String NOTES = "hosted/";
+
+  /** For so long after any start, a badge alone is enough to read on. */
+  private static final long GRACE_MILLIS = 600_000;
 
   private final byte[] saltOfThisRun = Secrets.draw(32);
 
@@ -38,11 +48,27 @@ public final class Devices {
   /** Those whose clients have called in this run. */
   private final Set<DeviceId> inUse = new HashSet<>();
 
+  final DeviceLedger ledger;
+
+  private final BiFunction<Replica, DeviceId, String> credentials;
+  private final Clock clock;
+  private final long startedAtMillis;
+
+  /**
+   * @param credentials gives a digest of the tokens and the password that open a device now
+   */
+  Devices(DeviceLedger ledger, BiFunction<Replica, DeviceId, String> credentials, Clock clock) {
+    this.ledger = ledger;
+    this.credentials = credentials;
+    this.clock = clock;
+    this.startedAtMillis = clock.steadyMillis();
+  }
+
   public static String noteOf(UserId user) {
     return NOTES + user;
   }
 
-  private static List<HostedDevice> hosted(Replica replica, UserId user) {
+  static List<HostedDevice> hosted(Replica replica, UserId user) {
     return HostedDevice.allIn(replica.note(noteOf(user)));
   }
 
@@ -57,6 +83,23 @@ public final class Devices {
   /** Whether this store has all that it signed. One that came by a restore never had a session. */
   public static boolean maySign(Replica replica, DeviceId id) {
     return replica.device().id().equals(id) || replica.note(Sessions.sessionsOf(id)) != null;
+  }
+
+  /** Whether it has had sessions, and has none left. No password opens it then. */
+  static boolean isLoggedOut(Replica replica, DeviceId id) {
+    return Objects.equals(replica.note(Sessions.sessionsOf(id)), "");
+  }
+
+  static boolean hasEnded(Replica replica, DeviceId id) {
+    return replica.history().isRevoked(id) || Sealing.of(replica.history()).signOuts.includes(id);
+  }
+
+  /** Null unless nobody can use this hosted device again, and others have yet to be told. */
+  public static @Nullable RoomEvent signOutDueFrom(Replica replica, DeviceId id) {
+    if (replica.device().id().equals(id) || !isLoggedOut(replica, id)) return null;
+    if (hasEnded(replica, id) || DeviceReuse.appliesTo(replica, id.user())) return null;
+    Device device = of(replica, id);
+    return device == null ? null : SignOut.of(device);
   }
 
   /** It may have been revoked. */
@@ -89,8 +132,22 @@ public final class Devices {
     return keys;
   }
 
-  void noteUse(DeviceId device) {
+  void noteUse(Replica replica, DeviceId device) {
     inUse.add(device);
+    ledger.noteCredentials(device, credentials.apply(replica, device));
+    copyToLedger(replica, device.user());
+  }
+
+  /** Whether a start may have cost its client the token or the password that it last had. */
+  private boolean mayBeLockedOut(Replica replica, DeviceId device) {
+    return !inUse.contains(device)
+        && (clock.steadyMillis() - startedAtMillis < GRACE_MILLIS
+            || !ledger.hasCredentials(device, credentials.apply(replica, device)));
+  }
+
+  DeviceLedger copyToLedger(Replica replica, UserId user) {
+    ledger.keep(user, hosted(replica, user));
+    return ledger;
   }
 
   /** The same until its key is enrolled, and so there is no need to remember it. */
@@ -102,21 +159,22 @@ public final class Devices {
   /**
    * The user's note with one more device. A start may have cost a guest every token, by an older
    * store, a new one or a new password. So the newcomer is the heir of the badge's devices that
-   * nobody has signed out of, nor used since the start.
+   * nobody has signed out of, and whose clients may be locked out.
    */
   String noteWith(Replica replica, HostedDevice newcomer) {
-    List<HostedDevice> all = hosted(replica, newcomer.id().user());
+    UserId user = newcomer.id().user();
+    List<HostedDevice> all = HostedDevice.union(hosted(replica, user), ledger.devicesOf(user));
     List<HostedDevice> before = List.copyOf(all);
     all.replaceAll(
         each -> {
           boolean isAbandoned =
               isUnclaimed(replica, each, before)
-                  && !inUse.contains(each.id())
+                  && mayBeLockedOut(replica, each.id())
                   && mayInherit(replica, newcomer, each);
           return isAbandoned ? each.withHeir(newcomer) : each;
         });
     all.add(newcomer);
-    madeInThisRun.merge(newcomer.id().user(), 1, Integer::sum);
+    madeInThisRun.merge(user, 1, Integer::sum);
     return HostedDevice.noteOf(all);
   }
 
@@ -135,9 +193,12 @@ public final class Devices {
     return !device.isSignedOut();
   }
 
+  /** It also moves the device to the end, unless that is the first. */
   static String noteWithSignOut(@Nullable String note, DeviceId device, boolean isSignedOut) {
     List<HostedDevice> all = HostedDevice.allIn(note);
     all.replaceAll(each -> each.id().equals(device) ? each.signedOut(isSignedOut) : each);
+    if (!all.isEmpty())
+      all.subList(1, all.size()).sort(Comparator.comparing(each -> each.id().equals(device)));
     return HostedDevice.noteOf(all);
   }
 

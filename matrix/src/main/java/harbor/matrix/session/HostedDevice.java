@@ -9,7 +9,9 @@ import harbor.room.identity.Badge;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.SigningKey;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,15 @@ record HostedDevice(String salt, Enrolment enrolment, String heir, boolean isSig
     return all.stream().map(HostedDevice::line).collect(Collectors.joining("\n"));
   }
 
+  /** The present ones, and then those that only an earlier store had. No heir is forgotten. */
+  static List<HostedDevice> union(List<HostedDevice> present, List<HostedDevice> earlier) {
+    Map<DeviceId, HostedDevice> all = new LinkedHashMap<>();
+    for (HostedDevice each : present) all.put(each.id(), each);
+    for (HostedDevice each : earlier)
+      all.merge(each.id(), each, (now, then) -> now.heir.isEmpty() ? now.withHeir(then.heir) : now);
+    return new ArrayList<>(all.values());
+  }
+
   static SigningKey keyOf(Device host, Badge badge, String salt) {
     return new SigningKey(
         Secrets.derive(host.key().seed(), PURPOSE, Secrets.bytes(salt), badge.key().bytes()));
@@ -62,7 +73,11 @@ record HostedDevice(String salt, Enrolment enrolment, String heir, boolean isSig
   }
 
   HostedDevice withHeir(HostedDevice next) {
-    return new HostedDevice(salt, enrolment, next.id().toString(), isSignedOut);
+    return withHeir(next.id().toString());
+  }
+
+  private HostedDevice withHeir(String next) {
+    return new HostedDevice(salt, enrolment, next, isSignedOut);
   }
 
   HostedDevice signedOut(boolean is) {

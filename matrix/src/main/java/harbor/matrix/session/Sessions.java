@@ -12,6 +12,8 @@ import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Kind;
+import harbor.room.event.RoomEvent;
+import harbor.room.event.SignOut;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
@@ -77,16 +79,17 @@ public final class Sessions {
   private volatile boolean isOver;
 
   // On the node's thread.
-  final Devices devices = new Devices();
+  final Devices devices;
   private final Map<UserId, Set<String>> hashesByUser = new HashMap<>();
   private Consumer<UserId> onDoubt = user -> {};
 
-  public Sessions(Node node, String password) {
+  public Sessions(Node node, String password, DeviceLedger ledger, Clock clock) {
     if (password.length() < PASSWORD_LENGTH_MIN) {
       throw new IllegalArgumentException(
           "the password needs at least " + PASSWORD_LENGTH_MIN + " characters");
     }
     this.node = node;
+    this.devices = new Devices(ledger, this::credentialsOf, clock);
     this.passwordHash = Sha256.of(password.getBytes(UTF_8));
     this.owner =
         node.ask(replica -> new Session(replica.device(), PASSWORD_CLIENT, replica.device().id()));
@@ -107,6 +110,7 @@ public final class Sessions {
                   @Override
                   public void placed(Placed placed) {
                     if (placed.kind() == Kind.RETIRE) forgetRevoked(replica);
+                    if (SignOut.is(placed.event())) forget(placed.roomEvent().sender());
                     if (placed.kind() != Kind.BAN) return;
                     UserId subject = requireNonNull(placed.subject());
                     if (replica.history().isBanned(subject)) forget(subject);
@@ -126,6 +130,7 @@ public final class Sessions {
 
   private void endAll(Replica replica) {
     isOver = true;
+    devices.ledger.clear();
     replica
         .ending()
         .keep(
@@ -213,7 +218,7 @@ public final class Sessions {
       if (line == null) continue;
       Device device = tag == null ? deviceOf(replica, id) : browserDevice(replica, id);
       if (device == null) break;
-      if (tag == null) devices.noteUse(id);
+      if (isHosted(device)) devices.noteUse(replica, id);
       Session session =
           new Session(device, withoutParent(line).substring(hash.length()), ids.get(0));
       known.put(hash, session);
@@ -221,6 +226,16 @@ public final class Sessions {
       return session;
     }
     throw unknownToken();
+  }
+
+  private String credentialsOf(Replica replica, DeviceId device) {
+    Password live = livePassword(replica, device.user());
+    String password = live != null && live.device().equals(device) ? live.note() : "";
+    return hash(replica.note(sessionsOf(device)) + " " + password);
+  }
+
+  private boolean isHosted(Device device) {
+    return !device.key().isPlaceholder() && !device.user().equals(owner.join().user());
   }
 
   private static @Nullable String lineOf(Replica replica, DeviceId device, String hash) {
@@ -231,7 +246,7 @@ public final class Sessions {
 
   private static @Nullable Device browserDevice(Replica replica, DeviceId id) {
     List<Enrolment> enrolments = replica.history().enrolments(id);
-    if (enrolments.isEmpty() || replica.history().isRevoked(id)) return null;
+    if (enrolments.isEmpty() || Devices.hasEnded(replica, id)) return null;
     return Session.browserDevice(replica.device().venue(), enrolments.get(0));
   }
 
@@ -239,7 +254,7 @@ public final class Sessions {
   private static @Nullable Device deviceOf(Replica replica, DeviceId id) {
     Device device = Devices.of(replica, id);
     if (device == null || device.equals(replica.device())) return device;
-    return replica.history().isRevoked(device.id()) ? null : device;
+    return Devices.hasEnded(replica, device.id()) ? null : device;
   }
 
   /** The device that the node's password, or one from {@link #drawPassword}, stands for. */
@@ -289,7 +304,10 @@ public final class Sessions {
                       saved.set(mayDraw.test(replica));
                       return saved.get() ? drawn : Objects.toString(last, "");
                     },
-                    done))
+                    refusal -> {
+                      if (guest) devices.noteUse(replica, id);
+                      done.accept(refusal);
+                    }))
         .thenApply(
             durable -> {
               if (saved.get()) return password;
@@ -315,6 +333,8 @@ public final class Sessions {
               String proved = proof.passwordNote();
               // If the password has ended since it was checked, so has this session.
               if (proved != null && !proved.equals(password)) return;
+              // A badge that is given a device again has it to itself.
+              if (proved == null && isHosted(device)) lines.clear();
               String parent = proved == null ? "" : parentOf(proved);
               lines.add(hash(token) + name + (parent.isEmpty() ? "" : " " + parent));
               if (lines.size() > PER_DEVICE_MAX) lines.remove(oldestChildless(lines, password));
@@ -340,21 +360,31 @@ public final class Sessions {
               wasLast.set(
                   lines.stream().allMatch(line -> !parent.isEmpty() && line.startsWith(parent)));
             });
-    return CompletableFuture.allOf(closed, noteSignOut(session.device(), replica -> wasLast.get()));
+    return CompletableFuture.allOf(closed, noteSignOut(session.device(), replica -> wasLast.get()))
+        .thenCompose(
+            noted ->
+                Durably.write(
+                    node,
+                    (replica, done) -> {
+                      RoomEvent signOut = Devices.signOutDueFrom(replica, id);
+                      if (signOut == null) done.accept(null);
+                      else replica.publish(signOut, done);
+                    }));
   }
 
   /** Nobody inherits the keys of a hosted device whose last client has logged out. */
   private CompletableFuture<@Nullable Void> noteSignOut(
       Device device, Predicate<Replica> isSignedOut) {
-    if (device.key().isPlaceholder() || device.user().equals(owner.join().user()))
-      return completedFuture(null);
+    if (!isHosted(device)) return completedFuture(null);
     return Durably.write(
-        node,
-        (replica, done) ->
-            replica.reviseNote(
-                Devices.noteOf(device.user()),
-                note -> Devices.noteWithSignOut(note, device.id(), isSignedOut.test(replica)),
-                done));
+            node,
+            (replica, done) ->
+                replica.reviseNote(
+                    Devices.noteOf(device.user()),
+                    note -> Devices.noteWithSignOut(note, device.id(), isSignedOut.test(replica)),
+                    done))
+        .thenCompose(noted -> node.ask(replica -> devices.copyToLedger(replica, device.user())))
+        .thenCompose(DeviceLedger::written);
   }
 
   /** Ends every session of a device. If it has none here, nothing is written. */

@@ -7,6 +7,7 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
+import harbor.room.graph.SignOuts;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.state.Member;
@@ -19,13 +20,13 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Those who are to read what is written in a sealed room now: every device, not revoked, of
- * everyone who has joined it or is invited.
+ * Those who are to read what is written in a sealed room now: every device of everyone who has
+ * joined it or is invited, unless it is revoked or has signed out.
  *
  * @param digest differs for any other readers, devices or revocations.
  * @param devices by user, and then by id
  * @param readers all who have joined or are invited
- * @param revoked the devices of present and former members that are left out for that reason
+ * @param revoked the devices of present and former members that are left out for either reason
  */
 public record Audience(
     EventId room,
@@ -55,6 +56,7 @@ public record Audience(
     List<DeviceId> revoked = new ArrayList<>();
     Set<EventId> grounds = new TreeSet<>(List.of(room.id()));
     Invitations invitations = new Invitations(room, history);
+    SignOuts signOuts = Sealing.of(history).signOuts;
     for (Member member : room.members()) {
       boolean isInvited =
           member.membership() == Membership.INVITED
@@ -66,7 +68,9 @@ public record Audience(
       if (reads) readers.add(member.user());
       if (reads && isInvited) invited.add(member.user());
       for (Enrolment each : store.enrolmentsOf(member.user())) {
-        if (history.isRevoked(each.device()) || without.devices().contains(each.device())) {
+        if (history.isRevoked(each.device())
+            || signOuts.includes(each.device())
+            || without.devices().contains(each.device())) {
           revoked.add(each.device());
         } else if (reads && !history.isOverdrawn(each.id())) {
           devices.add(each);

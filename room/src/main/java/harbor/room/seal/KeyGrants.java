@@ -65,7 +65,7 @@ public final class KeyGrants {
   /** For a state event, an enrolment, a revocation or a share. */
   void reconsider(Placed placed) {
     if (placed.event() instanceof Enrolment enrolment) {
-      surveys.values().removeIf(each -> each.audience.readers().contains(enrolment.author()));
+      reconsiderDevicesOf(enrolment.author());
       return;
     }
     if (placed.kind().revokes() || placed.kind() == Kind.BAN) surveys.clear();
@@ -74,6 +74,10 @@ public final class KeyGrants {
     KeyShare share = KeyShare.in(placed);
     if (share != null && share.header().isGrant()) survey.ungranted.remove(share.header().epoch());
     else surveys.remove(placed.room());
+  }
+
+  void reconsiderDevicesOf(UserId user) {
+    surveys.values().removeIf(each -> each.audience.readers().contains(user));
   }
 
   /**
@@ -90,7 +94,10 @@ public final class KeyGrants {
     if (room.membership(granter.user()) != Membership.JOINED) return List.of();
     if (!history.couldPost(room.id(), granter)) return List.of();
     Survey survey = surveyOf(room);
-    if (survey.settled.contains(both) || !survey.audience.includes(granter)) return List.of();
+    if (survey.settled.contains(both)) return List.of();
+    // A host still grants for a device that has signed out, which may be the only holder.
+    if (!survey.audience.readers().contains(granter.user()) || history.isRevoked(granter))
+      return List.of();
     List<Due> due = new ArrayList<>();
     int favoursLeft = FAVOURS_MAX - shares.grantsBy(granter, room.id()).size();
     Set<EventId> followed = new HashSet<>();

@@ -7,6 +7,7 @@ import harbor.room.Room;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
+import harbor.room.graph.SignOuts;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
@@ -37,12 +38,14 @@ final class KeyNeeds {
 
   final Invitations invitations;
 
+  private final SignOuts signOuts;
   private final Map<UserId, List<Placed>> joinsAndDepartures = new HashMap<>();
   private final Map<UserId, Set<DeviceId>> devicesOfInvited = new HashMap<>();
   private final Set<DeviceId> readers = new HashSet<>();
 
   KeyNeeds(Room room, History history, Audience audience) {
     invitations = new Invitations(room, history);
+    signOuts = Sealing.of(history).signOuts;
     for (Placed each : history.stateEvents(room.id())) {
       if (each.kind() == Kind.JOIN
           || (Invitations.isDeparture(each) && history.verdict(each).isAccepted()))
@@ -74,7 +77,11 @@ final class KeyNeeds {
               : new Need(joiners, false));
     }
     // Only a writer has checked that these shares are the epoch's own.
-    for (UserId user : overlooked.keySet()) needs.add(new Need(joinersOf(user, parts), true));
+    for (UserId user : overlooked.keySet()) {
+      Set<DeviceId> joiners = joinersOf(user, parts);
+      // A member who had signed out is in no share either, and was not overlooked.
+      if (joiners.stream().noneMatch(signOuts::includes)) needs.add(new Need(joiners, true));
+    }
     needs.removeIf(
         need ->
             need.devices().stream().noneMatch(readers::contains)

@@ -3,8 +3,10 @@ package harbor.room.seal;
 import harbor.room.History;
 import harbor.room.KeyTracker;
 import harbor.room.event.Kind;
+import harbor.room.event.SignOut;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
+import harbor.room.graph.SignOuts;
 
 /**
  * The end-to-end encryption of sealed rooms, as docs/encryption.md defines it. No rule reads it.
@@ -13,6 +15,7 @@ public final class Sealing implements KeyTracker {
   public final Sealer sealer;
   public final Opener opener;
   public final KeyGrants keyGrants;
+  public final SignOuts signOuts;
 
   private final History history;
   private final Shares shares;
@@ -20,6 +23,7 @@ public final class Sealing implements KeyTracker {
   private Sealing(History history, EventStore store) {
     this.history = history;
     shares = new Shares(history, store);
+    signOuts = new SignOuts(store);
     sealer = new Sealer(history, store, shares);
     keyGrants = new KeyGrants(history, store, shares);
     opener = new Opener(history, shares, keyGrants);
@@ -32,6 +36,10 @@ public final class Sealing implements KeyTracker {
   @Override
   public void placed(Placed placed) {
     shares.placed(placed);
+    if (SignOut.is(placed.event())) {
+      signOuts.reconsider(placed.roomEvent().sender());
+      keyGrants.reconsiderDevicesOf(placed.roomEvent().sender());
+    }
     Kind kind = placed.kind();
     if (!KeyShare.is(placed) && !kind.isState() && !kind.revokes() && kind != Kind.ENROLMENT)
       return;
