@@ -86,6 +86,19 @@ class BotTest {
     assertThat(screen.heardByABot()).contains("late");
   }
 
+  @Test
+  void hearsASecondStayThatBeganAndEndedBetweenTwoSyncs() {
+    join();
+    bot.post("/rooms/" + room + "/leave", "{}");
+    String since = bot.get("/sync").path("next_batch").asText();
+    join();
+    ben.says(room, "while it was in");
+    ben.tells(phone);
+    bot.post("/rooms/" + room + "/leave", "{}");
+
+    assertThat(roomsSince(since, "").path("leave").toString()).contains("while it was in");
+  }
+
   private void invite() {
     ben.does(room, new Action.Invite(phone.user()));
     ben.tells(phone);

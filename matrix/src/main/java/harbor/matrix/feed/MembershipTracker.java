@@ -27,13 +27,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class MembershipTracker {
   /**
-   * @param invitation the open one, if any. No timeline would tell of a second
+   * @param cause the invitation or departure, unless the user is in. No timeline would tell of a
+   *     second
    */
-  record Tracked(Membership membership, @Nullable EventId invitation, long position) {
+  record Tracked(Membership membership, @Nullable EventId cause, long position) {
     boolean holdsFor(UserId user, Room room, Replica replica) {
       return membership == RoomView.membershipOf(user, room, replica)
-          && (membership != Membership.INVITED
-              || Objects.equals(invitation, invitationOf(user, room)));
+          && (membership == Membership.JOINED || Objects.equals(cause, causeOf(user, room)));
     }
   }
 
@@ -66,7 +66,7 @@ final class MembershipTracker {
       if (known == null) byRoom.computeIfAbsent(id, same -> new HashSet<>()).add(user);
       Membership membership = RoomView.membershipOf(user, room, replica);
       if (known == null ? membership != Membership.NONE : !known.holdsFor(user, room, replica)) {
-        changes.put(id, new Tracked(membership, invitationOf(user, room), feed.mark()));
+        changes.put(id, new Tracked(membership, causeOf(user, room), feed.mark()));
       }
     }
     if (!changes.isEmpty()) {
@@ -78,9 +78,9 @@ final class MembershipTracker {
     return memberships;
   }
 
-  private static @Nullable EventId invitationOf(UserId user, Room room) {
+  private static @Nullable EventId causeOf(UserId user, Room room) {
     Member member = room.member(user);
-    return member != null && member.membership() == Membership.INVITED ? member.since().id() : null;
+    return member != null && member.membership() != Membership.JOINED ? member.since().id() : null;
   }
 
   /** As of the last {@link #refresh}. */
