@@ -1,12 +1,47 @@
-# rs1. 500 phones that do not know each other jam the channel before anyone speaks
+# rs1. 500 phones that did not know each other jammed the channel before anyone spoke
 
-- **Status:** open
+- **Status:** partly fixed
 - **Found by:** an outside diagnosis of rushes, in the simulator
-- **Test:** expected to fail: `AcceptanceTest.aKeynoteOfStrangersKeepsItsLimits`, `AcceptanceTest.soDoesOneOnANarrowChannel`, `AcceptanceTest.aKeynoteOfStrangersInAWideHallKeepsItsLimits`
-- **Cost:** none so far
-- **Known issue:** Hundreds of phones that have never met, and start together on one Bluetooth channel, can jam it for minutes. A rush of posts is then late, and some are refused. Latecomers to a hall with only Bluetooth can wait minutes for the newest talk.
+- **Test:** `AcceptanceTest` (`keynote`, `keynote-narrow`, `keynote-hall`), `CrowdOfStrangersTest`
+- **Cost:** a crowd of strangers is sent about 250 bytes for each of its members, again every two minutes while it grows, and each phone stores that. In a crowd of 500 a query can wait 12 s for its turn, more while many ask, and 45 s more in a heavy rush
+- **Known issue:** When 500 strangers join and post at once in a hall that needs several relays, the last phone can take 100 s to be level, and traffic can be six times the message bytes. A crowd that has switched on over ten minutes on a channel of 100 kbit/s takes over five times. Nothing is lost.
 
-**Cause.** Each phone acts as if it alone lacked something. It sweeps other leaves, asks for each enrolment (rs2), asks for the room's page and listing, and takes office for any phone that has just started.
+**How it showed.** `keynote-narrow` ended with 383 messages undelivered, and 35 times the air. With 6,000 old messages in another room it was 140 times, and `keynote` took 45 s and 16 times.
 
-**A fix exists as [a patch](rs1-crowd-of-strangers.patch),** with its tests and a record of every trial. With it the three keynotes and `small-rooms` hold on the build's seed, and the first two also with 6,000 old messages. It mends only a part of the latecomers' wait (KB20).
-It is not applied, since it changes every crowded run, and has not been through a whole build.
+**Cause.** Each phone acted as if it alone lacked something. It swept other leaves, asked for each enrolment, asked for the room's page and then for its listing, and took office for any phone that had just started.
+Only talk could turn on the brake. Catch-up also kept rival hubs from giving notice, so three of them repeated the rush.
+
+**Fix.** [The rules for a crowd of strangers](../../docs/broadcasts.md#a-crowd-of-strangers). The brake is as it was: it was simpler to remove the load than to measure it.
+
+**Trials.** Each is one run, on seed 2027010901, and has the changes of the rows above it. "Past" has the 6,000 messages. The figures are the seconds to catch up, and the air.
+
+| Change | `keynote`, past (20, 3) | `keynote-narrow` (60, 3) | Narrow, past (60, 3) |
+| --- | --- | --- | --- |
+| None | 45, 16 | never, 35 | never, 140 |
+| Queries take turns and share replies; no leaf sweeps a leaf; rs2; leaves ask for their neighbours' enrolments by name | 14, 6.2 | never, 44 | |
+| One empty question in place of the names; no sweeps meanwhile; catch-up does not make a hub unproved | 64, 9.1 | 32, 2.6 | |
+| Nobody volunteers while the crowd gathers; queries wait out a rush, and are made anew | 41, 5.3 | | 33, 4.7 |
+| A hub sends a room's creation when asked for its page | 30, 5.3 | | 33, 4.2 |
+| Servers' receipts wait; no store sweep after a rush | 32, 4.0 | | |
+| Requests for mixes hold back | 16, 2.7 | | |
+| The roll call brings the staff's rooms | 9, 2.5 | | 26, 2.4 |
+| No pages at the height of a rush | 8, 2.2 (seed 11) | 29, 2.2 | 28, 2.4 (seed 12) |
+
+What the failures taught:
+
+- Asking by name failed because a wait that is redrawn while the channel is busy has a uniform phase. All 500 then asked in the first quiet second, at 26 kB/s. The wait must begin when the cause does, and the question must be cheap.
+- With three hubs the rush was on time, and with one it was late. One hub's radio is full in this rush, and its mixes span under three seconds of it. So a tenth more load, or 200 joins that have waited two seconds for their room, tips the crowd into asking by name.
+
+**Tried and dropped.** The first three are in [a patch](rs1-trials.patch).
+
+| Trial | Result |
+| --- | --- |
+| No store sweep on any Bluetooth lane in a phone's first minute among 32 radios, and no catch-up as cargo then | `keynote-hall` took 5.2 times the air for 6.4, and still 96 s. `small-rooms` had a p90 of 14 s, and 9.7 s without them |
+| Hubs parcel each enrolment on to their neighbours | `keynote-hall`: 119 s, 5.2 times |
+| A hub names its window at most once a round trip in a rush | 25 s for 32, with the same air. Not needed in the end |
+| In a phone's first two minutes, nine neighbours count as a crowd ([patch](rs1-newcomers.patch)) | A crowd that arrives over ten minutes kept one hub, where it had 3 to 25. But a kept scenario of the fuzzer then ended with unequal views |
+| Every name that is heard counts towards a crowd | Made-up names turned the rules on among twelve phones, and three attacks of `StrangerTest` broke their limits. Now a name must be heard twice, which a forger who repeats names can still arrange |
+| The rules for the election and for stores hold among acquaintances too | `RushTest` caught up in 55 s, for a limit of 45, and a kept scenario of the fuzzer took too much air |
+
+**What is left.** The table's figures are from before the last two of those trials narrowed the rules. `keynote-narrow` with a past, whose phones switch on over ten minutes, took 53 s and 5.6 times the air: each newcomer acts before it has heard that it is in a crowd. No test shows that yet.
+`keynote-hall` holds on the build's seed, but missed there in two earlier forms of the fix, and on seed 2027010901 it took 95 s. There the enrolments cross the floor by name, hub by hub and over connections, and are not all there when the rush begins. That traffic also spoils the measuring of links, so five to eight hubs stay and each parcels the rush.

@@ -51,6 +51,9 @@ class AcceptanceTest {
           "rejoin",
           "rejoin-bridge",
           "corridor",
+          "keynote",
+          "keynote-narrow",
+          "keynote-hall",
           "room",
           "crowd-both",
           "pockets",
@@ -58,11 +61,11 @@ class AcceptanceTest {
           "wifi-filtered",
           "packed",
           "hall",
-          "guest-wifi");
+          "guest-wifi",
+          "small-rooms");
 
   /** These miss a limit, and keep it only if phones start with the whole set-up. */
-  static final List<String> MISSES =
-      List.of("keynote", "keynote-narrow", "keynote-hall", "late-arrival", "small-rooms");
+  static final List<String> MISSES = List.of("late-arrival");
 
   /** After a scenario's name. */
   private static final String WHOLE = "-with-the-whole-set-up";
@@ -102,31 +105,6 @@ class AcceptanceTest {
 
   @Test
   @Execution(CONCURRENT)
-  @ExpectedToFail(value = "Three hubs each repeat the rush", withExceptions = AssertionError.class)
-  void aKeynoteOfStrangersKeepsItsLimits() throws Exception {
-    keepsItsPromises("keynote");
-  }
-
-  @Test
-  @Execution(CONCURRENT)
-  @ExpectedToFail(
-      value = "The channel jams before anyone speaks",
-      withExceptions = AssertionError.class)
-  void soDoesOneOnANarrowChannel() throws Exception {
-    keepsItsPromises("keynote-narrow");
-  }
-
-  @Test
-  @Execution(CONCURRENT)
-  @ExpectedToFail(
-      value = "The rush takes too long, and too much air",
-      withExceptions = AssertionError.class)
-  void aKeynoteOfStrangersInAWideHallKeepsItsLimits() throws Exception {
-    keepsItsPromises("keynote-hall");
-  }
-
-  @Test
-  @Execution(CONCURRENT)
   @ExpectedToFail(value = "The newest talk comes late", withExceptions = AssertionError.class)
   void latecomersAmongStrangersSoonShowTheNewestTalk() throws Exception {
     keepsItsPromises("late-arrival");
@@ -139,15 +117,6 @@ class AcceptanceTest {
       withExceptions = AssertionError.class)
   void soDoPhonesThatWereOffOvernight() throws Exception {
     keepsItsPromises("overnight");
-  }
-
-  @Test
-  @Execution(CONCURRENT)
-  @ExpectedToFail(
-      value = "Old events of other rooms delay the talk",
-      withExceptions = AssertionError.class)
-  void smallRoomsAmongStrangersKeepTheirLimits() throws Exception {
-    keepsItsPromises("small-rooms");
   }
 
   /** All but the limits that only the scenario sets: catching up, air, and each room's share. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class BroadcastHandler extends LaneHandler implements BroadcastRelay.Freight {
   final BroadcastRelay broadcastRelay;
   private final SleeperDigests sleepers;
+  private final RollCall rollCall;
 
   BroadcastHandler(
       Lane lane,
@@ -36,6 +37,7 @@ final class BroadcastHandler extends LaneHandler implements BroadcastRelay.Freig
             repairReceiver,
             unsettled -> context.canStore() && mayBeHeard() ? summary(unsettled) : Optional.empty(),
             this);
+    rollCall = new RollCall(lane, context, broadcastRelay::hub);
   }
 
   @Override
@@ -61,6 +63,7 @@ final class BroadcastHandler extends LaneHandler implements BroadcastRelay.Freig
   @Override
   void observe(Item item, Neighbour from) {
     broadcastRelay.heard(item, from);
+    rollCall.heard(item, from);
     if (item instanceof Item.Summary summary) sleepers.heard(summary, from, broadcastRelay.isHub());
   }
 

@@ -124,8 +124,7 @@ final class FrameDispatcher {
         from.askWhoItIs();
       handler.observe(item, from);
       if (!(item instanceof Item.Addressed addressed)) take(item, from, handler);
-      else if (addressed.to() != null && !context.self().equals(addressed.to()))
-        overhear(addressed, from, handler);
+      else if (isForAnother(item)) overhear(addressed, from, handler);
       else if (from.isAsleep()) from.lane.repeatForSleepers(() -> answer(addressed, from, handler));
       else answer(addressed, from, handler);
     }
@@ -201,7 +200,13 @@ final class FrameDispatcher {
         item instanceof Item.Vote
             || item instanceof Item.VoteQuery
             || item instanceof Item.RoomTimeQuery;
-    return (isOfServer || isSealed) && reconciliationPolicy.isPartial();
+    return (isOfServer || (isSealed && !isForAnother(item))) && reconciliationPolicy.isPartial();
+  }
+
+  private boolean isForAnother(Item item) {
+    return item instanceof Item.Addressed addressed
+        && addressed.to() != null
+        && !context.self().equals(addressed.to());
   }
 
   private void answer(Item.Addressed item, Neighbour from, LaneHandler handler) {
@@ -217,6 +222,13 @@ final class FrameDispatcher {
         // The answer would name what this node has yet to send, and have everyone ask for that.
         if (from.lane.ownTalk.isWaiting() || handler.fetchServer.isVolunteering()) return;
         eventReceiver.antiEntropy.asked(ofStore, from);
+      }
+      if (item instanceof Item.Query query
+          && query.question() instanceof Question.PageOf asked
+          && from.lane.isInACrowd()) {
+        handler.fetchServer.announceRoom(asked.page().room());
+        // The page would be out of date at once, and its asker repeats the query after the rush.
+        if (from.lane.rush.isSurging()) return;
       }
       eventReceiver.pull.heard(pulling, from);
     } else if (item instanceof Item.Shortage shortage) {
@@ -251,18 +263,19 @@ final class FrameDispatcher {
       want.hints().forEach(from.lane.offers::withdraw);
     } else if (item instanceof Item.Shortage shortage) {
       eventReceiver.fecReceiver.overheard(shortage, from.lane);
-    } else if (item instanceof Item.Query query && query.ofStore() != null) {
-      eventReceiver.antiEntropy.overheard(
-          query.ofStore(),
-          from,
-          from.lane.neighbourTable.named(Objects.requireNonNull(query.to())));
-
+    } else if (item instanceof Item.Query query) {
+      Neighbour source = from.lane.neighbourTable.named(Objects.requireNonNull(query.to()));
+      from.lane.crowdQueries.overheard(query, from, source);
+      if (query.ofStore() != null)
+        eventReceiver.antiEntropy.overheard(query.ofStore(), from, source);
+    } else if (item instanceof Item.Reply reply) {
+      from.lane.crowdQueries.overheard(reply, from);
     } else if (item instanceof Item.More request) {
       handler.repairReceiver.overheard(request);
     } else if (item instanceof Item.Recalled answer) {
       ownEventResponder.overheard(answer);
-    } else if (item instanceof Item.WhoIs question && from.lane.falseIdBackoff.isGrave()) {
-      eventReceiver.arrivalQueue.orphans.leaveToAnother(question.devices());
+    } else if (item instanceof Item.WhoIs question) {
+      eventReceiver.arrivalQueue.orphans.overheard(question.devices(), from.lane);
     } else {
       exchanges.overheard(item, from);
     }

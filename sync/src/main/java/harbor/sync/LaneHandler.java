@@ -144,7 +144,8 @@ abstract class LaneHandler {
    * @param unsettledMillis how far back events are still being repaired, if that is known
    */
   final Optional<Item.Summary> summary(long unsettledMillis) {
-    if (lane.isBroadcast() && !lane.isSpeaker() && lane.isBusy()) return Optional.empty();
+    if (lane.isBroadcast() && !lane.isSpeaker() && (lane.isBusy() || lane.isGathering()))
+      return Optional.empty();
     if ((isCatchingUp()
             || fetchServer.isSendingCatchUp()
             || (lane.isBroadcast() && lane.isBusy())

@@ -6,6 +6,7 @@ import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Item;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.FalseIdBackoff;
+import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.time.BoundedMap;
@@ -27,16 +28,20 @@ final class Orphans {
   private static final int DEVICES_PER_ITEM = 24;
   private static final int TRIES_MAX = 4;
   private static final long KEEP_MILLIS = 90_000;
+  private static final long TURN_SPAN_MILLIS = 10_000;
+  private static final int MANY = 16;
 
   private record Orphan(Arrival arrival, DeviceId device, long atMillis) {}
 
-  private record Search(Neighbour source, int tries) {}
+  private record Search(Neighbour source, int tries, long dueAt) {}
 
   private final Timers timers;
   private final Timers.Alarm ask;
   private final Map<Integer, Orphan> byHint = new LinkedHashMap<>();
   private final Map<DeviceId, Search> searches = new BoundedMap<>(DEVICES_MAX);
   private int bytes;
+  private long turnMillis;
+  private long turnDrawnAt = Timers.LONG_AGO;
 
   Orphans(Timers timers) {
     this.timers = timers;
@@ -50,7 +55,7 @@ final class Orphans {
         != null) return;
     bytes += event.bytes().length;
     dropOld();
-    searches.putIfAbsent(event.device(), new Search(from, 0));
+    searches.putIfAbsent(event.device(), new Search(from, 0, dueAt(from.lane, 0)));
     // It may be only a moment behind.
     if (!ask.isSet())
       ask.after(
@@ -89,8 +94,34 @@ final class Orphans {
     return adopted;
   }
 
+  /** Another has asked for these devices, and all will hear the answer. */
+  void overheard(List<DeviceId> asked, Lane lane) {
+    if (lane.falseIdBackoff.isGrave()) leaveToAnother(asked);
+    else if (lane.isAmongStrangers() && !lane.isSpeaker())
+      for (DeviceId device : asked)
+        searches.computeIfPresent(
+            device,
+            (same, search) ->
+                new Search(search.source(), search.tries(), dueAt(lane, lane.roundTripMillis())));
+  }
+
+  /**
+   * A leaf that lacks many enrolments is seldom alone in that. It keeps one turn for all of them,
+   * which leaves the asking to the same few.
+   */
+  private long dueAt(Lane lane, long patienceMillis) {
+    if (!lane.isAmongStrangers() || lane.isSpeaker()) return timers.now();
+    if (timers.since(turnDrawnAt) > TURN_SPAN_MILLIS) {
+      turnDrawnAt = timers.now();
+      turnMillis = lane.turnMillis();
+    }
+    return timers.now()
+        + patienceMillis
+        + turnMillis * Math.min(MANY, MANY / 4 + searches.size()) / MANY;
+  }
+
   /** Devices can be made up, and then everyone in earshot must not ask after each. */
-  void leaveToAnother(List<DeviceId> asked) {
+  private void leaveToAnother(List<DeviceId> asked) {
     for (DeviceId device : asked) {
       Search search = searches.remove(device);
       if (search != null) search.source().lane.falseIdBackoff.noteFutile();
@@ -115,9 +146,19 @@ final class Orphans {
 
   private void ask() {
     Map<Neighbour, List<DeviceId>> bySource = new LinkedHashMap<>();
-    searches.forEach(
-        (device, search) ->
-            bySource.computeIfAbsent(search.source(), each -> new ArrayList<>()).add(device));
+    searches.replaceAll(
+        (device, search) -> {
+          if (search.dueAt() > timers.now()) {
+            ask.within(
+                Math.max(
+                    search.dueAt() - timers.now(), search.source().lane.roundTripMillis() / 4));
+            return search;
+          }
+          bySource.computeIfAbsent(search.source(), each -> new ArrayList<>()).add(device);
+          Lane lane = search.source().lane;
+          return new Search(
+              search.source(), search.tries() + 1, dueAt(lane, lane.roundTripMillis()));
+        });
     bySource.forEach(
         (source, devices) -> {
           for (int at = 0; at < devices.size(); at += DEVICES_PER_ITEM) {
@@ -127,7 +168,6 @@ final class Orphans {
           }
           ask.within(source.lane.roundTripMillis() * 3L / 2 + 200);
         });
-    searches.replaceAll((device, search) -> new Search(search.source(), search.tries() + 1));
     searches.values().removeIf(Orphans::givesUp);
   }
 }

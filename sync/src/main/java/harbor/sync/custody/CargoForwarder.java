@@ -1,5 +1,6 @@
 package harbor.sync.custody;
 
+import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.identity.DeviceId;
 import harbor.sync.fetch.Fetcher;
@@ -112,6 +113,8 @@ public final class CargoForwarder {
     Neighbour from = arrival.from();
     if (context.isServer || from == null) return !context.isServer;
     if (arrival.claimed() && isForThisNode(null, from)) return true;
+    // Its own device sees it to a server, and a whole crowd need not offer it too.
+    if (arrival.event() instanceof Enrolment && from.lane.isAmongStrangers()) return false;
     return !from.saysServer() && (!reconciliationPolicy.isPartial() || isFarFromServers());
   }
 
@@ -209,10 +212,11 @@ public final class CargoForwarder {
   private void take(Item.Offer offer, Neighbour from) {
     if (!takesFrom(offer.to(), offer.cutOff(), from)) return;
     List<Integer> delivered = new ArrayList<>();
+    List<Integer> lacking = new ArrayList<>();
     for (int hint : offer.hints()) {
       List<Event> events = context.withHint(hint);
       boolean isDelivered = !events.isEmpty() || context.refusedIds.contains(hint);
-      if (!isDelivered) fetch(hint, from);
+      if (!isDelivered) lacking.add(hint);
       for (Event event : events)
         isDelivered &=
             context.isServer
@@ -220,6 +224,11 @@ public final class CargoForwarder {
                 : context.held.raise(event, Stage.CARGO) == Stage.DELIVERED;
       if (isDelivered) delivered.add(hint);
     }
+    // Most such cargo is at a server already, and a question takes a thirtieth of the air.
+    boolean asksFirst =
+        !context.isServer && air.reachesNetwork() && from.lane.link.isInDenseCrowd();
+    for (int hint : asksFirst ? receipts.unansweredAmong(lacking, from) : lacking)
+      fetch(hint, from);
     if (delivered.isEmpty() || !isForThisNode(offer.to(), from)) return;
     // Their authors and custodians may be cut off still, and the carrier may go back there.
     if (offer.cutOff()) receipts.answer(delivered, false, from);

@@ -31,15 +31,20 @@ final class DeferredReceipts {
 
   /** Returns false if the receipt need not wait. */
   boolean takes(SignedIds ids, Lane lane) {
-    if (!lane.wasFedWithin(RETURN_MILLIS) || !lane.isGivingCatchUp()) return false;
+    if (!isRepairingRush(lane) && !(lane.wasFedWithin(RETURN_MILLIS) && lane.isGivingCatchUp()))
+      return false;
     if (waiting.size() < WAITING_MAX) waiting.add(new Waiting(ids, lane));
     next.within(GAP_MILLIS);
     return true;
   }
 
+  private static boolean isRepairingRush(Lane lane) {
+    return lane.isAmongStrangers() && lane.rush.isHeavy();
+  }
+
   private void sendNext() {
     Lane lane = waiting.element().lane();
-    if (!lane.isGivingCatchUp()) {
+    if (!lane.isGivingCatchUp() && !isRepairingRush(lane)) {
       SignedIds ids = waiting.remove().ids();
       if (ReceiptRouter.hasRoom(lane)) ReceiptRouter.send(ids, lane);
     }

@@ -209,6 +209,23 @@ public final class ReceiptRouter {
     }
   }
 
+  /** Those for which a server's receipt has been sought in vain. It seeks one for the others. */
+  List<Integer> unansweredAmong(List<Integer> hints, Neighbour carrier) {
+    List<Integer> unanswered = new ArrayList<>();
+    List<Integer> others = new ArrayList<>();
+    for (int hint : hints) {
+      Route route = routes.get(hint);
+      boolean wasSought =
+          route != null
+              && (route.receipt == null
+                  ? route.passedOnAt != Timers.LONG_AGO
+                  : route.answered == carrier);
+      (wasSought ? unanswered : others).add(hint);
+    }
+    if (!others.isEmpty()) heard(new Item.Awaited(null, false, others), carrier);
+    return unanswered;
+  }
+
   /** Sends the receipts that this node has or can sign. Returns the hints that are still open. */
   List<Integer> answer(List<Integer> hints, boolean needsHome, Neighbour asker) {
     List<Integer> open = new ArrayList<>();

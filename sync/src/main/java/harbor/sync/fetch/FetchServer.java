@@ -55,6 +55,7 @@ public final class FetchServer implements Lane.Backlog {
   private final Map<EventId, RequestedEvent> live = new LinkedHashMap<>();
   private final Map<EventId, RequestedEvent> bulk = new LinkedHashMap<>();
   private final FecSender fecSender;
+  private final Introductions introductions;
   private final Timers.Alarm gather;
   private final Timers.Alarm gatherBulk;
   private final CatchUpDelegation catchUpDelegation;
@@ -75,6 +76,7 @@ public final class FetchServer implements Lane.Backlog {
     this.lane = lane;
     this.context = context;
     this.fecSender = new FecSender(lane, context);
+    this.introductions = new Introductions(lane, context);
     this.gatherBulk = context.timers.alarm(this::drain);
 
     this.catchUpDelegation = new CatchUpDelegation(lane, context, this::queue);
@@ -148,6 +150,33 @@ public final class FetchServer implements Lane.Backlog {
 
   /** These go ahead of the catch-up that cannot be checked without them. */
   public void take(Item.WhoIs question) {
+    int count = question.devices().size();
+    if (!lane.isInACrowd() || (count > 0 && count < PARCEL_FROM_EVENTS)) {
+      answerEach(question);
+      return;
+    }
+    // One by one, each would be missed by some of a crowd, and be asked for again.
+    for (Event event : introductions.answerTo(question)) {
+      if (count > 0) favour(List.of(event.id().hint()));
+      orderInParcel(event, context.self());
+    }
+    if (!bulk.isEmpty()) gatherBulk.within(lane.roundTripMillis() / 8);
+  }
+
+  /**
+   * Whoever joins a room waits for its creation. If each of a crowd had to fetch that, their joins
+   * would pile up for two round trips, and then all go at once.
+   */
+  public void announceRoom(EventId room) {
+    if (!lane.hintLog.mayServe(room.hint(), lane.roundTripMillis() / 16)) return;
+    for (Event creation : context.withHint(room.hint())) {
+      if (!creation.id().equals(room) || !affordsWhole(creation)) continue;
+      lane.hintLog.served(room.hint());
+      lane.sendEvent(Priority.LIVE, creation, true, false, Item.Slice.HOPS_MAX);
+    }
+  }
+
+  private void answerEach(Item.WhoIs question) {
     for (DeviceId device : question.devices()) {
       List<Enrolment> enrolments = context.enrolments(device);
       // A hostile badge can enrol one key hundreds of times.
@@ -277,7 +306,7 @@ public final class FetchServer implements Lane.Backlog {
     for (Event event : oneOfMany ? context.inDemand.withHint(hint) : context.withHint(hint)) {
       boolean isAwaitedList = false;
       if (lane.isBroadcast() && KeptLists.isList(event)) {
-        orderInParcel(event, asker);
+        orderInParcel(event, asker.device);
         continue;
       }
       if (lane.isStream() && KeptLists.isList(event)) {
@@ -332,16 +361,18 @@ public final class FetchServer implements Lane.Backlog {
       bulk.put(requestedEvent.event.id(), requestedEvent);
   }
 
-  /** A ban waits for this list. Piece by piece, it would take many rounds to reach everyone. */
-  private void orderInParcel(Event list, Neighbour asker) {
+  /**
+   * Many wait for it, as a ban does for a list. Piece by piece, it would take many rounds to reach
+   * everyone.
+   */
+  private void orderInParcel(Event event, DeviceId asker) {
     if (bulk.size() >= ORDERS_MAX + ORDERS_FOR_TALK
-        || bulk.containsKey(list.id())
-        || fecSender.isCarrying(list.id().hint())
-        || !affordsWhole(list)) return;
-    RequestedEvent requestedEvent =
-        RequestedEvent.forAllOf(list, asker.device, context.timers.now());
+        || bulk.containsKey(event.id())
+        || fecSender.isCarrying(event.id().hint())
+        || !affordsWhole(event)) return;
+    RequestedEvent requestedEvent = RequestedEvent.forAllOf(event, asker, context.timers.now());
     requestedEvent.regardless = true;
-    bulk.put(list.id(), requestedEvent);
+    bulk.put(event.id(), requestedEvent);
   }
 
   /** The asker has yet to find a badge overdrawn. The next part of the proof waits for the last. */

@@ -33,6 +33,7 @@ public final class NeighbourTable {
   private final Map<DeviceId, Neighbour> neighbours;
 
   private @Nullable Neighbour last;
+  private int heardTwice;
 
   NeighbourTable(Lane lane, Timers timers) {
     this.lane = lane;
@@ -44,6 +45,7 @@ public final class NeighbourTable {
     Neighbour neighbour = neighbours.remove(frame.sender());
     if (neighbour == null) neighbour = new Neighbour(lane, frame.sender(), timers);
     neighbour.heard(frame);
+    if (neighbour.frameCount() == 2) heardTwice = Math.min(heardTwice, neighbours.size()) + 1;
     neighbours.put(frame.sender(), neighbour);
     last = neighbour;
     return neighbour;
@@ -71,6 +73,11 @@ public final class NeighbourTable {
     Iterator<Neighbour> oldest = neighbours.values().iterator();
     while (oldest.hasNext() && oldest.next().silentMillis() > FORGET_MILLIS) oldest.remove();
     return neighbours.size();
+  }
+
+  /** At most so many have been heard more than once. A damaged or passing name has not. */
+  int steadyCount() {
+    return Math.min(heardTwice, size());
   }
 
   /** How many of them have been heard to send an event of their own. */

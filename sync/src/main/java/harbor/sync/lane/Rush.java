@@ -72,7 +72,17 @@ public final class Rush {
     return wasHeavyWithin(WAKE_MILLIS) && (isHeavy() || isSupplied());
   }
 
-  boolean mayFillTheChannel() {
+  /** Whether a heavy rush is beginning or being repaired, which takes all of a hub's radio. */
+  public boolean fillsTheHubs() {
+    return isSurging() || wasHeavyWithin(WAKE_MILLIS);
+  }
+
+  /** As {@link #isHeavy}, by the last second alone. */
+  public boolean isSurging() {
+    return !lane.isHurried() && burst.perSecond() > 3 * EVENTS_PER_SECOND;
+  }
+
+  public boolean mayFillTheChannel() {
     return wasHeavyWithin(AFTERMATH_MAX_MILLIS);
   }
 

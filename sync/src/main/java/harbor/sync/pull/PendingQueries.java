@@ -6,6 +6,7 @@ import harbor.sync.frame.Answer;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Question;
 import harbor.sync.held.SyncContext;
+import harbor.sync.lane.CrowdQueries;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The queries that this node has sent, for itself or for others. Each is repeated over its own hop
  * until enough parts of its reply have come, so a loss costs one hop's round trip and not a path's.
  */
-final class PendingQueries {
+final class PendingQueries implements CrowdQueries.Listener {
   private static final long PATIENCE_MILLIS = 12_000;
   private static final int PATIENCE_ROUND_TRIPS = 8;
 
@@ -47,15 +49,21 @@ final class PendingQueries {
   private record Key(Lane lane, DeviceId device, int tag) {}
 
   private static final class Open {
-    final Item.Query query;
+    Item.Query query;
+    final QueryTurn turn;
     final Listener listener;
     long progressAt;
     final NavigableMap<Integer, byte[]> parts = new TreeMap<>();
     int partCount;
     int tries;
     long repeatAt;
+    int deferrals;
 
-    Open(Item.Query query, Listener listener, long sentAt) {
+    /** The last part that was taken. In a crowd it may be of the reply to another asker. */
+    Item.@Nullable Reply followed;
+
+    Open(Item.Query query, Listener listener, long sentAt, QueryTurn turn) {
+      this.turn = turn;
       this.query = query;
       this.listener = listener;
       this.progressAt = sentAt;
@@ -108,7 +116,46 @@ final class PendingQueries {
   void heard(Item.Reply reply, Neighbour from) {
     Key key = new Key(from.lane, from.device, reply.tag());
     Open query = open.get(key);
-    if (query == null) return;
+    if (query != null) take(key, query, reply);
+  }
+
+  /** Anyone can ask and never be answered, so that puts an own query off only so often. */
+  @Override
+  public void asked(Neighbour source, Question question) {
+    for (Open query : equalTo(source, question).values())
+      if (query.repeatAt <= context.timers.now() && query.deferrals++ < TRIES_MAX)
+        query.repeatAt = context.timers.now() + source.lane.roundTripMillis();
+  }
+
+  @Override
+  public void replied(Neighbour source, Question question, Item.Reply reply) {
+    equalTo(source, question).forEach((key, query) -> take(key, query, reply));
+  }
+
+  private Map<Key, Open> equalTo(Neighbour source, Question question) {
+    if (open.isEmpty()) return Map.of();
+    Map<Key, Open> equal = new LinkedHashMap<>();
+    open.forEach(
+        (key, query) -> {
+          if (key.lane != source.lane || !key.device.equals(source.device)) return;
+          if (query.query.question().topic() == question.topic()) refresh(query);
+          if (query.query.question().equals(question)) equal.put(key, query);
+        });
+    return equal;
+  }
+
+  private static void refresh(Open query) {
+    if (query.parts.isEmpty()) query.query = query.turn.upToDate(query.query);
+  }
+
+  private void take(Key key, Open query, Item.Reply reply) {
+    Item.Reply followed = query.followed;
+    if (followed != null
+        && (followed.tag() != reply.tag() || !Objects.equals(followed.to(), reply.to()))) {
+      if (!query.parts.isEmpty() && query.repeatAt > context.timers.now()) return;
+      query.parts.clear();
+    }
+    query.followed = reply;
     if (query.partCount != reply.parts()) query.parts.clear();
     query.parts.values().removeIf(part -> part.length != reply.bytes().length);
     query.partCount = reply.parts();
@@ -119,7 +166,7 @@ final class PendingQueries {
             context.timers.now(),
             query.progressAt + PATIENCE_PER_BYTE_MILLIS * reply.bytes().length);
     if (query.parts.size() < reply.parts()) {
-      query.repeatAt = context.timers.now() + 200 + from.lane.roundTripMillis() / 4;
+      query.repeatAt = context.timers.now() + 200 + key.lane.roundTripMillis() / 4;
       return;
     }
     List<byte[]> whole =
@@ -152,7 +199,8 @@ final class PendingQueries {
       if (!key.lane.isOpen()
           || isOutdone
           || isFutile(key.lane, query)
-          || context.timers.since(query.progressAt) > patienceMillis(key, query)) {
+          || context.timers.since(query.progressAt)
+              > patienceMillis(key, query) + query.turn.waitedMillis()) {
         open.remove(key);
         query.listener.answered(null);
       } else if (key.lane.isBroadcast() && query.repeatAt <= context.timers.now()) {
@@ -184,13 +232,17 @@ final class PendingQueries {
   }
 
   private void start(Neighbour to, Item.Query item, Listener listener) {
-    Open query = new Open(item, listener, context.timers.now());
+    Open query = new Open(item, listener, context.timers.now(), new QueryTurn(context));
+    to.lane.crowdQueries.listen(this);
     Open displaced = open.put(new Key(to.lane, to.device, item.tag()), query);
     send(to.lane, query);
     if (displaced != null) displaced.listener.answered(null);
   }
 
   private void send(Lane lane, Open query) {
+    if (!query.turn.hasCome(lane, query.query.question())) return;
+    if (query.followed != null && query.followed.tag() != query.query.tag()) query.parts.clear();
+    refresh(query);
     boolean urgent = query.query.urgent();
     Item item = query.query.holding(query.parts.size());
     lane.send(urgent || !lane.isBroadcast() ? Priority.CONTROL : Priority.RECONCILIATION, item);

@@ -144,7 +144,7 @@ public final class AntiEntropy {
   public void heard(Neighbour neighbour, boolean mayAsk) {
     Lane lane = neighbour.lane;
     homeLag.heard(neighbour);
-    boolean isFree = mayAsk && !isComparing();
+    boolean isFree = mayAsk && !isComparing() && !lane.isGathering();
     // A hub hears few digests, and would be long in learning that it lacks nothing.
     if (initialSyncCheck.callsForSweep(
             neighbour, isFree && context.canStore() && backlogCount() < 6 * SLIGHT)
@@ -422,11 +422,24 @@ public final class AntiEntropy {
     return true;
   }
 
+  /** Whether so many differ in the same way that their sweeps would only fill the channel. */
+  private boolean isLeftToTheCrowd(Neighbour source) {
+    Lane lane = source.lane;
+    if (lane.isGathering() && !source.standing().hasMatched) return true;
+    if (lane.isSpeaker() || context.isServer || !lane.isAmongStrangers()) return false;
+    boolean isPartial = reconciliationPolicy.isPartial();
+    // The sweep of its room finds what it has missed of a rush.
+    if (isPartial && lane.rush.mayFillTheChannel()) return true;
+    // Any two leaves differ until both are level with their hub.
+    return !source.isSpeaker() && !source.saysServer() && (isPartial || !isLevel());
+  }
+
   private boolean hasPlaceFor(Neighbour source) {
     // A phone has no air for other rooms then, but a stocktake has to end.
     boolean isPulling = reconciliationPolicy.isPartial() && pull.isBehind();
     if ((isPulling || air.isSwamped(source.lane)) && !context.isServer && !isTakingStock())
       return false;
+    if (isLeftToTheCrowd(source)) return false;
     // Made-up names must not leave a hub, or a peer, without a place.
     boolean isKnown = source.isSpeaker() || !source.lane.isBroadcast();
     boolean isRumour = !source.lane.isSpeaker() && source.lane.falseIdBackoff.isRaised();
@@ -467,7 +480,7 @@ public final class AntiEntropy {
       boolean isMet =
           (digest != null && matches(digest, salt))
               || (sweepSuppression.hasWaited() && lead() <= 0);
-      if (isMet || !source.lane.isOpen()) comparisons.remove(source);
+      if (isMet || !source.lane.isOpen() || isLeftToTheCrowd(source)) comparisons.remove(source);
       else begin();
     }
 

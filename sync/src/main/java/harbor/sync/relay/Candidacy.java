@@ -59,7 +59,7 @@ final class Candidacy {
       // One that is on a faster network is a better hub than any neighbour, and Wi-Fi reaches all.
       if (presence.landmarks().stream().anyMatch(Landmarks::isNetwork))
         leftToFeederAt = context.timers.now();
-      if (!lane.isHurried()) uncoveredNeighbours.add(from, false);
+      if (!lane.isHurried() && !hasYetToListen(from)) uncoveredNeighbours.add(from, false);
     } else if (isForeign(presence)) {
       uncoveredNeighbours.add(from, true);
       // It cannot know of this node's partition, or be heard again soon, unless it is answered.
@@ -73,6 +73,11 @@ final class Candidacy {
       objectedAt = context.timers.now();
       object.cancel();
     }
+  }
+
+  /** Every phone that starts says that it has no hub, and in a crowd some always have just done. */
+  private boolean hasYetToListen(Neighbour orphan) {
+    return lane.isAmongStrangers() && orphan.knownMillis() < lane.roundTripMillis();
   }
 
   void review() {
@@ -144,7 +149,7 @@ final class Candidacy {
         && !hubs.isDeaf()
         && !hubs.isAsleep()
         && !isOrphan(election::believes)
-        && ((isNeededByLeaves() && !lane.isCongested())
+        && ((isNeededByLeaves() && !lane.isCongested() && !lane.isGathering())
             || (election.fillsGap(election::believes) && !isGapDoubtful()));
   }
 

@@ -307,7 +307,14 @@ final class HubRecord {
   boolean isProved() {
     return hasRepaired
         ? unrepaired < UNREPAIRED_MAX
-        : neighbour.lane.traffic.count() < SILENT_BELOW;
+        : neighbour.lane.traffic.count() < SILENT_BELOW || hasSeenOnlyCatchUp();
+  }
+
+  /** A crowd's rival hubs would otherwise all stay, and each repeat the first rush. */
+  private boolean hasSeenOnlyCatchUp() {
+    return unrepaired == 0
+        && neighbour.lane.isAmongStrangers()
+        && !neighbour.lane.rush.wasSeenWithin(Rush.WAKE_MILLIS);
   }
 
   boolean hasRepaired() {

@@ -116,7 +116,7 @@ final class HubTerm {
 
     if (substitutes.isEmpty()
         || (lane.isCongested() && hasOwnLeaves())
-        || lane.isBusy()
+        || (lane.isBusy() && !isIdleInACrowd())
         || isRelayingRush()) {
       noticeEndsAt = Timers.NEVER;
     } else if (noticeEndsAt == Timers.NEVER && isTimeToTry(substitutes)) {
@@ -124,6 +124,11 @@ final class HubTerm {
       noticeEndsAt = context.timers.now() + NOTICE_ROUND_TRIPS * lane.roundTripMillis() + 1_000;
     }
     return context.timers.now() >= noticeEndsAt;
+  }
+
+  /** A crowd's catch-up may last until its rush, which every hub that is left would repeat. */
+  private boolean isIdleInACrowd() {
+    return lane.isAmongStrangers() && !hasOwnLeaves() && !lane.isGivingCatchUp();
   }
 
   /** Leaves that lose their hub now would have to complete the parcels of one further away. */
