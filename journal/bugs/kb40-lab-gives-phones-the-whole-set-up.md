@@ -9,7 +9,7 @@
 **Cause.** Only above 50,000 events did a phone start with its own rooms alone. A switch did that for smaller set-ups, and no test used it.
 
 **Fix.** That start is the default in the simulator and the fuzzer, and the switch is gone. A phone that was off holds the same word as the others that the home server has its part of the set-up.
-No limit, workload or seed changed. Where a test failed with the new start, it now asks for the whole set-up, and has a twin that is expected to fail. [The table of scenarios](../../docs/scenarios.md) has the present state.
+No limit, workload or seed changed. Where a test failed with the new start, it now asks for the whole set-up, and has a twin that is expected to fail. [The table of scenarios](../../docs/performance.md) has the present state.
 
 | Failed at first | How |
 | --- | --- |

@@ -1,0 +1,23 @@
+# KB20. Among phones that hold only their own rooms, latecomers wait minutes for the newest talk
+
+- **Status:** partly fixed
+- **Found by:** a developer, while simulating the largest venue
+- **Test:** `AcceptanceTest` (`small-rooms`); expected to fail: `AcceptanceTest.latecomersAmongStrangersSoonShowTheNewestTalk`, `AcceptanceTest.soDoPhonesThatWereOffOvernight`
+- **Cost:** in a dense crowd with a server in reach, cargo waits for one more offer, 15 s or more, before a neighbour fetches it
+- **Known issue:** When many phones with only Bluetooth come late to a hall, they can wait two to four minutes for the newest talk. A post can be refused meanwhile, and new talk can take a minute. Nothing is lost.
+
+**How it showed.** The newest talk took 80 to 222 s, posts were refused, and views differed at the end.
+
+**Causes that are mended.** The largest was [dg2](dg2-receipt-copies-the-room.md). Two more showed in a count of why each event was stored, in `small-rooms`:
+
+- Phones that have just started do not know that they are partial, and swap old events. Each one was then passed up the tree and named to peers. In a dense crowd it no longer is.
+- Those events became cargo, and each hop fetched them on their way to a gateway that had them. A hop now asks for the server's receipts first.
+
+| `small-rooms`, seed 2027010901, one run each | p90 in the first 108 s, in seconds |
+| --- | --- |
+| With dg2 mended | 29.6 |
+| And the first | 18.6 |
+| And both | 9.7 |
+
+**What is left.** In `overnight`, nearly all that is stored after the start is of the phones' own rooms. Every page and all backfill now cross several hops from one gateway, and fill its air for minutes. No fix was tried.
+Backfill takes about twice as many events as the pages do while others still wait for theirs, so holding it back is the first thing to try.
