@@ -67,15 +67,8 @@ class ExtrasTest {
   }
 
   @Test
-  @ExpectedToFail("When nobody talks, this floor carries more than its limit")
   void soItDoesIfPhonesStartWithOnlyTheirOwnRooms() {
     assertThat(findingsOnAFloorWithWalkersAndPockets(false)).isEmpty();
-  }
-
-  @Test
-  void thatFloorKeepsEveryOtherPromise() {
-    assertThat(findingsOnAFloorWithWalkersAndPockets(false))
-        .allMatch(each -> each.contains("idle"));
   }
 
   private static List<String> findingsOnAFloorWithWalkersAndPockets(boolean wholeSetUp) {

@@ -37,6 +37,7 @@ final class Channel {
   private @Nullable Greeting heard;
   private long heardAtMillis;
   private long missedSinceMillis;
+  private long unsightedMillis;
   private @Nullable Greeting told;
   private long toldAtMillis;
   private boolean open;
@@ -89,6 +90,16 @@ final class Channel {
   boolean isOutOfSight(boolean watching, long nowMillis) {
     if (!watching) missedSinceMillis = nowMillis;
     return nowMillis - missedSinceMillis >= OUT_OF_SIGHT_MILLIS;
+  }
+
+  /** As {@link #isOutOfSight}, for a phone that scans a tenth of the time. Ask once a tick. */
+  boolean isLongUnsighted(boolean scanning) {
+    if (scanning) unsightedMillis += Bluetooth.TICK_MILLIS;
+    return unsightedMillis >= 10 * OUT_OF_SIGHT_MILLIS;
+  }
+
+  void sighted() {
+    unsightedMillis = 0;
   }
 
   /** Greets if there is news, or if the other end needs a sign of life. */

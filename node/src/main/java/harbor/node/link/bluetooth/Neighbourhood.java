@@ -112,6 +112,7 @@ final class Neighbourhood {
     for (Channel each : new ArrayList<>(channels.values()))
       if (each.isDead(nowMillis)
           || each.isOutOfSight(watching, nowMillis)
+          || (each.isLongUnsighted(inSight() > 0) && !spansMesh(each))
           || isUnwanted(each, nowMillis)) close(each, nowMillis);
     cutShortALoneDial(nowMillis);
     name.tick(nowMillis);
@@ -159,6 +160,7 @@ final class Neighbourhood {
     Presence presence = Presence.decode(tag, bytes);
     if (presence == null || presence.phone() == self) return;
     sightings.add(new Sighting(address, presence, signalDbm, nowMillis));
+    for (Channel each : neighbours) if (each.phone() == presence.phone()) each.sighted();
     if (!listener) return;
     if (presence.isListener() && partitions.sighted(presence, nowMillis))
       observer.sightedOtherPartition();
@@ -221,6 +223,10 @@ final class Neighbourhood {
   private int intervalFor(Presence presence) {
     if (!listener && presence.hops() < Presence.FAR) return 4_000;
     return inSight() < 8 ? 400 : inSight() < 32 ? 1_000 : 2_000;
+  }
+
+  private boolean spansMesh(Channel channel) {
+    return channel.peer == name.source() || channel.greeting().leansOnYou();
   }
 
   private boolean isUnwanted(Channel channel, long nowMillis) {

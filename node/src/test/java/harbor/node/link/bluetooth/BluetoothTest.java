@@ -340,6 +340,20 @@ class BluetoothTest {
     assertThat(List.of(near.closed, far.closed)).containsExactly(false, true);
   }
 
+  @Test
+  void soDoesAPhoneThatScansLittleAfterTenTimesAsLong() {
+    Pipe near = bench.call().greet(bench.mate(50, 1));
+    Pipe far = bench.call().greet(bench.mate(51, 1));
+
+    for (int second = 0; second < 405; second++) {
+      if (second == 395) assertThat(far.closed).isFalse();
+      bench.sight(bench.mate(50, 1), -60);
+      bench.passInCompany(1);
+    }
+
+    assertThat(List.of(near.closed, far.closed)).containsExactly(false, true);
+  }
+
   private static Pipe dialListener(Bench able) {
     able.sight(able.listener(7), -60);
     able.pass(Bluetooth.TICK_MILLIS);
