@@ -49,6 +49,9 @@ final class BadgeCheck {
   /** A node that only reads cannot tell strangers from a silent venue. */
   private static final long SILENCE_MILLIS = 180_000;
 
+  /** Until one fails, peers that have passed take turns, so a silent hall's air is not squared. */
+  private static final long RECHECK_GAP_MILLIS = 30_000;
+
   /** A few nodes that feed one another may still be cut off from all the rest. */
   private static final long UNUSED_MILLIS = 600_000;
 
@@ -91,6 +94,7 @@ final class BadgeCheck {
   private long reviewedAt;
   private int departures;
   private long failedAt = Timers.LONG_AGO;
+  private long begunAt = Timers.LONG_AGO;
 
   BadgeCheck(SyncContext context, Ports ports, ReceiptRequester receiptRequester, TimePoll poll) {
     this.context = context;
@@ -210,12 +214,17 @@ final class BadgeCheck {
     if (!peer.proved && context.timers.since(failedAt) < SUSPICION_MILLIS) return true;
     if (peer.idle) return false;
     if (isUnanswered()) return unused >= GRACE_MILLIS;
-    if (isSilent()) return unused >= (peer.proved ? SILENCE_MILLIS : GRACE_MILLIS);
-    return unused >= UNUSED_MILLIS;
+    if (!isSilent()) return unused >= UNUSED_MILLIS;
+    if (!peer.proved) return unused >= GRACE_MILLIS;
+    return unused >= SILENCE_MILLIS
+        && (peer.creditedAt < failedAt || context.timers.since(begunAt) >= RECHECK_GAP_MILLIS);
   }
 
   private void challenge(Peer peer, Lane lane) {
-    if (peer.tries++ == 0) peer.nonce = nonceFor(lane);
+    if (peer.tries++ == 0) {
+      peer.nonce = nonceFor(lane);
+      begunAt = context.timers.now();
+    }
     peer.askedAt = context.timers.now();
     peer.mayAnswer = true;
     // A newcomer cannot seal anything for a device that it does not know yet. One that has passed

@@ -27,8 +27,6 @@ class FuzzTest {
 
   private static final Path KEPT = Path.of("src/test/resources/harbor/lab/fuzz");
 
-  private static final int SEED_WITH_A_RESTLESS_HALL = 62;
-
   /** These two hold only if phones start with the whole set-up. */
   private static final int SEED_WITH_A_BLIND_JOIN = 90;
 
@@ -46,26 +44,12 @@ class FuzzTest {
         Set.of(),
         threads,
         failure -> {
-          if (failure.seed() != SEED_WITH_A_BLIND_JOIN
-              && failure.seed() != SEED_WITH_A_RESTLESS_HALL)
+          if (failure.seed() != SEED_WITH_A_BLIND_JOIN)
             failures.add(failure.replay() + ": " + failure.findings());
         });
 
     assertThat(failures).isEmpty();
     assertThat(Trial.findings(blindJoin().withWholeSetUp())).isEmpty();
-    assertThat(findingsInTheRestlessHall()).allMatch(each -> each.contains("idle"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "When nobody talks, it carries more than its limit",
-      withExceptions = AssertionError.class)
-  void theRestlessHallFallsQuiet() {
-    assertThat(findingsInTheRestlessHall()).isEmpty();
-  }
-
-  private static List<String> findingsInTheRestlessHall() {
-    return Trial.findings(Scenario.parse(Generator.scenario(SEED_WITH_A_RESTLESS_HALL)));
   }
 
   @Test
