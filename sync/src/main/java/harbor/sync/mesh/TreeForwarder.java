@@ -75,6 +75,7 @@ final class TreeForwarder {
         !arrival.bulk() && arrival.event() instanceof RoomEvent act && act.kind().isState()
             ? newcomers.get(act.device())
             : null;
+    Enrolment fetched = calm ? justFetchedSignerOf(arrival) : null;
     List<MeshPeer> alsoWant = new ArrayList<>();
     for (MeshPeer meshPeer : audience) {
       if (!meshPeer.treePeer.isFeeding()) {
@@ -86,6 +87,8 @@ final class TreeForwarder {
         // Each hop would otherwise wait a round trip for it.
         if (signer != null && meshPeer != parent && meshPeer.treePeer.wants(room))
           meshPeer.queue.introduce(signer);
+        else if (fetched != null && mayLackSigners(meshPeer, room))
+          meshPeer.queue.introduce(fetched);
         meshPeer.queue.add(
             arrival, tree.hasRoutes() ? preface : List.of(), calm, claimed, meshPeer == parent);
       }
@@ -93,6 +96,22 @@ final class TreeForwarder {
     audience.removeIf(
         meshPeer -> meshPeer.treePeer.isFeeding() || meshPeer.treePeer.heard().isInside());
     if (topics.isCurrent(room)) remindOne(alsoWant, arrival);
+  }
+
+  /** A root hears all talk, and so knows most authors. */
+  private boolean mayLackSigners(MeshPeer meshPeer, int room) {
+    return meshPeer == tree.parent()
+        ? meshPeer.treePeer.heard().depth() > 0
+        : meshPeer.treePeer.wants(room);
+  }
+
+  /** If this node needed it for the event, the next hop most likely does too. */
+  private @Nullable Enrolment justFetchedSignerOf(Arrival arrival) {
+    Neighbour from = arrival.from();
+    if (from == null || arrival.bulk() || !(arrival.event() instanceof RoomEvent act)) return null;
+    for (Enrolment each : context.holdings.enrolments(act.device()))
+      if (from.lane.hintLog.wasAiredWithin(CATCH_UP_MILLIS, each.id().hint())) return each;
+    return null;
   }
 
   /** Whether talk leaves this radio no air to spare. */
