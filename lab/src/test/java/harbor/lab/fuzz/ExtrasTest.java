@@ -44,21 +44,8 @@ class ExtrasTest {
 
   @Test
   void venuesWithAllExtrasKeepEveryPromise() {
-    Campaign.run(1, 3, EnumSet.allOf(Extra.class), THREADS, this::note);
+    Campaign.run(1, 4, EnumSet.allOf(Extra.class), THREADS, this::note);
     assertThat(failures).isEmpty();
-    assertThat(findingsInTheFourthWithAllExtras()).allMatch(each -> each.contains("idle"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "When nobody talks, it carries more than its limit",
-      withExceptions = AssertionError.class)
-  void theFourthOfThemFallsQuiet() {
-    assertThat(findingsInTheFourthWithAllExtras()).isEmpty();
-  }
-
-  private static List<String> findingsInTheFourthWithAllExtras() {
-    return Trial.findings(Scenario.parse(Generator.scenario(4, EnumSet.allOf(Extra.class))));
   }
 
   @Test

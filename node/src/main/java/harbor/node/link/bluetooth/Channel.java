@@ -92,9 +92,12 @@ final class Channel {
     return nowMillis - missedSinceMillis >= OUT_OF_SIGHT_MILLIS;
   }
 
-  /** As {@link #isOutOfSight}, for a phone that scans a tenth of the time. Ask once a tick. */
-  boolean isLongUnsighted(boolean scanning) {
-    if (scanning) unsightedMillis += Bluetooth.TICK_MILLIS;
+  void scannedForATick() {
+    unsightedMillis += Bluetooth.TICK_MILLIS;
+  }
+
+  /** As {@link #isOutOfSight}, for a phone that scans a tenth of the time. */
+  boolean isLongUnsighted() {
     return unsightedMillis >= 10 * OUT_OF_SIGHT_MILLIS;
   }
 

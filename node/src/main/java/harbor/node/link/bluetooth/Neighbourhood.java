@@ -21,6 +21,9 @@ final class Neighbourhood {
   /** At a round trip of 2 s, a dial that has not connected by then has hung. */
   static final long LONE_DIAL_MILLIS = 7_000;
 
+  /** A mere pair has so few connections to others that it can spare none. */
+  private static final int COMPANY_MIN = 2;
+
   interface Observer {
     void came(long peer);
 
@@ -56,6 +59,7 @@ final class Neighbourhood {
   private int wanted;
   private int nearness;
   private long changedAtMillis;
+  private long noneSpareAtMillis;
 
   Neighbourhood(
       Radio radio,
@@ -112,8 +116,8 @@ final class Neighbourhood {
     for (Channel each : new ArrayList<>(channels.values()))
       if (each.isDead(nowMillis)
           || each.isOutOfSight(watching, nowMillis)
-          || (each.isLongUnsighted(inSight() > 0) && !spansMesh(each))
           || isUnwanted(each, nowMillis)) close(each, nowMillis);
+    closeAStretchedSpare(nowMillis);
     cutShortALoneDial(nowMillis);
     name.tick(nowMillis);
     sightings.forgetOld(nowMillis);
@@ -225,8 +229,19 @@ final class Neighbourhood {
     return inSight() < 8 ? 400 : inSight() < 32 ? 1_000 : 2_000;
   }
 
-  private boolean spansMesh(Channel channel) {
-    return channel.peer == name.source() || channel.greeting().leansOnYou();
+  /** Several such connections may be all that joins two groups, and none could be dialled again. */
+  private void closeAStretchedSpare(long nowMillis) {
+    if (inSight() > 0) neighbours.forEach(Channel::scannedForATick);
+    Channel stretched = null;
+    int count = 0;
+    for (Channel each : neighbours) {
+      if (!each.isLongUnsighted()) continue;
+      count++;
+      if (each.peer != name.source() && !each.greeting().leansOnYou()) stretched = each;
+    }
+    if (stretched == null || count > 1 || sightedLately() < COMPANY_MIN)
+      noneSpareAtMillis = nowMillis;
+    else if (nowMillis - noneSpareAtMillis >= 3 * SPARE_AFTER_MILLIS) close(stretched, nowMillis);
   }
 
   private boolean isUnwanted(Channel channel, long nowMillis) {

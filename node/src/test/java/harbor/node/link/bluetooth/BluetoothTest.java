@@ -341,13 +341,13 @@ class BluetoothTest {
   }
 
   @Test
-  void soDoesAPhoneThatScansLittleAfterTenTimesAsLong() {
+  void soDoesAPhoneThatScansLittleButMuchLater() {
     Pipe near = bench.call().greet(bench.mate(50, 1));
     Pipe far = bench.call().greet(bench.mate(51, 1));
 
-    for (int second = 0; second < 405; second++) {
-      if (second == 395) assertThat(far.closed).isFalse();
-      bench.sight(bench.mate(50, 1), -60);
+    for (int second = 0; second < 465; second++) {
+      if (second == 455) assertThat(far.closed).isFalse();
+      for (int phone = 47; phone <= 50; phone++) bench.sight(bench.mate(phone, 1), -60);
       bench.passInCompany(1);
     }
 
