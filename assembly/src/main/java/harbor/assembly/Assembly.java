@@ -47,6 +47,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -159,6 +160,11 @@ public final class Assembly implements AutoCloseable {
   /** To be said before {@link #serve}. Without it the node takes no pictures or files. */
   public void keepFilesIn(Path folder) throws IOException {
     media = Media.open(folder, node, replica, openWriter("harbor-files"));
+  }
+
+  /** Only after {@link #keepFilesIn}. */
+  public Media media() {
+    return Objects.requireNonNull(media);
   }
 
   /** To be said before {@link #serve}. Without it a lost store takes its guests' keys along. */

@@ -54,7 +54,7 @@ final class Phone implements AutoCloseable {
     this(Badges.device(number, name));
   }
 
-  private Phone(Device device) {
+  Phone(Device device) {
     this.device = device;
     start();
   }
