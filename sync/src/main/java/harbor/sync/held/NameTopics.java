@@ -6,6 +6,7 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
+import harbor.room.event.SignOut;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
@@ -17,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Beside each room, a topic of what it takes to show its people: the last change of name of each
- * who has ever had a membership there, and in a sealed room their enrolments. Those events are the
- * venue's, and may count in many such topics. Each topic is read when it is first asked for.
+ * who has ever had a membership there, and in a sealed room their enrolments and sign-outs. Those
+ * events are the venue's, and may count in many such topics. Each topic is read when it is first
+ * asked for.
  */
 public final class NameTopics {
   private record Name(long position, int hint) {}
@@ -85,6 +87,8 @@ public final class NameTopics {
       topic.rename(author, profile);
       if (placed.kind() == Kind.ENROLMENT && !holdings.isVoid(placed.id()) && isSealed(room))
         topic.add(placed.event());
+      if (SignOut.is(placed.event()) && isSealed(room))
+        holdings.signOutsOf(author).forEach(topic::add);
     }
   }
 
@@ -109,6 +113,8 @@ public final class NameTopics {
 
   private void add(UserId user, boolean withKeys, Topic topic) {
     topic.rename(user, holdings.lastProfileOf(user));
-    if (withKeys) holdings.enrolmentsOf(user).forEach(topic::add);
+    if (!withKeys) return;
+    holdings.enrolmentsOf(user).forEach(topic::add);
+    holdings.signOutsOf(user).forEach(topic::add);
   }
 }
