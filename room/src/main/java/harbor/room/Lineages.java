@@ -4,6 +4,7 @@ import harbor.room.identity.Issuance.Claims;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +51,7 @@ public final class Lineages {
     return replacements.keySet().stream()
         .filter(each -> predecessorOf(each) == null)
         .map(this::of)
-        .toList();
+        .collect(Collectors.toList());
   }
 
   /** All of its holder's badges, the oldest first. Each comes after the one that it replaces. */
@@ -67,7 +69,9 @@ public final class Lineages {
 
   /** Those of them that work. The first inherits from those before it. */
   public List<UserId> workingOf(UserId badge, History history) {
-    return of(badge).stream().filter(each -> !history.isBadgeRevoked(each)).toList();
+    return of(badge).stream()
+        .filter(each -> !history.isBadgeRevoked(each))
+        .collect(Collectors.toList());
   }
 
   /** The one badge that its holder is to keep: the latest that works, or else the latest. */
@@ -79,8 +83,9 @@ public final class Lineages {
 
   /** Its holder's badges that are older than it, the latest first. */
   public List<UserId> before(UserId badge) {
-    List<UserId> older = new ArrayList<>();
-    of(badge).stream().takeWhile(each -> !each.equals(badge)).forEach(each -> older.add(0, each));
+    List<UserId> badges = of(badge);
+    List<UserId> older = badges.subList(0, badges.indexOf(badge));
+    Collections.reverse(older);
     return older;
   }
 

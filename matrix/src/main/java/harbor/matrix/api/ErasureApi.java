@@ -48,7 +48,7 @@ final class ErasureApi {
     return new Issuances(replica.device().venue())
         .in(history).of(badge).stream()
             .filter(each -> !each.equals(badge) && !history.erasures().isErased(each))
-            .toList();
+            .collect(Collectors.toList());
   }
 
   private static CompletableFuture<JsonNode> eraseOrName(
