@@ -92,17 +92,6 @@ class Keep(Faults):
         status, content = await self.persist(client, "GET", path, seconds=30)
         self.note("download", node=client.name, event=event["event_id"], status=status, digest=digest(json.dumps(content)))
 
-    async def search(self, client: Client, term: str) -> list[str]:
-        found: list[str] = []
-        query = ""
-        while True:
-            answer = (await self.persist(client, "POST", f"{V3}/search{query}", {"search_categories": {"room_events": {"search_term": term}}}))[1]
-            page = answer.get("search_categories", {}).get("room_events", {})
-            found += [each["result"]["event_id"] for each in page.get("results", [])]
-            if "next_batch" not in page:
-                return found
-            query = "?next_batch=" + page["next_batch"]
-
     async def read_disks(self) -> None:
         secrets = [node.password for node in self.rig.nodes] + [token for guest in self.guests for token in guest.tokens.values()]
         logs = content_of(self.rig.out / "logs")
@@ -169,7 +158,10 @@ class Keep(Faults):
 
 
 async def measure(options: argparse.Namespace, out: Path) -> bool:
-    venue = Keep(options, out)
+    return await run_and_judge(Keep(options, out))
+
+
+async def run_and_judge(venue: Keep) -> bool:
     try:
         await venue.run()
     finally:

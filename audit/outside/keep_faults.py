@@ -22,7 +22,7 @@ class Faults(Venue):
     def __init__(self, options: argparse.Namespace, out: Path) -> None:
         super().__init__(options, out)
         self.busy: set[Node] = set()
-        self.corners = list(CORNERS)
+        self.corners, self.halls = list(CORNERS), list(HALLS)
 
     def start_faults(self) -> None:
         of_homes = OF_SIBLINGS * (len(self.homes) > 1) + OF_POSTGRES * bool(self.pair)
@@ -138,10 +138,10 @@ class Faults(Venue):
         async with self.one_of(self.walkers) as node:
             async with self.apart(node):
                 await asyncio.sleep(self.dice.uniform(5, 15))
-            await node.move("lan", self.dice.choice(HALLS))
+            await node.move("lan", self.dice.choice(self.halls))
 
     async def write_until_full(self, node: Node, check: str) -> None:
-        for _ in range(400):  # The write-ahead log may have room of its own, for a while.
+        for _ in range(2000):  # The write-ahead log may have room of its own, for a while.
             if (post := await self.post(node, self.lobby))["status"] != 200:
                 break
         if post["status"] not in (0, 503):

@@ -169,6 +169,10 @@ def forgeries(judge: KeepJudge) -> Iterator[tuple[list[str], str, Callable[[Line
 
     def at_one_phone(change: Callable[[Line], object]) -> Callable[[Line], object]:
         return lambda line: line["node"] == "p0" and change(line)
+
+    def refuse_all_but_the_first(line: Line) -> None:
+        if any(post["room"] == line["room"] and post["t"] < line["t"] for post in judge.posts.values()):
+            line["status"] = 507
     names = [post["id"] for post in judge.lines["post"]]
     for check in {line["check"] for line in judge.lines["expectation"]}:
         yield [check], "expectation", partial(spoil_expectation, check)
@@ -179,7 +183,7 @@ def forgeries(judge: KeepJudge) -> Iterator[tuple[list[str], str, Callable[[Line
             "private talk outlasts its writer's disk"], "reading", lambda line: line.update(texts=dict.fromkeys(line["texts"], "other words")))
     yield ["sender order"], "reading", lambda line: line.update(texts=dict(reversed(line["texts"].items())))
     yield ["sync skips nothing"], "reading", lambda line: line.update(synced=[])
-    yield ["refused is not sent", "everyone can speak in the end"], "post", at_one_phone(lambda line: line.update(status=507))
+    yield ["refused is not sent", "everyone can speak in the end"], "post", refuse_all_but_the_first
     yield ["rooms and invitations last"], "last_join", lambda line: line.update(joined=False)
     yield ["an empty disk says that it is behind"], "recovered", lambda line: line.update(events=[], t=NEVER)
     yield ["files arrive whole", "a file outlasts its first disk"], "download", lambda line: line.update(digest="other")

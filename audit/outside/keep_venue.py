@@ -65,12 +65,17 @@ class Venue:
 
     def wire_up(self) -> None:
         addresses = [f"{home.plug('net', 'internet')}:8428" for home in self.homes + self.pair[1:]]
-        dial = ["--home", ",".join(addresses)]
+        dial, lan = ["--home", ",".join(addresses)], self.options.lan
         for home in self.homes + self.pair[1:]:
             home.flags = ["--no-lan", "--import", self.rig.venue / "venue.events", *(dial if len(self.homes) > 1 else [])]
         for i, node in [*enumerate(self.gateways), *enumerate(self.walkers)]:
             node.plug("lan", HALLS[i % 2])
             node.flags = ["--lan", "lan", "--bluetooth", "off"]
+            node.flags += [f"--peer={each.address('lan')}:8429" for each in self.gateways if each is not node and lan in ("guest", "isolated")]
+        if lan == "no-multicast":
+            self.rig.block_multicast()
+        elif lan != "open":
+            self.rig.make_guest_wifi(self.gateways, lan == "isolated")
         for node in self.gateways + self.phones[-2:]:
             node.plug("net", "internet")
             node.flags = (node.flags or ["--no-lan"]) + dial
@@ -120,6 +125,8 @@ class Venue:
     def expect(self, check: str, got: object, wanted: object, *context: object) -> None:
         """Records an answer whose right value is known beforehand."""
         self.note("expectation", check=check, got=got, wanted=wanted, context=context)
+        if got != wanted:
+            print(f"at {self.rig.now():.0f} s, against '{check}', got", str(got)[:300], *context, flush=True)
 
     async def until(self, holds: Callable[[], Awaitable[bool]], seconds: float) -> bool:
         end = self.rig.now() + seconds
@@ -154,6 +161,17 @@ class Venue:
             return answer is not None
         await self.until(is_read, 15)
         return events
+
+    async def search(self, client: Client, term: str) -> list[str]:
+        found: list[str] = []
+        query = ""
+        while True:
+            answer = (await self.persist(client, "POST", f"{V3}/search{query}", {"search_categories": {"room_events": {"search_term": term}}}))[1]
+            page = answer.get("search_categories", {}).get("room_events", {})
+            found += [each["result"]["event_id"] for each in page.get("results", [])]
+            if "next_batch" not in page:
+                return found
+            query = "?next_batch=" + page["next_batch"]
 
     async def lobby_at(self, client: Client) -> set[str]:
         return {event["event_id"] for event in await self.read(client, self.lobby) if event["type"] == "m.room.message"}
