@@ -6,6 +6,7 @@ import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.node.time.Clock;
 import harbor.room.Action;
+import harbor.room.Admission;
 import harbor.room.Refused;
 import harbor.room.Room;
 import harbor.room.event.EventId;
@@ -62,9 +63,11 @@ record Signing(StoredHistory archive, Readiness readiness, Clock clock) {
     return new Request(plain.author(), plain.room(), action, plain.transaction());
   }
 
-  private RoomEvent store(Request request, RoomEvent event) {
+  private RoomEvent store(Request request, RoomEvent event) throws Refused {
     Group group = archive.group();
-    archive.add(new Arrival(request.author().enrolment(), null, false, false, 0));
+    Arrival enrolment = new Arrival(request.author().enrolment(), null, false, false, 0);
+    if (archive.add(enrolment) == Admission.UNWARRANTED)
+      throw new Refused(Refused.Reason.MALFORMED, "the device's enrolment lacks its badge's name");
     archive.add(new Arrival(event, null, false, true, 0));
     // The room may not be open, and its last event may have been in the store before this run.
     archive.time.signed(requireNonNull(archive.history().placed(event.id())));
