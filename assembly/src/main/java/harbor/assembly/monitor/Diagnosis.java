@@ -35,6 +35,7 @@ final class Diagnosis {
     diagnosis.checkStorage();
     if (now.status().role() == Role.HOME) diagnosis.checkGateways();
     else diagnosis.checkReach();
+    diagnosis.checkHomes();
     diagnosis.checkVersions();
     diagnosis.checkTime();
     diagnosis.checkBacklog();
@@ -86,6 +87,17 @@ final class Diagnosis {
                 + " messages come here when it is back.");
       }
     }
+  }
+
+  private void checkHomes() {
+    Reading.MissingHomes missing = now.missingHomes();
+    String remedy =
+        "Check that it is running, and the network between the home servers. The venue goes on"
+            + " with the others meanwhile.";
+    for (String name : missing.names())
+      fault("The home server “" + name + "” is out of reach.", remedy);
+    if (missing.count() > missing.names().size())
+      fault("One of the other home servers has never connected.", remedy);
   }
 
   private static boolean isUnseen(Reading.Gateway gateway) {

@@ -158,6 +158,7 @@ class DiagnosisTest {
         new Reading.Clients(0, connections, 100, Map.of()),
         new Reading.People(0, 0),
         timeConfirmed,
-        outdated);
+        outdated,
+        Reading.MissingHomes.NONE);
   }
 }

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.cli.role.CountingAir.Count;
+import harbor.lab.process.Loner;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,50 @@ class MonitoringIT {
     venue.start(GATEWAY + " --home 127.0.0.1:" + portOf(again));
     awaitMetric(again, "gateway_connected Gateway", 1);
     assertThat(findings(again)).doesNotContain("cut off");
+  }
+
+  @Test
+  void aHomeServerThatDiesIsNamedByTheOther() throws Exception {
+    venue.shell.runHarbor("venue badge v --role home Spare");
+    List<String> addresses = Loner.freeAddresses(2);
+    String both = " --home " + String.join(",", addresses) + " --listen ";
+    RunningNode home = venue.start(SmallVenue.HOME + both + addresses.get(0));
+    String second = "home --data spare --badge v/badges/u6.badge" + both + addresses.get(1);
+    RunningNode spare = venue.start(second);
+    spare.join(room);
+    spare.say(room, "here");
+    home.join(room);
+    home.awaitTexts(room, "here");
+
+    spare.kill();
+    Shell.await("it is missed", () -> findings(home).contains("“Spare” is out of reach"));
+
+    venue.start(second);
+    Shell.await("it is back", () -> !findings(home).contains("Spare"));
+  }
+
+  @Test
+  void theFiguresLeaveOutARevokedBadgeAndOutlastARestart() throws Exception {
+    RunningNode home = venue.startHome();
+    RunningNode gateway = venue.start(GATEWAY + " --home 127.0.0.1:" + portOf(home));
+    awaitMetric(home, "gateway_connected Gateway", 1);
+    for (String phone : List.of(ANA, BEN)) {
+      RunningNode each = venue.start(phone + " --home 127.0.0.1:" + portOf(home));
+      each.join(room);
+      each.say(room, "hello");
+    }
+    Shell.await("both have written", () -> overview(home).path("people_active").asInt() == 2);
+    venue.shell.runHarbor("venue revoke v u4 --keep-nothing");
+    Shell.await("one badge is in use", () -> overview(home).path("people").asInt() == 1);
+
+    home.kill();
+    gateway.kill();
+    long diedAt = System.currentTimeMillis();
+    JsonNode again = overview(venue.startHome());
+
+    assertThat(again.path("people").asInt()).isOne();
+    assertThat(again.path("people_active").asInt()).isOne();
+    assertThat(again.at("/gateways/0/since").asLong()).isPositive().isLessThanOrEqualTo(diedAt);
   }
 
   @Test

@@ -149,6 +149,7 @@ public final class Monitor {
     if (!isServer) return;
     for (UserId user : replica.history().users())
       if (!serverRoster.has(user) && !user.equals(replica.device().user())) attendance.enter(user);
+    attendance.resume(replica.history(), replica.arrivals());
   }
 
   private Reading take(Replica replica) {
@@ -171,7 +172,7 @@ public final class Monitor {
             status,
             streams.changedAt(),
             links,
-            serverRoster.gateways(replica.history()),
+            serverRoster.servers(Role.GATEWAY, replica.history()),
             replica.underway(),
             status.online() ? 0 : streams.messagesSinceCut(),
             replica.unknownItems(),
@@ -179,9 +180,10 @@ public final class Monitor {
             waits,
             space.get(),
             clients.get(),
-            attendance.count(),
+            attendance.count(replica.history(), replica.arrivals()),
             replica.isTimeConfirmed(),
-            outdatedNear(replica));
+            outdatedNear(replica),
+            missingHomes(replica));
     timeSeries.add(reading);
     Function<Reading, String> words = report;
     if (words != null)
@@ -189,6 +191,18 @@ public final class Monitor {
           replica.device().user(), () -> words.apply(reading), Reports.rolesIn(replica.history()));
     if (reading.canStore()) serverRoster.save(replica);
     return reading;
+  }
+
+  private Reading.MissingHomes missingHomes(Replica replica) {
+    int count = replica.siblings().missingCount();
+    if (count == 0) return Reading.MissingHomes.NONE;
+    Set<UserId> connected = replica.siblings().connected();
+    List<String> names = new ArrayList<>();
+    for (Reading.Gateway each : serverRoster.servers(Role.HOME, replica.history())) {
+      if (!connected.contains(each.user()) && !each.user().equals(replica.device().user()))
+        names.add(each.name());
+    }
+    return new Reading.MissingHomes(count, names);
   }
 
   /** By name if it is enrolled here. One that is not may be made up by anyone in range. */
@@ -213,6 +227,7 @@ public final class Monitor {
           streams.enrolled(enrolment);
           if (isServer) attendance.enter(enrolment.badge());
         }
+        if (isServer) attendance.noteSanction(event);
         if (event.kind() != Kind.MESSAGE) continue;
         streams.messageStored();
         attendance.wrote(event);

@@ -37,7 +37,8 @@ public record Reading(
     Clients clients,
     People people,
     boolean timeConfirmed,
-    List<String> outdated) {
+    List<String> outdated,
+    MissingHomes missingHomes) {
 
   /** Of frames alone: what the link wraps them in, and its own greetings, are not counted. */
   public record Traffic(
@@ -75,7 +76,16 @@ public record Reading(
   }
 
   /**
-   * @param signedIn those who have used their badge anywhere in the venue
+   * The other home servers that a home server expects, and does not reach.
+   *
+   * @param names of those that it has ever heard of
+   */
+  public record MissingHomes(int count, List<String> names) {
+    public static final MissingHomes NONE = new MissingHomes(0, List.of());
+  }
+
+  /**
+   * @param signedIn the badges that have been used anywhere in the venue, and still work
    * @param active those of them who wrote a message in the last quarter of an hour
    */
   public record People(int signedIn, int active) {}

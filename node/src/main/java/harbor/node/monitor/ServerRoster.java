@@ -22,6 +22,7 @@ import java.util.TreeMap;
  */
 final class ServerRoster {
   private static final String NOTE = "monitor.gateways";
+  private static final long MINUTE_MILLIS = 60_000;
 
   private record Entry(DeviceId device, boolean connected, long since) {}
 
@@ -43,7 +44,7 @@ final class ServerRoster {
     for (String line : note.split("\n", -1)) {
       String[] fields = line.split(" ", -1);
       UserId user = new UserId(Integer.parseInt(fields[0]));
-      // One that was connected to the end was lost with this server, at a time that is not known.
+      // Earlier releases noted no time for one that was connected.
       long since = fields[2].isEmpty() ? clock.wallMillis() : Long.parseLong(fields[2]);
       entries.put(user, new Entry(new DeviceId(user, Integer.parseInt(fields[1])), false, since));
     }
@@ -59,10 +60,12 @@ final class ServerRoster {
 
   /** Called at intervals and not at each change, so that a flapping line costs few writes. */
   void save(Replica replica) {
+    long thisMinute = clock.wallMillis() / MINUTE_MILLIS * MINUTE_MILLIS;
     StringJoiner lines = new StringJoiner("\n");
     for (Entry entry : entries.values()) {
       DeviceId device = entry.device();
-      String cutAt = entry.connected() ? "" : Long.toString(entry.since());
+      // If this server ends now, that is when a connected one was last heard.
+      long cutAt = entry.connected() ? Math.max(entry.since(), thisMinute) : entry.since();
       lines.add(device.user().number() + " " + device.tag() + " " + cutAt);
     }
     String note = lines.toString();
@@ -104,13 +107,13 @@ final class ServerRoster {
     entries.put(gateway, new Entry(entry.device(), connected, clock.wallMillis()));
   }
 
-  /** A revoked gateway is not missed. */
-  List<Reading.Gateway> gateways(History history) {
+  /** A revoked server is not missed. */
+  List<Reading.Gateway> servers(Role role, History history) {
     List<Reading.Gateway> gateways = new ArrayList<>();
     for (Entry entry : entries.values()) {
       List<Enrolment> enrolments = history.enrolments(entry.device());
       if (enrolments.isEmpty() || history.isRevoked(entry.device())) continue;
-      if (enrolments.get(0).badge().role() != Role.GATEWAY) continue;
+      if (enrolments.get(0).badge().role() != role) continue;
       String name = enrolments.get(0).badge().name();
       gateways.add(
           new Reading.Gateway(entry.device().user(), name, entry.connected(), entry.since()));

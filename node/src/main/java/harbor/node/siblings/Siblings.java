@@ -223,6 +223,17 @@ public final class Siblings {
         && clock.getAsLong() - joiningSince < SEARCH_MILLIS;
   }
 
+  /** Those to which it has a stream. */
+  public Set<UserId> connected() {
+    Set<UserId> users = new TreeSet<>();
+    for (Sibling each : byPeer.values()) users.add(each.user);
+    return users;
+  }
+
+  public int missingCount() {
+    return Math.max(0, expected - connected().size());
+  }
+
   public boolean areExpected() {
     return expected > 0;
   }

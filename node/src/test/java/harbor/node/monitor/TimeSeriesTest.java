@@ -44,6 +44,7 @@ class TimeSeriesTest {
         new Reading.Clients(0, 0, 0, Map.of()),
         new Reading.People(0, 0),
         true,
-        List.of());
+        List.of(),
+        Reading.MissingHomes.NONE);
   }
 }
