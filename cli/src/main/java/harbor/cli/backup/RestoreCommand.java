@@ -61,7 +61,10 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     PrintWriter out = spec.commandLine().getOut();
     if (Files.isDirectory(file)) {
-      salvage(out);
+      try (Scratch scratch = Scratch.beside(data);
+          SpilledEvents events = new SpilledEvents(scratch.folder().resolve("events"))) {
+        salvage(events, out);
+      }
       return ExitCode.OK;
     }
     boolean isNew = !Files.exists(data);
@@ -84,8 +87,9 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /** The node checks every signature, so nothing of the damaged store is taken on trust. */
-  private void salvage(PrintWriter out) throws IOException {
-    Salvage.Finds finds = Salvage.of(file.resolve(Path.of(DataFolder.DATABASE).getFileName()));
+  private void salvage(List<Event> events, PrintWriter out) throws IOException {
+    Salvage.Finds finds =
+        Salvage.of(file.resolve(Path.of(DataFolder.DATABASE).getFileName()), events);
     Map<EventId, OwnEvent> records = new HashMap<>();
     // Any event whose record may have been lost may never have left.
     if (!finds.hasAllOwn())

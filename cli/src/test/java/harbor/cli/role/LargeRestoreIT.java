@@ -23,7 +23,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A history of 72 MB, and programs whose heaps have 64 MB. */
 class LargeRestoreIT {
@@ -85,10 +84,9 @@ class LargeRestoreIT {
   }
 
   @Test
-  @ExpectedToFail(value = "A salvage holds all events", withExceptions = AssertionError.class)
   void itsStoreCanBeSalvaged() throws Exception {
     venue.shell.run("cp", "-a", "gateway/store", "old");
 
-    small.runHarbor("restore old gateway");
+    assertThat(small.runHarbor("restore old gateway")).matches("Handed the 18\\d{3} events.*");
   }
 }

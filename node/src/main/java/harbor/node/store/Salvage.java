@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -74,7 +73,8 @@ public final class Salvage {
   /** Its frames that hold the rest of a long row. Their headers may give a wrong number. */
   private final List<Page> overflows = new ArrayList<>();
 
-  private final Map<EventId, Event> events = new LinkedHashMap<>();
+  private final List<Event> events;
+  private final Map<EventId, Integer> indexes = new HashMap<>();
 
   private final Set<DeviceId> owners = new HashSet<>();
 
@@ -94,7 +94,9 @@ public final class Salvage {
    */
   private boolean hasBrokenCommit;
 
-  private Salvage() {}
+  private Salvage(List<Event> events) {
+    this.events = events;
+  }
 
   /**
    * @param own the records of the events that came in at this node, as far as they could be read
@@ -112,7 +114,14 @@ public final class Salvage {
 
   /** Either the file or its log may be gone. */
   public static Finds of(Path database) throws IOException {
-    Salvage salvage = new Salvage();
+    return of(database, new ArrayList<>());
+  }
+
+  /**
+   * @param events an empty list to hold them, which for a large store should be on the disk
+   */
+  public static Finds of(Path database, List<Event> events) throws IOException {
+    Salvage salvage = new Salvage(events);
     try (RandomAccessFile file = openIfThere(database);
         RandomAccessFile log = openIfThere(Sqlite.logOf(database))) {
       if (file == null && log == null) throw new NoSuchFileException(database.toString());
@@ -123,12 +132,7 @@ public final class Salvage {
   }
 
   private Finds finds() throws IOException {
-    return new Finds(
-        new ArrayList<>(events.values()),
-        new ArrayList<>(own.values()),
-        hasAllOwn(),
-        owners,
-        notes);
+    return new Finds(events, new ArrayList<>(own.values()), hasAllOwn(), owners, notes);
   }
 
   /** Their numbers have no gaps, and the page with the last one is whole and ends its table. */
@@ -362,12 +366,13 @@ public final class Salvage {
     byte[] bytes = new byte[columnBytes.get(2)];
     row.position(row.get(0));
     row.get(id).get(new byte[columnBytes.get(1)]).get(bytes);
-    Event known = events.get(EventId.fromBytes(id));
-    if (known != null) return known;
+    Integer known = indexes.get(EventId.fromBytes(id));
+    if (known != null) return events.get(known);
     try {
       Event event = Event.decode(bytes);
       if (!event.id().equals(EventId.fromBytes(id))) return null;
-      events.put(event.id(), event);
+      indexes.put(event.id(), events.size());
+      events.add(event);
       return event;
     } catch (Malformed | IllegalArgumentException damaged) {
       return null;
