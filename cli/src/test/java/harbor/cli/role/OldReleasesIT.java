@@ -15,6 +15,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OldReleasesIT {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final String HOME = "home --data home --import fest/venue.events";
+  private static final String DESK = "fest/setup/gateway-hall/desk";
   private static final List<String> COMPARED =
       List.of(
           "/event_id",
@@ -56,7 +58,7 @@ class OldReleasesIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"6803a93", "97b06091"})
+  @ValueSource(strings = {"6803a93", "97b06091", "06b0d33a"})
   void dataFoldersOpenWholeAndTheVenueGoesOnTalking(String release) throws Exception {
     unpack(release);
     RunningNode home = start(HOME + " --listen 127.0.0.1:0");
@@ -110,7 +112,7 @@ class OldReleasesIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"6803a93", "97b06091"})
+  @ValueSource(strings = {"6803a93", "97b06091", "06b0d33a"})
   void backupsAreRestoredWholeAndTheVenueFolderGoesOn(String release) throws Exception {
     unpack(release);
     shell.runHarbor("restore home.zip new-home");
@@ -147,6 +149,53 @@ class OldReleasesIT {
         .isEqualTo("Lost and found");
     assertThat(olga.get("lobby", "state/m.room.power_levels").at("/users/" + user("Ben")).asInt())
         .isZero();
+  }
+
+  @Test
+  void privateTalkFilesAndADesksLedgerGoOn() throws Exception {
+    unpack("06b0d33a");
+    RunningNode home = start(HOME + " --listen 127.0.0.1:0");
+    String toHome = " --home 127.0.0.1:" + SmallVenue.portOf(home);
+    RunningNode desk = start("gateway --data gateway --desk " + DESK + toHome);
+    Person ana = person("Ana", start("phone --data ana" + toHome));
+    Person chen = person("Chen", desk);
+
+    person("Olga", home).awaitFiles("map.txt");
+    for (Person each : List.of(ana, chen))
+      each.does(
+          "PUT",
+          "private",
+          "send/m.room.message/new",
+          Map.of("msgtype", "m.text", "body", each.name));
+    for (Person each : List.of(ana, chen)) {
+      List<String> said = List.of("Before the kick", "plan.txt", "unsent.txt", "Ana", "Chen");
+      Shell.await(
+          each.name + " reads the private room",
+          () -> each.timeline("private").findValuesAsText("body").containsAll(said));
+      each.awaitFiles("map.txt", "plan.txt", "unsent.txt");
+    }
+
+    String password = Files.readString(folder.resolve(DESK + "-password")).strip();
+    String path = "unstable/chat.harbor/desk/";
+    assertThat(desk.callAs(password, "POST", path + "issue", "{\"name\": \"Xaver\"}").has("card"))
+        .isTrue();
+    JsonNode state = desk.callAs(password, "POST", path + "state", "{}");
+    assertThat(state.path("left").asInt()).isEqualTo(997);
+    assertThat(state.path("pending").findValuesAsText("name")).containsExactly("Chen");
+    JsonNode wanda = desk.callAs(password, "POST", path + "find", "{\"term\": \"wanda@\"}");
+    for (JsonNode badge : List.of(state.at("/pending/0/replaced_by"), wanda.at("/people/0/badge")))
+      Shell.await(
+          "the folder learns of the old ledger's badges",
+          () -> shell.runHarbor("venue list fest --history home").contains(" u" + badge + " "));
+  }
+
+  @Test
+  void aBackupsFilesAreRestored() throws Exception {
+    unpack("06b0d33a");
+
+    shell.runHarbor("restore ana.zip new-phone");
+
+    person("Ana", start("phone --data new-phone")).awaitFiles("map.txt", "unsent.txt");
   }
 
   /** By the badge's number and its holder's name. */
@@ -231,6 +280,16 @@ class OldReleasesIT {
 
     void awaitTexts(String... texts) throws Exception {
       Shell.await(name + " sees " + List.of(texts), () -> texts().containsAll(List.of(texts)));
+    }
+
+    /** Each holds its own name. */
+    void awaitFiles(String... names) throws Exception {
+      for (String each : names) {
+        String address = record.path("files").path(each).asText();
+        Shell.await(
+            name + " gets " + each,
+            () -> new Attachments(shell, node, token).fetch(address).equals(each));
+      }
     }
 
     /** Of the last event in the lobby that was made on this node. */
