@@ -81,13 +81,17 @@ test("each start has the worker fetched anew, so that it is as local as the host
 });
 
 for (const [who, answer, requests] of [
-  ["a host", VERSIONS, 4],
+  ["a host", VERSIONS, 5],
   ["a captive portal", "<h1>Accept our terms</h1>", 1],
   ["another Matrix server", '{"unstable_features": {}}', 1],
 ] as const) {
   test(`only a host's answer has the cached app renewed: ${who}`, async (t) => {
     Object.assign(globalThis, { location: { protocol: "http:" } });
-    const response = { json: async () => JSON.parse(answer), blob: async () => {} };
+    const response = {
+      json: async () => JSON.parse(answer),
+      blob: async () => {},
+      headers: new Headers(),
+    };
     const fetched = t.mock.method(globalThis, "fetch", async () => response as unknown as Response);
     keepAppOffline();
     await settle();
@@ -95,3 +99,26 @@ for (const [who, answer, requests] of [
     assert.equal(fetched.mock.callCount(), requests);
   });
 }
+
+test("a page that was opened from an older release's copy reloads, and only once", async (t) => {
+  const [reload, kept] = [t.mock.fn(), new Map<string, string>()];
+  Object.assign(globalThis, { location: { protocol: "http:", reload } });
+  Object.defineProperty(globalThis, "sessionStorage", {
+    value: { getItem: kept.get.bind(kept), setItem: kept.set.bind(kept) },
+    configurable: true,
+  });
+  const reloadsAfterOpening = async (cached: string) => {
+    t.mock.method(globalThis, "fetch", async (_: string, { cache }: RequestInit) => ({
+      json: async () => JSON.parse(VERSIONS),
+      blob: async () => {},
+      headers: new Headers({ ETag: cache === "force-cache" ? cached : "new" }),
+    }));
+    keepAppOffline();
+    await settle();
+    return reload.mock.callCount();
+  };
+
+  assert.equal(await reloadsAfterOpening("new"), 0);
+  assert.equal(await reloadsAfterOpening("old"), 1);
+  assert.equal(await reloadsAfterOpening("old"), 1);
+});
