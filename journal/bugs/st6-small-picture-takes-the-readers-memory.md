@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** an outside test with crowds and bad input
-- **Test:** `FileSendingIT.aPictureOfTooManyPixelsCanOnlyBeSavedAndOddFilesGoWhole`
+- **Test:** `FileSendingIT.aPictureOfTooManyPixelsCanOnlyBeSavedAndOddFilesGoWhole`, `ExportTest.aPictureOfTooManyPixelsIsInTheArchiveButIsNotShown`
 - **Cost:** a stock client's photo of over 16.7 million pixels can only be saved
 
 **How it showed.** Three PNGs of 16,000 by 16,000 pixels made Chromium grow by over 2 GB, with no tap.
@@ -13,4 +13,4 @@
 
 **Not chosen.** Reading the heads of five formats in the app. A file on which that parser and the browser's disagree would get through.
 
-**What remains.** An archive's page still shows such a picture, unless it has been deleted.
+**In an archive** no script runs, so the command reads each picture's size with the JDK's readers. One that is too large, or that they cannot read, such as WebP and AVIF, gets a link in place of an image.

@@ -31,15 +31,19 @@ import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
+import java.awt.image.BufferedImage;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import javax.imageio.ImageIO;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -183,7 +187,7 @@ class ExportTest {
     act(ben, new Action.Redact(regretted));
     for (int i = 0; i < 1_000; i++) act(ben, new Action.Post("Number " + i, null));
     act(ben, new Action.Post("A late answer", first));
-    String photo = attach("hall.png", "image/png") + ".png";
+    String photo = attach("hall.png", "image/png", picture(16, "png")) + ".png";
     String drawing = attach("trick.svg", "image/svg+xml") + ".bin";
     String lobby = "room-" + room;
     room = EventId.VENUE;
@@ -213,7 +217,7 @@ class ExportTest {
         .content()
         .containsSubsequence(
             "Number 999", lobby + "-1.html#m1\"", "A late answer", "<img src=\"" + photo);
-    assertThat(pages.resolve(photo)).hasContent("hall.png");
+    assertThat(pages.resolve(photo)).hasBinaryContent(picture(16, "png"));
     assertThat(Organiser.harbor(1, command)).contains("already exists");
   }
 
@@ -264,6 +268,33 @@ class ExportTest {
     assertThat(desk.resolve("a.txt")).content().endsWith("Pie [2️⃣ 2]\n");
   }
 
+  @Test
+  void aPictureOfTooManyPixelsIsInTheArchiveButIsNotShown() throws Exception {
+    byte[] wideScreen = picture(16, "gif");
+    Arrays.fill(wideScreen, 6, 10, (byte) 0x40);
+    List<String> huge =
+        List.of(
+            attach("huge", "image/jpeg", picture(4_097, "png")),
+            attach("wide", "image/gif", wideScreen),
+            attach("torn", "image/jpeg", Arrays.copyOf(picture(16, "jpeg"), 30)));
+    List<String> small = new ArrayList<>();
+    for (String format : List.of("png", "gif", "jpeg"))
+      small.add(attach("small", "image/" + format, picture(16, format)));
+
+    archive();
+
+    String page = Files.readString(desk.resolve("pages/room-" + room + "-1.html"));
+    for (String each : huge)
+      assertThat(page).contains("<a href=\"" + each).doesNotContain("src=\"" + each);
+    for (String each : small) assertThat(page).contains("<img src=\"" + each);
+  }
+
+  private static byte[] picture(int side, String format) throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    ImageIO.write(new BufferedImage(side, side, BufferedImage.TYPE_BYTE_GRAY), format, out);
+    return out.toByteArray();
+  }
+
   private String archive() throws IOException {
     owner = enrol(3, Role.GATEWAY, "Hall");
     fillANode();
@@ -272,8 +303,12 @@ class ExportTest {
 
   /** Sends a file that holds its own name, and returns that of its blob. */
   private String attach(String name, String type) throws IOException, Refused {
+    return attach(name, type, name.getBytes(UTF_8));
+  }
+
+  private String attach(String name, String type, byte[] content) throws IOException, Refused {
     String key = MediaId.drawKey();
-    byte[] blob = MediaId.encrypt(key, name.getBytes(UTF_8));
+    byte[] blob = MediaId.encrypt(key, content);
     Attachment file = new Attachment(BlobId.of(blob), type, key, 0, 0, "", "");
     PrivateFiles.write(desk.resolve("data/files/" + file.blob()), blob);
     act(

@@ -21,7 +21,6 @@ import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProgrammeTest {
   private static final String XML = "name = Fest\nprogramme = schedule.xml\n";
@@ -155,11 +154,36 @@ class ProgrammeTest {
   }
 
   @Test
-  @ExpectedToFail("two digits of days are read as hours")
   void anExhibitionOfTenDaysIsNotTakenForTenHours() throws IOException {
     make(0, XML, example.replaceAll("<duration>.*</duration>", "<duration>10:02:00</duration>"));
 
     assertThat(talk("Opening").path("end").asText()).startsWith("2027-05-18");
+  }
+
+  @Test
+  void norIsAWorkshopOfTenHoursTakenForTenDaysWhereTimesHaveSeconds() throws IOException {
+    make(
+        0,
+        XML,
+        example
+            .replace("00:45<", "10:00<")
+            .replace("</duration>", ":00</duration>")
+            .replaceFirst("<date>.*</date>", "<start>9:00:00</start>"));
+
+    assertThat(talk("Opening").toString()).contains("05-08T09:00", "05-08T19:00");
+  }
+
+  @Test
+  void aTalkAtDawnIsNotedAndOneThatCannotBeReadIsSkipped() throws IOException {
+    String odd =
+        example
+            .replace("<conference>", "<conference><day_change>06:00</day_change>")
+            .replaceFirst("<date>.*</date>", "<start>05:30</start>")
+            .replace("00:50", "3:2:00");
+
+    assertThat(make(0, XML, odd))
+        .contains("'Opening' begins before the day_change", "skipped 'Networks without a centre'");
+    assertThat(talks()).containsKey("Opening").doesNotContainKey("Networks without a centre");
   }
 
   @Test

@@ -146,6 +146,31 @@ class ReplacementBadgeTest {
   }
 
   @Test
+  void aListedModeratorWhomTheAppHasDemotedIsNoted() throws Exception {
+    setLevel("Ben", 0);
+
+    assertThat(make(0)).contains(userOf("Ben") + " was demoted in 'Lobby'");
+  }
+
+  @Test
+  void aTalkThatMovesLeavesTheTopicThatTheAppGaveItsRoom() throws Exception {
+    String schedule =
+        Files.readString(Path.of("../examples/schedule.xml")).replace(">Networks<", ">Lobby<");
+    Files.writeString(desk.resolve("schedule.xml"), schedule);
+    Files.writeString(
+        desk.resolve("conf"),
+        "programme = schedule.xml\n" + Files.readString(desk.resolve("conf")));
+    make(0);
+    assertThat(lobby.setting("topic")).contains("11:00");
+    act(olga, lobby.id(), new Action.Configure("topic", "Slides are at the desk"));
+
+    Files.writeString(desk.resolve("schedule.xml"), schedule.replace("T11:00", "T11:30"));
+    make(0);
+
+    assertThat(lobby.setting("topic")).isEqualTo("Slides are at the desk");
+  }
+
+  @Test
   void soItIsInAnAttendeesRoomAndInTheWholeVenue() throws Exception {
     Device cy = enrol("Cy");
     EventId id = act(cy, EventId.VENUE, new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL));
@@ -210,6 +235,17 @@ class ReplacementBadgeTest {
 
     assertThat(node.isBanned(userOf("Ben"))).isFalse();
     assertThat(lobby.membership(userOf("Ben"))).isEqualTo(Membership.NONE);
+    assertThat(levelOf("Ben")).isEqualTo(50);
+  }
+
+  @Test
+  void sheGetsTheLevelThatSheHadBeforeTheThiefWasMuted() throws Exception {
+    Device thief = enrol("Ben");
+    act(thief, lobby.id(), new Action.Join());
+    setLevel("Ben", -1);
+
+    revokeAndReplace(thief.user(), "--reason=stolen");
+
     assertThat(levelOf("Ben")).isEqualTo(50);
   }
 

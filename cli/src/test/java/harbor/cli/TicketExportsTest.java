@@ -2,6 +2,8 @@ package harbor.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.cli.venue.plan.Holder;
+import harbor.cli.venue.plan.Plan;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
@@ -236,6 +238,17 @@ class TicketExportsTest {
     organiser.make(0, VENUE, file);
 
     assertThat(names()).containsExactly("Mara Öberg");
+  }
+
+  @Test
+  void utf8WithASingleAccentIsReadAsSuch() throws IOException {
+    Path venue = organiser.write("venue.conf", VENUE);
+    for (char letter = 'À'; letter <= 'ž'; letter++) {
+      String name = "Ana L" + letter + "e";
+      assertThat(Plan.read(venue, list("name/Ben Lee/" + name), note -> {}).holders())
+          .map(Holder::name)
+          .contains(name);
+    }
   }
 
   @Test

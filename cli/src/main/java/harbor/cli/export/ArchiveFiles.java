@@ -49,7 +49,7 @@ final class ArchiveFiles {
             + (picture.matches() ? picture.group(1) : named.matches() ? named.group(1) : "bin");
     if (!copy(new MediaId(file.blob(), file.key()), pages.resolve(name)))
       return "<p class=\"act\">(This server lacks the file.)</p>";
-    return picture.matches()
+    return picture.matches() && Pictures.isSafeToShow(pages.resolve(name))
         ? "<img src=\"%s\" alt=\"The picture that was sent\" loading=\"lazy\">".formatted(name)
         : "<a href=\"%s\" download=\"%2$s\">Save <bdi>%2$s</bdi></a>"
             .formatted(name, escaped(given));

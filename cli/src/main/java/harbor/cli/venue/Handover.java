@@ -96,7 +96,7 @@ final class Handover {
                   badges,
                   isFinal
                       ? USE_THE_APP
-                      : "Run this again with --history and a gateway's data folder, or see to them in the app."));
+                      : "Run this again with --history and a server's data folder, or see to them in the app."));
       return false;
     }
     // A revocation that went by a history has checked it just now, or was told not to.

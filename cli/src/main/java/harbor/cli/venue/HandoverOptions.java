@@ -13,7 +13,7 @@ final class HandoverOptions {
       names = "--history",
       paramLabel = "DATA",
       description = {
-        "A gateway's data folder, from which a replacement badge gets its bans and levels.",
+        "A server's data folder, from which a replacement badge gets its bans and levels.",
         "Default: that of a node which runs in FOLDER, imports from it, or was named before."
       })
   @Nullable Path data;

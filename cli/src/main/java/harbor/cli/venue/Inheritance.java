@@ -105,7 +105,9 @@ public record Inheritance(List<Action> actions, List<String> results) {
       if (ranked == null || (ranked.role() != heir.role() && heir.role() != Role.ORGANISER))
         continue;
       int level = levelOf(ranked.user(), room);
-      if (level == levels.of(heir.user()) || (level < 0 && thefts.include(ranked.user()))) continue;
+      if (level < 0 && thefts.include(ranked.user()))
+        level = levelBeforeMute(ranked.user(), room, history);
+      if (level == levels.of(heir.user())) continue;
       levels = levels.with(heir.user(), level);
       results.add(each + " has the level " + level);
     }
@@ -150,6 +152,18 @@ public record Inheritance(List<Action> actions, List<String> results) {
       }
     }
     return decided;
+  }
+
+  private static int levelBeforeMute(UserId user, Room room, History history) {
+    int level = 0;
+    for (Placed each : history.stateEvents(room.id())) {
+      if (!each.kind().governs() || !history.verdict(each).isAccepted()) continue;
+      Body body = each.roomEvent().body();
+      if (body instanceof Body.Create create) level = Math.max(0, create.levels().of(user));
+      if (body instanceof Body.SetPower set && set.levels().of(user) >= 0)
+        level = set.levels().of(user);
+    }
+    return level;
   }
 
   private static Body banOf(UserId user, Room room) {

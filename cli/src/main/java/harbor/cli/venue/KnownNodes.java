@@ -57,7 +57,8 @@ public final class KnownNodes {
     }
     Set<Path> found = new TreeSet<>();
     for (Path data : named) {
-      if (Files.exists(data.resolve(DataFolder.DATABASE))) found.add(data.toRealPath());
+      if (Files.exists(data.resolve(DataFolder.DATABASE)) || DataFolder.databaseUrl(data) != null)
+        found.add(data.toRealPath());
     }
     return List.copyOf(found);
   }

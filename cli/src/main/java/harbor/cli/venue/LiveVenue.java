@@ -74,13 +74,10 @@ final class LiveVenue implements Closeable {
   private static LiveVenue copy(VenueFolder venue, Path data) throws IOException {
     if (!DataFolder.venueOf(data).key().equals(venue.venue().key()))
       throw new IOException(data + " belongs to another venue");
-    // The folder's events are tried out on a copy, and a snapshot of PostgreSQL takes none.
-    if (DataFolder.databaseUrl(data) != null)
-      throw new IOException(data + " keeps its history in PostgreSQL: name a gateway's folder");
     HistoryDoubt doubt = HistoryDoubt.about(data);
     List<UserId> servers = venue.servers().stream().map(Register.Entry::user).toList();
     boolean isOnlyServer = servers.equals(List.of(DataFolder.deviceOf(data).user()));
-    NodeHistory node = new NodeHistory(data, venue.venue());
+    NodeHistory node = NodeHistory.writable(data, venue.venue());
     try {
       return new LiveVenue(
           venue, data, node, doubt == null || (doubt == HistoryDoubt.ALONE && isOnlyServer));

@@ -16,6 +16,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.Notary;
 import harbor.room.event.RoomEvent;
+import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Pages;
 import harbor.room.graph.Placed;
@@ -40,20 +41,46 @@ import java.util.function.Predicate;
  * running.
  */
 public final class NodeHistory implements Closeable {
+  private static final int PAGE_EVENTS = 4_096;
+
   private final Venue venue;
   private final Scratch copy;
   private final Store store;
 
   public NodeHistory(Path data, Venue venue) throws IOException {
+    this(data, venue, false);
+  }
+
+  /** One on which events can be tried out. A snapshot of PostgreSQL would take none. */
+  static NodeHistory writable(Path data, Venue venue) throws IOException {
+    return new NodeHistory(data, venue, true);
+  }
+
+  private NodeHistory(Path data, Venue venue, boolean isWritable) throws IOException {
     this.venue = venue;
     copy = Scratch.temporary();
     try (DataFolder folder = new DataFolder(copy.folder())) {
       DatabaseUrl url = DataFolder.databaseUrl(data);
       if (url == null) Snapshot.copyStore(data, copy.folder());
-      store = url == null ? folder.openStore(Sqlite.NO_QUOTA) : Postgres.snapshot(url);
+      else if (isWritable) copy(url, folder);
+      store =
+          url == null || isWritable ? folder.openStore(Sqlite.NO_QUOTA) : Postgres.snapshot(url);
     } catch (IOException | RuntimeException e) {
       copy.close();
       throw e;
+    }
+  }
+
+  private static void copy(DatabaseUrl url, DataFolder folder) throws IOException {
+    try (Store from = Postgres.snapshot(url);
+        Store to = folder.openStore(Sqlite.NO_QUOTA)) {
+      List<Placed> page = from.events().placedAfter(ArrivalOrder.START, PAGE_EVENTS);
+      while (!page.isEmpty()) {
+        page.forEach(to.events()::putPlaced);
+        to.commit();
+        long reached = from.events().arrivalOf(page.get(page.size() - 1).id());
+        page = from.events().placedAfter(reached, PAGE_EVENTS);
+      }
     }
   }
 

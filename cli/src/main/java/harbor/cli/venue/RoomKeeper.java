@@ -60,7 +60,7 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
     Set<EventId> hadTalks = programme.earlierRooms().keySet();
     for (Room room : unlisted.values()) {
       if (hadTalks.contains(room.id()) && !talks.isEmpty())
-        set(room, Setting.TOPIC, "No longer in the programme");
+        suggestTopic(room, "No longer in the programme");
       notes.accept("The room '" + room.setting(Setting.NAME) + "' is not listed, but it stays.");
     }
     venue.events().forEach(live.history()::add);
@@ -96,13 +96,22 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
   void noteWhatStays() {
     for (Room own : venue.rooms()) {
       for (String key : List.of(Setting.NAME, Setting.TOPIC)) {
-        Placed inForce = inForce(own, key);
-        if (inForce == null || inForce.roomEvent().sender().isVenue()) continue;
+        if (!wasSetInTheApp(own, key)) continue;
         notes.accept(
             "'%s' keeps the %s that was set in the app, until you change the file's."
                 .formatted(own.setting(Setting.NAME), key));
       }
     }
+  }
+
+  private boolean wasSetInTheApp(Room own, String key) {
+    Placed inForce = inForce(own, key);
+    return inForce != null && !inForce.roomEvent().sender().isVenue();
+  }
+
+  /** Nobody wrote this topic, so it replaces none that somebody did. */
+  private void suggestTopic(Room room, String topic) throws Refused {
+    if (!wasSetInTheApp(room, Setting.TOPIC)) set(room, Setting.TOPIC, topic);
   }
 
   private @Nullable Placed inForce(Room own, String key) {
@@ -136,8 +145,10 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
 
   private void update(Room room, RoomPlan plan) throws Refused {
     set(room, Setting.NAME, plan.name());
-    set(room, Setting.TOPIC, plan.topic());
+    if (plan.topic().isEmpty() && !plan.talks().isEmpty()) suggestTopic(room, plan.topicOfTalks());
+    else set(room, Setting.TOPIC, plan.topic());
     List<UserId> moderators = moderatorsOf(plan);
+    noteDifferences(room, moderators);
     List<UserId> newcomers = new ArrayList<>(moderators);
     newcomers.removeIf(user -> wasPromotedWithEarlierBadge(user, room));
     PowerLevels levels = RoomKind.raise(room.levels(), newcomers, RoomKind.MODERATOR_LEVEL);
@@ -145,12 +156,21 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
       venue.act(room.id(), new Action.SetPower(levels));
       notes.accept("'" + plan.name() + "' has new levels.");
     }
+  }
 
-    for (UserId user : levels.users().keySet()) {
-      if (levels.of(user) != RoomKind.MODERATOR_LEVEL) continue;
-      if (moderators.contains(user) || venue.revokedBadges().contains(user)) continue;
-      if (live.history().isBadgeRevoked(user)) continue;
-      notes.accept(user + " still moderates '" + plan.name() + "': demote them in the app.");
+  /** Of those whom the file has once promoted. Only the app changes their levels again. */
+  private void noteDifferences(Room own, List<UserId> listed) {
+    Room room = Objects.requireNonNullElse(live.history().room(own.id()), own);
+    String name = own.setting(Setting.NAME);
+    for (UserId user : own.levels().users().keySet()) {
+      if (own.levels().of(user) != RoomKind.MODERATOR_LEVEL) continue;
+      boolean moderates = room.levels().of(user) >= RoomKind.MODERATOR_LEVEL;
+      if (moderates == listed.contains(user)) continue;
+      if (venue.revokedBadges().contains(user) || live.history().isBadgeRevoked(user)) continue;
+      notes.accept(
+          moderates
+              ? user + " still moderates '" + name + "': demote them in the app."
+              : user + " was demoted in '" + name + "', and only the app can promote them again.");
     }
   }
 

@@ -82,6 +82,35 @@ class PostgresIT {
   }
 
   @Test
+  void aReplacementGetsItsBansFromItsHistory() throws Exception {
+    String room =
+        home.call("POST", "v3/createRoom", "{\"preset\": \"public_chat\"}")
+            .path("room_id")
+            .asText();
+    Shell.await(
+        "Ana is banned",
+        () ->
+            !home.call("POST", "v3/rooms/" + room + "/ban", "{\"user_id\": \"@u3:harbor\"}")
+                .has("errcode"));
+    venue.shell.runHarbor("venue revoke v u3 --keep-nothing");
+
+    database.shell.runHarbor("venue badge v Ana --history home --force");
+
+    String member = "v3/rooms/" + room + "/state/m.room.member/@u6:harbor";
+    Shell.await(
+        "her new badge is banned",
+        () -> home.call("GET", member, "").path("membership").asText().equals("ban"));
+  }
+
+  @Test
+  void aRestartDoesNotWriteItsAddressAgainWhichAFullDiskWouldRefuse() throws Exception {
+    home.stop();
+    Files.createDirectories(folder.resolve("home/keys/database.new/obstacle"));
+
+    assertThat(startHome(" --database " + database.url()).status().has("role")).isTrue();
+  }
+
+  @Test
   void aMistakeInTheSetUpEndsTheStartWithOneLineAndNoPassword() throws Exception {
     String second = "home --data second --badge v/badges/u1.badge --api-port 0 --database ";
     assertThat(refusalOf(database.shell, second + database.url()))

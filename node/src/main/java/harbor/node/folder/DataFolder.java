@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +114,11 @@ public final class DataFolder implements Closeable {
               + " holds a history already. Rename it to move to PostgreSQL: events come back"
               + " from other nodes, but clients must log in again");
     }
-    PrivateFiles.write(path.resolve(DATABASE_URL), (url + "\n").getBytes(UTF_8));
+    Path file = path.resolve(DATABASE_URL);
+    byte[] line = (url + "\n").getBytes(UTF_8);
+    // A restart must need no room on this disk.
+    if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), line))
+      PrivateFiles.write(file, line);
   }
 
   /** Null until the node is enrolled. */

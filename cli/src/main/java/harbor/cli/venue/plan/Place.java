@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -32,7 +31,7 @@ public record Place(Path file, int line) {
         throw new Place(file, lines.size() + 1)
             .mistake("this is not " + charset + ": save the file as UTF-8");
       }
-      lines.add(Normalizer.normalize(line, Normalizer.Form.NFC));
+      lines.add(Row.composed(line));
     }
     return lines;
   }

@@ -6,9 +6,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.Duration;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
@@ -17,12 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +26,6 @@ final class Programme {
   private static final int TALKS_MAX = 5_000;
   private static final int LABEL_BYTES_MAX = 100;
   private static final int TEXT_BYTES_MAX = Plan.ROOM_NAME_BYTES_MAX;
-
-  /** A schedule's day may run on past midnight, but a talk after this is one of its morning. */
-  private static final Duration DAWN = Duration.ofHours(5);
 
   private static final DateTimeFormatter DAY_AND_TIME =
       DateTimeFormatter.ofPattern("EEE d MMM HH:mm", Locale.ENGLISH);
@@ -72,7 +63,8 @@ final class Programme {
     byRoom.forEach(
         (name, held) ->
             rooms.add(
-                new RoomPlan(line.place(), false, name, topicOf(held), List.of(), held, false)));
+                new RoomPlan(
+                    line.place(), false, name, "", List.of(), held, false, topicOf(held))));
     return rooms;
   }
 
@@ -102,6 +94,7 @@ final class Programme {
     if (schedule.slots().size() > TALKS_MAX)
       throw new IOException(file + " has more than " + TALKS_MAX + " talks");
     ZoneId zone = zoneOf(schedule, top.get("time-zone"));
+    ScheduleTimes times = new ScheduleTimes(file, schedule, zone, notes);
     Map<String, Integer> repeats = new HashMap<>();
     List<Talk> talks = new ArrayList<>();
     for (ScheduleFile.Slot slot : schedule.slots()) {
@@ -122,26 +115,27 @@ final class Programme {
               .findFirst()
               .orElseThrow();
       try {
-        ZonedDateTime start =
-            startOf(slot, zone, !schedule.conference().apply("day_change").matches("[0:]*"));
+        ZonedDateTime start = times.startOf(slot);
+        Duration duration = times.durationOf(slot);
         talks.add(
             new Talk(
                 id + "/" + repeats.merge(id, 1, Integer::sum),
                 title,
                 start.toOffsetDateTime(),
-                start.plus(durationOf(slot.get("duration"))).toOffsetDateTime(),
+                start.plus(duration).toOffsetDateTime(),
                 Shortening.to(LABEL_BYTES_MAX, slot.hall()),
                 Shortening.to(LABEL_BYTES_MAX, slot.get("track")),
                 Shortening.to(TEXT_BYTES_MAX, String.join(", ", slot.people()))));
       } catch (DateTimeException e) {
-        throw new IOException(
-            "%s: the time of '%s' cannot be read: %s".formatted(file, title, e.getMessage()), e);
+        notes.accept(
+            "%s: skipped '%s', whose time cannot be read: %s."
+                .formatted(file, title, e.getMessage()));
       }
     }
     if (talks.isEmpty())
       throw new IOException(
           file
-              + " has no talks: give the schedule.xml or schedule.json that pretalx or frab publishes");
+              + " has no talks that can be read: give the schedule.xml or schedule.json that pretalx or frab publishes");
     return talks;
   }
 
@@ -156,31 +150,5 @@ final class Programme {
       if (given.text().isEmpty()) return null;
       throw given.place().mistake("'" + name + "' should look like Europe/Berlin");
     }
-  }
-
-  private static ZonedDateTime startOf(
-      ScheduleFile.Slot slot, @Nullable ZoneId zone, boolean hasNights) {
-    String date = slot.get("date");
-    if (date.matches(".*T.*[-+Z].*")) {
-      ZonedDateTime start = OffsetDateTime.parse(date).toZonedDateTime();
-      return zone == null ? start : start.withZoneSameInstant(zone);
-    }
-    if (zone == null)
-      throw new DateTimeException(
-          "it has no zone. Write one in the venue file, like: time-zone = Europe/Berlin");
-    if (date.contains("T")) return LocalDateTime.parse(date).atZone(zone);
-    Duration time = durationOf(slot.get("start"));
-    int days = hasNights && time.compareTo(DAWN) < 0 ? 1 : 0;
-    return LocalDate.parse(slot.day()).plusDays(days).atStartOfDay().plus(time).atZone(zone);
-  }
-
-  /** frab puts the days before the hours, and Pentabarf the seconds after the minutes. */
-  private static Duration durationOf(String text) {
-    Matcher parts =
-        Pattern.compile("(?:(\\d):(?=\\d\\d:))?(\\d{1,3}):([0-5]\\d)(?::\\d\\d)?").matcher(text);
-    if (!parts.matches()) throw new DateTimeException("'" + text + "' should look like 10:30");
-    return Duration.parse(
-        "P%sDT%sH%sM"
-            .formatted(Objects.toString(parts.group(1), "0"), parts.group(2), parts.group(3)));
   }
 }

@@ -17,18 +17,25 @@ record Row(Place place, List<String> cells, int width) {
   private static final Pattern INVISIBLE =
       Pattern.compile("[\\u200b\\ufeff\\u202a-\\u202e\\u2066-\\u2069]");
 
+  /** No language has more on one letter (UAX 15), and composing them takes quadratic time. */
+  private static final Pattern EXCESS_MARKS = Pattern.compile("(\\p{M}{30})\\p{M}+");
+
   static void addTo(List<Row> rows, Place place, Stream<String> raw) {
     List<String> cells = raw.map(Row::tidy).toList();
     int end = cells.size();
     while (end > 0 && cells.get(end - 1).isEmpty()) end--;
-    if (end > 0) rows.add(new Row(place, cells.subList(0, end), cells.size()));
+    if (end > 0) rows.add(new Row(place, List.copyOf(cells.subList(0, end)), cells.size()));
   }
 
   /** As one line of text. */
   static String tidy(String text) {
     if (text.isEmpty()) return "";
     String line = SPACES.matcher(INVISIBLE.matcher(text).replaceAll("")).replaceAll(" ").strip();
-    return Normalizer.normalize(line, Normalizer.Form.NFC);
+    return composed(line);
+  }
+
+  static String composed(String text) {
+    return Normalizer.normalize(EXCESS_MARKS.matcher(text).replaceAll("$1"), Normalizer.Form.NFC);
   }
 
   String cell(int column) {

@@ -8,13 +8,12 @@ import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
-import org.dhatim.fastexcel.reader.ReadableWorkbook;
-import org.dhatim.fastexcel.reader.Sheet;
 import org.jspecify.annotations.Nullable;
 import org.mozilla.universalchardet.UniversalDetector;
 
@@ -38,7 +37,7 @@ final class Tables {
     if (name.matches(".*\\.(xls|ods|numbers)"))
       throw new IOException(file + " cannot be read in that format: save it as CSV or XLSX");
     byte[] bytes = Place.bytesOf(file);
-    if (name.endsWith(".xlsx")) return sheets(file);
+    if (name.endsWith(".xlsx")) return Workbooks.sheetsOf(file);
     Charset charset = encoding != null ? encoding : charsetOf(bytes);
     List<String> lines = Place.linesOf(file, bytes, charset);
     if (encoding == null && !charset.name().startsWith("UTF")) {
@@ -60,6 +59,8 @@ final class Tables {
   }
 
   private static Charset charsetOf(byte[] bytes) throws IOException {
+    // The guesser takes UTF-8 with very few accents for Thai or the like.
+    if (Arrays.equals(new String(bytes, UTF_8).getBytes(UTF_8), bytes)) return UTF_8;
     String name = UniversalDetector.detectCharset(new ByteArrayInputStream(bytes));
     return name == null ? UTF_8 : Charset.forName(name);
   }
@@ -79,26 +80,5 @@ final class Tables {
       return new Table(
           rows, place.mistake("a cell that begins with a quotation mark must end with one"));
     }
-  }
-
-  private static List<Table> sheets(Path file) throws IOException {
-    List<Table> tables = new ArrayList<>();
-    try (ReadableWorkbook book = new ReadableWorkbook(file.toFile())) {
-      for (Sheet sheet : book.getSheets().toList()) {
-        List<Row> rows = new ArrayList<>();
-        try (var stream = sheet.openStream()) {
-          stream.forEach(
-              row ->
-                  Row.addTo(
-                      rows,
-                      new Place(file, row.getRowNum()),
-                      row.stream().map(cell -> cell == null ? "" : cell.getText())));
-        }
-        tables.add(new Table(rows, null));
-      }
-    } catch (IOException | RuntimeException e) {
-      throw new IOException(file + " is damaged, has a password, or is no workbook", e);
-    }
-    return tables;
   }
 }
