@@ -713,6 +713,37 @@ class StockSyncTest {
   }
 
   @Test
+  void aMarkPutsOffTheReadingOfItsOwnRoomOnly() {
+    String other = ben.creates(JoinRule.PUBLIC);
+    ben.tells(phone);
+    ana.post("/join/" + other, "");
+    ana.say(other, "anyone?");
+    sync(0);
+    sync(0);
+    ben.hears(phone, other);
+    cy.hears(ben);
+    cy.does(other, new Action.Join());
+    cy.says(other, "late");
+    for (int i = 0; i < 4; i++) ana.say(other, "later");
+    sync(0);
+    benSaysTheLastWord();
+    cy.says(room, "late");
+    cy.tells(phone);
+    sync(0);
+
+    JsonNode reading = ana.get("/sync?timeout=20000&since=" + since);
+
+    assertReading(joined(reading, room).path("timeline"));
+    assertThat(joined(reading, other).path("timeline")).isEmpty();
+    try (Phone neighbour = new Phone(18, "Di")) {
+      Cable.connect(phone.node(), neighbour.node());
+      for (int i = 0; i < 20 && !joined(reading, other).at("/timeline/limited").asBoolean(); i++)
+        reading = ana.get("/sync?timeout=10000&since=" + reading.path("next_batch").asText());
+    }
+    assertReading(joined(reading, other).path("timeline"));
+  }
+
+  @Test
   void aMarkIsTakenOffInARoomThatItsAuthorHasLeft() {
     String message = ana.say(room, "anyone?");
     sync(0);

@@ -154,19 +154,10 @@ record SyncToken(
   }
 
   /** The token that comes with a reading. It stays where it was, so the news comes next. */
-  SyncToken withReadingAt(long nowMillis) {
+  SyncToken withReading(ReloadSchedule stillOwed) {
     return new SyncToken(
-        position,
-        ReloadSchedule.mendedAt(nowMillis),
-        owedMarks,
-        owedTexts,
-        marked,
-        setBack,
-        cursor,
-        behind,
-        searching,
-        gapStarts,
-        true);
+        position, stillOwed, owedMarks, owedTexts, marked, setBack, cursor, behind, searching,
+        gapStarts, true);
   }
 
   String text() {

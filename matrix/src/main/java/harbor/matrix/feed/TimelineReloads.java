@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,24 +48,30 @@ final class TimelineReloads {
     races.noteSync(sync.query.client(), reloads, nowMillis);
     // A client asks for the full state only once, so that cannot wait for the next sync.
     if (reloads.waitMillis(nowMillis) > 0 || sync.query.fullState()) return null;
-    List<Room> rooms = sync.joinedRooms(reloads::covers);
-    // matrix-js-sdk keeps a reaction through a reading, but can no longer redact it afterwards.
-    if (!news.deliveries().isEmpty() || rooms.stream().anyMatch(marks::mayHoldAMark)) {
+    ReloadSchedule stillOwed = withMarkedRoomsOnly();
+    Predicate<EventId> isRead = room -> reloads.covers(room) && !stillOwed.covers(room);
+    List<Room> rooms = sync.joinedRooms(isRead);
+    if (!news.deliveries().isEmpty() || (rooms.isEmpty() && !stillOwed.rooms().isEmpty())) {
       reloads = reloads.postponed(nowMillis);
       return null;
     }
-    return holdsUpOtherRooms(news) && !reloads.isOverdue(nowMillis) ? null : reread(rooms, news);
+    // A reading holds back all news for one sync, and makes up for that only in its own rooms.
+    boolean holdsUpOthers = news.rooms().stream().anyMatch(each -> !isRead.test(each.id()));
+    return holdsUpOthers && !reloads.isOverdue(nowMillis) ? null : reread(rooms, stillOwed, news);
   }
 
-  /** A reading holds back all news for one sync, and makes up for that only in its own rooms. */
-  private boolean holdsUpOtherRooms(Batch batch) {
-    return batch.rooms().stream().anyMatch(news -> !reloads.covers(news.id()));
+  /** matrix-js-sdk keeps a reaction through a reading, but can no longer redact it afterwards. */
+  private ReloadSchedule withMarkedRoomsOnly() {
+    ReloadSchedule later = ReloadSchedule.mendedAt(nowMillis);
+    for (Room room : sync.joinedRooms(reloads::covers))
+      if (marks.mayHoldAMark(room)) later = later.with(room.id(), nowMillis);
+    return later;
   }
 
   /**
    * The news waits for the next sync: an event that the client knows would call the reading off.
    */
-  private Batch reread(List<Room> rooms, Batch waiting) {
+  private Batch reread(List<Room> rooms, ReloadSchedule stillOwed, Batch waiting) {
     TimelineBudget budget = new TimelineBudget(rooms.size());
     SyncQuery ofTheEnd = sync.query.forTheLast(StockSync.RECENT);
     for (Room room : rooms) {
@@ -73,7 +80,7 @@ final class TimelineReloads {
       else readNow(room.id());
     }
     return Batch.ofOnly(sync.given, waiting.status())
-        .withSynthetics(sync.token.withReadingAt(nowMillis).text(), sync.synthetics);
+        .withSynthetics(sync.token.withReading(stillOwed).text(), sync.synthetics);
   }
 
   void readNow(EventId room) {
