@@ -28,6 +28,7 @@ final class Group {
   final List<Change> changes = new ArrayList<>();
   final List<EventId> resets = new ArrayList<>();
   final List<EventId> erased = new ArrayList<>();
+  final List<Placed> filledIn = new ArrayList<>();
   final List<OwnEvent> deliveries = new ArrayList<>();
   final List<Runnable> answers = new ArrayList<>();
 

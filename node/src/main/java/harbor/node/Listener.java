@@ -40,6 +40,9 @@ public interface Listener {
    */
   default void erased(EventId id) {}
 
+  /** A stub has its text again, since its deletion was undone. */
+  default void filledIn(Placed whole) {}
+
   /** One of this node's own events has come further. */
   default void delivered(EventId id, Delivery delivery) {}
 

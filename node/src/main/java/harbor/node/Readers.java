@@ -6,9 +6,9 @@ import harbor.node.store.StorageException;
 import harbor.room.Change;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.graph.Placed;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +22,7 @@ public final class Readers {
   private static final int FAULTS_ALL_LOGGED = 16;
 
   private final List<Listener> listeners = new ArrayList<>();
-  private UnaryOperator<OwnEvent> markLimit = own -> own;
+  private MarkLimit markLimit = new MarkLimit() {};
   private long faultCount;
 
   Readers() {}
@@ -47,14 +47,17 @@ public final class Readers {
     return faultCount;
   }
 
-  /** Lets a message's mark be held back, for as long as its file has not come as far. */
-  public void limitMarksBy(UnaryOperator<OwnEvent> limit) {
+  public void limitMarksBy(MarkLimit limit) {
     markLimit = limit;
   }
 
   /** With the mark that readers are to see. */
   OwnEvent shown(OwnEvent own) {
-    return markLimit.apply(own);
+    return markLimit.limit(own);
+  }
+
+  List<Placed> withFileOnlyHere() {
+    return markLimit.withFileOnlyHere();
   }
 
   /** Tells the listeners of a mark whose limit has moved. */
@@ -80,6 +83,7 @@ public final class Readers {
       listeners.forEach(each -> run(() -> each.stored(group.stored, tookMillis)));
     if (group.stored.stream().anyMatch(each -> each.event().kind() == Kind.REVOCATION))
       listeners.forEach(each -> run(each::revoked));
+    for (Placed whole : group.filledIn) listeners.forEach(each -> run(() -> each.filledIn(whole)));
     for (EventId id : group.erased) listeners.forEach(each -> run(() -> each.erased(id)));
     if (group.placed.isEmpty()
         && group.deliveries.isEmpty()

@@ -247,6 +247,11 @@ final class StoredHistory implements History.Observer {
   }
 
   @Override
+  public void filledIn(Placed whole) {
+    group.filledIn.add(whole);
+  }
+
+  @Override
   public void retained(EventId id) {
     group.retained.add(id);
   }

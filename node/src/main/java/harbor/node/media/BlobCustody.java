@@ -2,6 +2,7 @@ package harbor.node.media;
 
 import harbor.node.Replica;
 import harbor.node.media.BlobMessage.Have;
+import harbor.node.media.BlobMessage.Inquiry;
 import harbor.node.media.BlobMessage.Kept;
 import harbor.node.media.BlobMessage.Offer;
 import harbor.node.media.BlobMessage.Seek;
@@ -16,8 +17,11 @@ import harbor.room.identity.Role;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -29,7 +33,7 @@ import java.util.function.BiConsumer;
 final class BlobCustody {
   private static final long SEEK_GAP_MAX_MILLIS = 50_000;
 
-  /** Every so many searches, a gateway is to ask the phones of its hall too. */
+  /** Every so many searches, each server is to ask its own neighbours too. */
   private static final int WIDE_SEARCH_EVERY = 4;
 
   private static final long OFFER_LASTS_MILLIS = 4 * Handover.OFFER_GAP_MAX_MILLIS;
@@ -47,8 +51,10 @@ final class BlobCustody {
   private final Disk disk;
   private final FileMarks marks;
   private final Keepers keepers;
+  private final RouteDiscovery discovery;
   private final FetchQueue queue;
   private final Retries missing;
+  private final Map<EventId, BlobId> unfound = new LinkedHashMap<>();
   private final Map<EventId, Long> offeredAt = new BoundedMap<>(16_384);
 
   BlobCustody(
@@ -56,6 +62,8 @@ final class BlobCustody {
       BlobStore store,
       Disk disk,
       FileMarks marks,
+      Keepers keepers,
+      RouteDiscovery discovery,
       BiConsumer<BlobId, Route> fetch) {
     this.replica = replica;
     this.device = replica.device();
@@ -63,14 +71,15 @@ final class BlobCustody {
     this.timers = replica.sideChannel().timers;
     this.store = store;
     this.disk = disk;
-    this.keepers = new Keepers(replica.sideChannel(), replica::history);
+    this.keepers = keepers;
+    this.discovery = discovery;
     this.checker = new BlobChecker(timers, store, disk, this::discarded);
     this.handover = new Handover(device, timers, keepers, store, disk, marks);
     this.marks = marks;
     this.audit = new CopyAudit(role, timers, keepers, store, handover);
     this.queue = new FetchQueue(timers, this::isWorthFetching, fetch);
     this.missing = new Retries(timers, keepers, SEEK_GAP_MAX_MILLIS, this::seek);
-    this.messages = new FileMessages(missing::stop);
+    this.messages = new FileMessages(this::stopSeeking);
     for (Pin pin : store.pins()) messages.add(pin.message(), pin.blob());
   }
 
@@ -107,6 +116,17 @@ final class BlobCustody {
     queue.failed(blob);
   }
 
+  Set<BlobId> unfoundBlobs() {
+    Set<BlobId> blobs = new LinkedHashSet<>(unfound.values());
+    blobs.removeIf(store::has);
+    return blobs;
+  }
+
+  private void stopSeeking(EventId message) {
+    missing.stop(message);
+    unfound.remove(message);
+  }
+
   private void discarded(Pin pin) {
     missing.start(pin.message());
   }
@@ -116,11 +136,26 @@ final class BlobCustody {
     if (!Keepers.isServer(role) || !mayHold(from, message)) return;
     Placed placed = replica.history().placed(message);
     BlobId blob = placed == null ? null : BlobId.in(placed.event());
-    if (blob == null || (store.pinOf(message) == null && !mayKeep(message, blob))) return;
+    boolean isPinned = store.pinOf(message) != null;
+    if (blob == null || (!isPinned && !isAccepted(message))) return;
     messages.add(message, blob);
+    handover.receipts.owe(message, from);
+    if (!isPinned && !store.hasRoomFor(message.author(), blob)) {
+      discovery.offered(blob, from);
+      handover.receipts.passOfferOn(message, from);
+      return;
+    }
     offeredAt.put(message, timers.now());
     if (store.has(blob)) checker.ifIntact(blob, () -> pin(message, blob, List.of(from)));
     else queue.add(blob, new Route(from, 0));
+  }
+
+  void heard(Inquiry inquiry, Neighbour from) {
+    EventId message = inquiry.message();
+    if (!Keepers.isServer(role) || !mayHold(from, message) || messages.blobOf(message) == null)
+      return;
+    if (role == Role.HOME && store.pinOf(message) != null) signFor(message, List.of(from));
+    else handover.receipts.passOn(inquiry, from);
   }
 
   void heard(Have have, Neighbour from) {
@@ -145,7 +180,10 @@ final class BlobCustody {
   }
 
   private boolean mayKeep(EventId message, BlobId blob) {
-    if (!store.hasRoomFor(message.author(), blob)) return false;
+    return store.hasRoomFor(message.author(), blob) && isAccepted(message);
+  }
+
+  private boolean isAccepted(EventId message) {
     Placed placed = replica.history().placed(message);
     return placed != null && replica.history().verdict(placed).isAccepted();
   }
@@ -168,6 +206,7 @@ final class BlobCustody {
 
   /** Returns whether the message still lacks its pin. */
   private boolean seek(EventId message, int triesBefore) {
+    unfound.remove(message);
     BlobId blob = messages.blobOf(message);
     if (blob == null || store.pinOf(message) != null) return false;
     if (queue.includes(blob) || !mayKeep(message, blob)) return true;
@@ -175,11 +214,12 @@ final class BlobCustody {
       pin(message, blob, List.of());
       return true;
     }
+    if (triesBefore > 0) unfound.put(message, blob);
     boolean isWide = (triesBefore + 1) % WIDE_SEARCH_EVERY == 0 && triesBefore > WIDE_SEARCH_EVERY;
     List<Neighbour> asked = keepers.servers();
     asked.addAll(keepers.devicesOf(message.author()));
     for (Neighbour each : asked) {
-      int hops = isWide && keepers.hasRole(each, Role.GATEWAY) ? 1 : 0;
+      int hops = isWide && keepers.serves(each) ? 1 : 0;
       new Seek(blob, hops, false).sendOn(each.lane);
     }
     return true;
@@ -199,7 +239,7 @@ final class BlobCustody {
         () -> store.pin(new Pin(blob, message, delivery)),
         () -> {
           if (store.pinOf(message) == null) return;
-          missing.stop(message);
+          stopSeeking(message);
           if (!holders.isEmpty()) marks.advanced(message);
           handover.pinned(
               message, holders.stream().filter(keepers::serves).findFirst().orElse(null));

@@ -41,6 +41,12 @@ sealed interface BlobMessage {
   /** A gateway has started, perhaps with an old or empty disk. */
   record Started() implements BlobMessage {}
 
+  /** Asks a server for a home server's receipt for this message's blob. */
+  record Inquiry(DeviceId to, EventId message) implements BlobMessage {}
+
+  /** A home server's {@link Kept}, which another server passes on. */
+  record KeptAtHome(DeviceId home, EventId message, byte[] signature) implements BlobMessage {}
+
   static int blockCount(int bytes) {
     return (bytes + BLOCK_BYTES - 1) / BLOCK_BYTES;
   }
@@ -60,6 +66,10 @@ sealed interface BlobMessage {
           case 4 -> new Offer(DeviceId.read(in), EventId.read(in));
           case 5 -> new Kept(EventId.read(in), in.bytes(VerifyingKey.SIGNATURE_BYTES));
           case 6 -> new Started();
+          case 7 -> new Inquiry(DeviceId.read(in), EventId.read(in));
+          case 8 ->
+              new KeptAtHome(
+                  DeviceId.read(in), EventId.read(in), in.bytes(VerifyingKey.SIGNATURE_BYTES));
           default -> throw new Malformed(Flaw.BAD_SHAPE);
         };
     in.expectEnd();
@@ -87,6 +97,13 @@ sealed interface BlobMessage {
       out.bytes(kept.signature());
     } else if (this instanceof Started) {
       out.u8(6);
+    } else if (this instanceof Inquiry inquiry) {
+      inquiry.to().write(out.u8(7));
+      inquiry.message().write(out);
+    } else if (this instanceof KeptAtHome kept) {
+      kept.home().write(out.u8(8));
+      kept.message().write(out);
+      out.bytes(kept.signature());
     }
     return out.toBytes();
   }

@@ -2,11 +2,10 @@ package harbor.node.media;
 
 import harbor.node.Replica;
 import harbor.node.media.BlobStore.Pin;
-import harbor.room.event.BlobId;
+import harbor.room.event.EventId;
 import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.Placed;
 import harbor.sync.time.Timers;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -18,7 +17,7 @@ final class BlobSweeper {
   private static final int PAGE_EVENTS = 256;
   private static final long PAGE_GAP_MILLIS = 25;
 
-  /** A stub that gets its text back is not placed again, so a server reads its history anew. */
+  /** {@link FileMessages} is bounded, so a server reads its history anew. */
   private static final long PASS_GAP_MILLIS = 6 * 3_600_000L;
 
   private static final long SWEEP_MILLIS = 60_000;
@@ -28,29 +27,45 @@ final class BlobSweeper {
   private final BlobStore store;
   private final Disk disk;
   private final Consumer<Placed> onEvent;
+  private final Consumer<EventId> onErased;
   private final boolean isServer;
   private final Timers.Alarm page;
   private final Timers.Alarm sweep;
   private long arrival = ArrivalOrder.START;
   private boolean hasReadHistory;
+  private boolean hasSkippedHistory;
   private int swept;
 
-  BlobSweeper(Replica replica, BlobStore store, Disk disk, Consumer<Placed> onEvent) {
+  BlobSweeper(
+      Replica replica,
+      BlobStore store,
+      Disk disk,
+      Consumer<Placed> onEvent,
+      Consumer<EventId> onErased) {
     this.replica = replica;
     this.store = store;
     this.disk = disk;
     this.onEvent = onEvent;
+    this.onErased = onErased;
     this.isServer = Keepers.isServer(replica.device().enrolment().badge().role());
     this.page = replica.sideChannel().timers.alarm(this::readPage);
     this.sweep = replica.sideChannel().timers.alarm(this::sweep);
     if (isServer || !store.isEmpty()) page.after(0);
-    else hasReadHistory = true;
+    else hasSkippedHistory = true;
     if (!store.isEmpty()) stored();
   }
 
-  /** Whether the pass through the history that follows a start is over. */
+  /**
+   * Whether the pass through the history that follows a start is over. A phone with no files skips
+   * it.
+   */
   boolean hasReadHistory() {
-    return hasReadHistory;
+    return hasReadHistory || hasSkippedHistory;
+  }
+
+  void readHistoryOnce() {
+    if (hasSkippedHistory) page.after(0);
+    hasSkippedHistory = false;
   }
 
   /** The store has a new blob. */
@@ -76,17 +91,13 @@ final class BlobSweeper {
   /** Deletes the blobs of erased messages, and what has been in the cache for too long. */
   private void sweep() {
     List<Pin> pins = store.pins();
-    List<Pin> erased = new ArrayList<>();
     for (int i = 0; i < Math.min(pins.size(), SWEEP_PINS); i++) {
       swept = (swept + 1) % pins.size();
-      Placed message = replica.history().placed(pins.get(swept).message());
-      if (message != null && BlobId.in(message.event()) == null) erased.add(pins.get(swept));
+      EventId message = pins.get(swept).message();
+      if (BlobStandings.isErased(replica.history(), message)) onErased.accept(message);
     }
     disk.write(
-        () -> {
-          for (Pin pin : erased) store.unpin(pin.message());
-          store.trimCache();
-        },
+        store::trimCache,
         () -> {
           if (!store.isEmpty()) stored();
         });

@@ -1,5 +1,6 @@
 package harbor.node.media;
 
+import harbor.node.MarkLimit;
 import harbor.node.Replica;
 import harbor.node.media.BlobStore.Pin;
 import harbor.node.store.Delivery;
@@ -11,10 +12,12 @@ import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Badge;
 import harbor.room.identity.Role;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** How far files have come. A message's mark is never further than its file's. */
-final class FileMarks {
+final class FileMarks implements MarkLimit {
   private final Replica replica;
   private final BlobStore store;
   private @Nullable Boolean knowsAnotherServer;
@@ -57,7 +60,8 @@ final class FileMarks {
         && !badge.user().equals(replica.device().user());
   }
 
-  OwnEvent limit(OwnEvent own) {
+  @Override
+  public OwnEvent limit(OwnEvent own) {
     if (own.delivery() == Delivery.ONLY_ON_THIS_DEVICE) return own;
     Placed message = replica.history().placed(own.id());
     if (message == null || BlobId.in(message.event()) == null || isLastStop()) return own;
@@ -66,6 +70,24 @@ final class FileMarks {
     if (file.compareTo(own.delivery()) >= 0 || replica.history().erasures().isDeleted(own.id()))
       return own;
     return new OwnEvent(own.id(), own.transaction(), file);
+  }
+
+  @Override
+  public List<Placed> withFileOnlyHere() {
+    List<Placed> messages = new ArrayList<>();
+    for (Pin pin : store.pins()) {
+      if (pin.delivery() != Delivery.ONLY_ON_THIS_DEVICE || isLastStop()) continue;
+      OwnEvent own = replica.own(pin.message());
+      if (own == null || own.delivery() != Delivery.ONLY_ON_THIS_DEVICE) continue;
+      Placed message = replica.history().placed(pin.message());
+      if (message != null) messages.add(message);
+    }
+    return messages;
+  }
+
+  /** Whether the message was sent here, and is itself known to be at home. */
+  boolean waitsOnlyForFile(EventId message) {
+    return !replica.isUnderway(message) && replica.own(message) != null;
   }
 
   void advanced(EventId message) {

@@ -1,6 +1,7 @@
 package harbor.node.media;
 
-import harbor.node.media.BlobMessage.Kept;
+import harbor.node.media.BlobMessage.Inquiry;
+import harbor.node.media.BlobMessage.KeptAtHome;
 import harbor.node.media.BlobMessage.Offer;
 import harbor.node.media.BlobStore.Pin;
 import harbor.node.store.Delivery;
@@ -36,6 +37,8 @@ final class Handover {
   /** The server that a blob is offered to first, and since when. */
   private record Choice(DeviceId server, long madeAt) {}
 
+  final HomeReceipts receipts;
+
   private final Device device;
   private final Role role;
   private final Timers timers;
@@ -56,6 +59,7 @@ final class Handover {
     this.store = store;
     this.disk = disk;
     this.marks = marks;
+    this.receipts = new HomeReceipts(keepers);
     this.offers = new Retries(timers, keepers, OFFER_GAP_MAX_MILLIS, (id, tries) -> offer(id));
     for (Pin pin : store.pins())
       if (pin.delivery() != Delivery.REACHED_HOME) offers.start(pin.message());
@@ -85,33 +89,40 @@ final class Handover {
     return pin.delivery() != Delivery.REACHED_HOME || repeated.contains(pin.message());
   }
 
-  void heard(Kept kept, Neighbour from) {
-    EventId message = kept.message();
+  void heardReceipt(EventId message, DeviceId signer, byte[] signature) {
     Pin pin = store.pinOf(message);
-    if (pin == null || !isOwed(pin)) return;
-    for (Enrolment keeper : keepers.enrolmentsOf(from)) {
+    Pin owed = pin != null && isOwed(pin) ? pin : null;
+    if (signer.equals(device.id()) || (owed == null && !receipts.isOwed(message))) return;
+    for (Enrolment keeper : keepers.enrolmentsOf(signer)) {
       Role theirs = keeper.badge().role();
       if (!Keepers.isServer(theirs)
-          || !keeper.deviceKey().verifies(statement(device, message), kept.signature())) continue;
-      boolean isSafe = role == Role.HOME || theirs == Role.HOME;
-      Delivery delivery = isSafe ? Delivery.REACHED_HOME : Delivery.LEFT_THIS_DEVICE;
-      choices.remove(message);
-      repeated.remove(message);
-      if (isSafe) offers.stop(message);
-      else if (!reachesHome()) offers.startAfter(RECHECK_MILLIS, message);
-      if (delivery != pin.delivery())
-        disk.write(
-            () -> store.pin(new Pin(pin.blob(), message, delivery)), () -> marks.advanced(message));
+          || !keeper.deviceKey().verifies(statement(device, message), signature)) continue;
+      if (theirs == Role.HOME) receipts.passBack(new KeptAtHome(signer, message, signature));
+      if (owed != null) advance(owed, role == Role.HOME || theirs == Role.HOME);
     }
   }
 
+  private void advance(Pin pin, boolean isSafe) {
+    EventId message = pin.message();
+    Delivery delivery = isSafe ? Delivery.REACHED_HOME : Delivery.LEFT_THIS_DEVICE;
+    choices.remove(message);
+    repeated.remove(message);
+    if (isSafe) offers.stop(message);
+    else if (!reachesHome()) offers.startAfter(RECHECK_MILLIS, message);
+    if (delivery != pin.delivery())
+      disk.write(
+          () -> store.pin(new Pin(pin.blob(), message, delivery)), () -> marks.advanced(message));
+  }
+
   private boolean reachesHome() {
-    return keepers.servers().stream().anyMatch(each -> keepers.hasRole(each, Role.HOME));
+    return !keepers.homes().isEmpty();
   }
 
   private boolean offer(EventId message) {
     Pin pin = store.pinOf(message);
     if (pin == null || !isOwed(pin)) return false;
+    if (!reachesHome() && marks.waitsOnlyForFile(message))
+      for (Neighbour each : keepers.servers()) new Inquiry(each.device, message).sendOn(each.lane);
     List<Neighbour> servers = candidatesFor(pin);
     if (servers.isEmpty()) return true;
     Neighbour first = servers.remove(0);

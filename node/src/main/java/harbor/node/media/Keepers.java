@@ -45,6 +45,12 @@ final class Keepers {
     return new ArrayList<>(servers);
   }
 
+  List<Neighbour> homes() {
+    List<Neighbour> homes = servers();
+    homes.removeIf(each -> !hasRole(each, Role.HOME));
+    return homes;
+  }
+
   List<Neighbour> devicesOf(UserId user) {
     refresh();
     List<Neighbour> devices = new ArrayList<>(neighbours.values());
@@ -59,16 +65,15 @@ final class Keepers {
   }
 
   boolean hasRole(Neighbour neighbour, Role role) {
-    return enrolmentsOf(neighbour).stream().anyMatch(each -> each.badge().role() == role);
+    return enrolmentsOf(neighbour.device).stream().anyMatch(each -> each.badge().role() == role);
   }
 
   boolean serves(Neighbour neighbour) {
-    return enrolmentsOf(neighbour).stream().anyMatch(each -> isServer(each.badge().role()));
+    return enrolmentsOf(neighbour.device).stream().anyMatch(each -> isServer(each.badge().role()));
   }
 
   /** None if it is revoked. */
-  List<Enrolment> enrolmentsOf(Neighbour neighbour) {
-    DeviceId id = neighbour.device;
+  List<Enrolment> enrolmentsOf(DeviceId id) {
     return history.get().isRevoked(id) ? List.of() : history.get().keysOf(id);
   }
 

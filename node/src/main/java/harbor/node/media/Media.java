@@ -6,7 +6,9 @@ import harbor.node.Replica;
 import harbor.node.media.BlobMessage.Data;
 import harbor.node.media.BlobMessage.Get;
 import harbor.node.media.BlobMessage.Have;
+import harbor.node.media.BlobMessage.Inquiry;
 import harbor.node.media.BlobMessage.Kept;
+import harbor.node.media.BlobMessage.KeptAtHome;
 import harbor.node.media.BlobMessage.Offer;
 import harbor.node.media.BlobMessage.Seek;
 import harbor.node.media.BlobMessage.Started;
@@ -14,7 +16,6 @@ import harbor.node.media.BlobStore.Pin;
 import harbor.node.media.RouteDiscovery.Route;
 import harbor.node.store.Delivery;
 import harbor.node.time.Clock;
-import harbor.room.History;
 import harbor.room.event.BlobId;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
@@ -32,7 +33,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
@@ -58,6 +58,7 @@ public final class Media implements Listener {
   private final Uploads uploads;
   private final BlobCustody custody;
   private final BlobSweeper sweeper;
+  private final BlobStandings standings;
   private final Map<BlobId, Set<Waiter>> waiters = new HashMap<>();
 
   /**
@@ -72,16 +73,24 @@ public final class Media implements Listener {
     this.timers = channel.timers;
     this.store = store;
     this.disk = new Disk(writer, node);
-    this.discovery = new RouteDiscovery(channel, store, random);
-    this.custody = new BlobCustody(replica, store, disk, marks, this::fetchToKeep);
+    Keepers keepers = new Keepers(channel, replica::history);
+    this.discovery = new RouteDiscovery(channel, store, keepers, random);
+    this.custody =
+        new BlobCustody(replica, store, disk, marks, keepers, discovery, this::fetchToKeep);
     this.downloads = new Downloads(timers, discovery, this::save, custody::failedToFetch);
     this.uploads = new Uploads(timers, store, blob -> store.has(blob) ? null : downloads.of(blob));
-    this.sweeper = new BlobSweeper(replica, store, disk, custody::review);
-    new RestoredFiles(timers, store, disk, pin -> pinned(pin.blob(), pin.message()))
+    this.sweeper = new BlobSweeper(replica, store, disk, custody::review, this::erased);
+    this.standings = new BlobStandings(replica, custody.messages, sweeper);
+    new RestoredFiles(
+            replica,
+            store,
+            disk,
+            pin -> pinned(pin.blob(), pin.message()),
+            pin -> erase(pin.blob(), pin.message()))
         .watch(Replica.usualPower(replica.device()) == Power.MAINS);
     channel.receiveWith(this::heard);
     replica.listen(this);
-    replica.readers().limitMarksBy(marks::limit);
+    replica.readers().limitMarksBy(marks);
   }
 
   /** To be called before the node starts. */
@@ -110,21 +119,32 @@ public final class Media implements Listener {
   public void placed(Placed placed) {
     marks.placed(placed);
     custody.placed(placed);
+    if (placed.event().isStub()) erased(placed.id());
+  }
+
+  @Override
+  public void filledIn(Placed whole) {
+    custody.review(whole);
   }
 
   @Override
   public void erased(EventId message) {
-    BlobId blob = custody.messages.blobOf(message);
+    Pin pin = store.pinOf(message);
+    BlobId blob = pin != null ? pin.blob() : custody.messages.blobOf(message);
+    if (blob != null) erase(blob, message);
+  }
+
+  private void erase(BlobId blob, EventId message) {
     custody.messages.remove(message);
-    if (blob != null && custody.messages.naming(blob).isEmpty()) {
+    if (custody.messages.naming(blob).isEmpty()) {
+      standings.leaveTombstone(blob);
       downloads.remove(blob);
       custody.failedToFetch(blob);
     }
-    if (blob == null && store.pinOf(message) == null) return;
     disk.write(
         () -> {
           store.unpin(message);
-          if (blob != null) store.uncache(blob);
+          store.uncache(blob);
         },
         () -> {});
   }
@@ -137,7 +157,7 @@ public final class Media implements Listener {
     return disk.ask(
         () -> {
           BlobId blob = store.upload(bytes, user);
-          disk.node().execute(() -> stored(blob));
+          disk.node().execute(() -> arrived(blob));
           return blob;
         });
   }
@@ -167,8 +187,25 @@ public final class Media implements Listener {
   }
 
   private void pinned(BlobId blob, EventId message) {
-    stored(blob);
+    custody.messages.add(message, blob);
+    arrived(blob);
     custody.handover.pinned(message, null);
+  }
+
+  /** The blobs that this node must keep, has room for, and has sought in vain. */
+  public CompletableFuture<Set<BlobId>> missing() {
+    return CompletableFuture.supplyAsync(custody::unfoundBlobs, disk.node());
+  }
+
+  /** Takes one of the {@link #missing} blobs, which has come by no link. */
+  public CompletableFuture<BlobId> supply(byte[] bytes) {
+    return disk.ask(
+        () -> {
+          BlobId blob = BlobId.of(bytes);
+          store.cache(blob, bytes);
+          disk.node().execute(() -> arrived(blob));
+          return blob;
+        });
   }
 
   /** How far the message's file has come. Null if this node does not keep it. */
@@ -193,27 +230,14 @@ public final class Media implements Listener {
   public enum Standing {
     /** One of them shows, or there is none. */
     IN_USE,
-    /** Each is deleted or withdrawn. */
+    /** Each is deleted, erased or withdrawn. */
     REMOVED,
     /** The node has just started, and may not have come to them. */
     UNKNOWN
   }
 
   public CompletableFuture<Standing> standingOf(BlobId blob) {
-    return CompletableFuture.supplyAsync(() -> judge(blob), disk.node());
-  }
-
-  private Standing judge(BlobId blob) {
-    List<EventId> messages = custody.messages.naming(blob);
-    if (messages.isEmpty()) return sweeper.hasReadHistory() ? Standing.IN_USE : Standing.UNKNOWN;
-    return messages.stream().allMatch(this::isRemoved) ? Standing.REMOVED : Standing.IN_USE;
-  }
-
-  private boolean isRemoved(EventId message) {
-    History history = replica.history();
-    Placed placed = history.placed(message);
-    return placed != null
-        && (!history.verdict(placed).isAccepted() || history.erasures().isDeleted(message));
+    return CompletableFuture.supplyAsync(() -> standings.of(blob), disk.node());
   }
 
   /**
@@ -241,7 +265,7 @@ public final class Media implements Listener {
                 return;
               }
               await(blob, waitMillis, received);
-              downloads.seek(blob, reader, overBluetooth);
+              if (!standings.isErased(blob)) downloads.seek(blob, reader, overBluetooth);
             });
     return received;
   }
@@ -268,7 +292,7 @@ public final class Media implements Listener {
       return;
     }
     if (message instanceof Seek seek) {
-      discovery.heard(seek, from.lane);
+      if (!isWithheld(seek.blob())) discovery.heard(seek, from.lane);
     } else if (message instanceof Have have) {
       discovery.heard(have, from);
       downloads.found(have.blob(), new Route(from, have.distance()));
@@ -281,10 +305,19 @@ public final class Media implements Listener {
     } else if (message instanceof Offer offer && offer.to().equals(self)) {
       custody.heard(offer, from);
     } else if (message instanceof Kept kept) {
-      custody.handover.heard(kept, from);
+      custody.handover.heardReceipt(kept.message(), from.device, kept.signature());
+    } else if (message instanceof KeptAtHome kept) {
+      custody.handover.heardReceipt(kept.message(), kept.home(), kept.signature());
+    } else if (message instanceof Inquiry inquiry && inquiry.to().equals(self)) {
+      custody.heard(inquiry, from);
     } else if (message instanceof Started) {
       custody.audit.heardStartOf(from);
     }
+  }
+
+  /** The asker may not know of the deletion. Offers go on, since that can still be undone. */
+  private boolean isWithheld(BlobId blob) {
+    return store.has(blob) && standings.of(blob) == Standing.REMOVED;
   }
 
   private void serve(Get get, Neighbour asker) {
@@ -306,11 +339,16 @@ public final class Media implements Listener {
 
   private void save(Download download) {
     BlobId blob = download.blob;
+    if (standings.isErased(blob)) {
+      // It is only relayed, for a message that this node lacks.
+      downloads.suspend(download);
+      return;
+    }
     disk.write(
         () -> store.cache(blob, download.bytes),
         () -> {
           if (store.has(blob)) {
-            stored(blob);
+            arrived(blob);
             return;
           }
           downloads.suspend(download);
@@ -319,8 +357,12 @@ public final class Media implements Listener {
         });
   }
 
-  private void stored(BlobId blob) {
+  private void arrived(BlobId blob) {
     downloads.remove(blob);
+    if (standings.isErased(blob)) {
+      disk.write(() -> store.uncache(blob), () -> {});
+      return;
+    }
     waiters.getOrDefault(blob, Set.of()).forEach(each -> each.received().complete(blob.size()));
     discovery.stored(blob);
     uploads.wake();

@@ -1,12 +1,18 @@
 package harbor.node.media;
 
+import harbor.node.Replica;
 import harbor.node.folder.PrivateFiles;
 import harbor.node.media.BlobStore.Pin;
 import harbor.node.store.Delivery;
+import harbor.room.History;
 import harbor.sync.time.Timers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -17,20 +23,24 @@ public final class RestoredFiles {
   private static final long SERVER_POLL_MILLIS = 5_000;
   private static final long PHONE_POLL_MILLIS = 60_000;
 
-  /** Uploads and downloads wait behind a batch. */
-  private static final int BATCH_FILES = 8;
-
+  private final Replica replica;
   private final Timers.Alarm poll;
   private final BlobStore store;
+  private final Path inbox;
   private final Disk disk;
   private final Consumer<Pin> onPinned;
+  private final Consumer<Pin> onErased;
   private long pollMillis;
 
-  RestoredFiles(Timers timers, BlobStore store, Disk disk, Consumer<Pin> onPinned) {
-    this.poll = timers.alarm(this::poll);
+  RestoredFiles(
+      Replica replica, BlobStore store, Disk disk, Consumer<Pin> onPinned, Consumer<Pin> onErased) {
+    this.replica = replica;
+    this.poll = replica.sideChannel().timers.alarm(this::poll);
     this.store = store;
+    this.inbox = store.folder.resolve(INBOX);
     this.disk = disk;
     this.onPinned = onPinned;
+    this.onErased = onErased;
   }
 
   /** Both are folders of blobs. */
@@ -54,26 +64,52 @@ public final class RestoredFiles {
   }
 
   private void poll() {
-    disk.test(this::takeBatch, hasMore -> poll.after(hasMore ? 0 : pollMillis));
+    List<Pin> left = new ArrayList<>();
+    disk.write(
+        () -> left.addAll(BlobStore.pinsIn(inbox)), () -> takeNext(new ArrayDeque<>(left), left));
   }
 
-  /** Returns whether there may be more. What has no room waits in the inbox. */
-  private boolean takeBatch() throws IOException {
-    Path inbox = store.folder.resolve(INBOX);
-    int taken = 0;
-    for (Pin saved : BlobStore.pinsIn(inbox)) {
-      // Whoever had signed for it may have lost it since.
-      Pin pin = new Pin(saved.blob(), saved.message(), Delivery.ONLY_ON_THIS_DEVICE);
-      if (store.pinOf(pin.message()) == null
-          && !store.hasRoomFor(pin.message().author(), pin.blob())) continue;
-      byte[] bytes = BlobStore.intactBlobIn(inbox, pin.blob());
-      if (bytes != null) store.keep(bytes, pin);
-      else store.pin(pin);
-      Files.deleteIfExists(inbox.resolve(pin.blob().toString()));
-      Files.delete(inbox.resolve(saved.fileName()));
-      if (store.has(pin.blob())) disk.node().execute(() -> onPinned.accept(pin));
-      if (++taken == BATCH_FILES) return true;
+  /**
+   * One at a time, since uploads and downloads wait behind each.
+   *
+   * @param left the pins that are still in the inbox
+   */
+  private void takeNext(Deque<Pin> due, List<Pin> left) {
+    Pin saved = due.poll();
+    if (saved == null) {
+      poll.after(pollMillis);
+      return;
     }
-    return false;
+    History history = replica.history();
+    Runnable next = () -> takeNext(due, left);
+    if (!BlobStandings.isErased(history, saved.message())) {
+      disk.write(() -> take(saved, left), next);
+    } else if (history.end() != null || history.erasures().isDeleted(saved.message())) {
+      onErased.accept(saved);
+      disk.write(() -> remove(saved, left), next);
+    } else {
+      // Its deletion was undone. It waits for its text, which the same backup brings.
+      disk.node().execute(next);
+    }
+  }
+
+  /** What has no room waits in the inbox. */
+  private void take(Pin saved, List<Pin> left) throws IOException {
+    // Whoever had signed for it may have lost it since.
+    Pin pin = new Pin(saved.blob(), saved.message(), Delivery.ONLY_ON_THIS_DEVICE);
+    if (store.pinOf(pin.message()) == null && !store.hasRoomFor(pin.message().author(), pin.blob()))
+      return;
+    byte[] bytes = BlobStore.intactBlobIn(inbox, pin.blob());
+    if (bytes != null) store.keep(bytes, pin);
+    else store.pin(pin);
+    remove(saved, left);
+    if (store.has(pin.blob())) disk.node().execute(() -> onPinned.accept(pin));
+  }
+
+  private void remove(Pin saved, List<Pin> left) throws IOException {
+    left.remove(saved);
+    if (left.stream().noneMatch(other -> other.blob().equals(saved.blob())))
+      Files.deleteIfExists(inbox.resolve(saved.blob().toString()));
+    Files.delete(inbox.resolve(saved.fileName()));
   }
 }

@@ -12,9 +12,12 @@ import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,15 +51,17 @@ final class RouteDiscovery {
   private final SideChannel channel;
   private final Timers timers;
   private final BlobStore store;
+  private final Keepers keepers;
   private final Random random;
   private final Map<BlobId, Search> searches = new BoundedMap<>(SEARCHES_MAX);
   private final DecayingCounter sentOverBluetooth;
   private final DecayingCounter sentOtherwise;
 
-  RouteDiscovery(SideChannel channel, BlobStore store, Random random) {
+  RouteDiscovery(SideChannel channel, BlobStore store, Keepers keepers, Random random) {
     this.channel = channel;
     this.timers = channel.timers;
     this.store = store;
+    this.keepers = keepers;
     this.random = random;
     this.sentOverBluetooth = new DecayingCounter(timers, MEMORY_MILLIS);
     this.sentOtherwise = new DecayingCounter(timers, MEMORY_MILLIS);
@@ -69,6 +74,11 @@ final class RouteDiscovery {
   @Nullable Route routeTo(BlobId blob) {
     Search search = searches.get(blob);
     return search == null ? null : search.route;
+  }
+
+  /** For a blob that this node was offered, and only relays. */
+  void offered(BlobId blob, Neighbour holder) {
+    searchFor(blob).route = new Route(holder, 0);
   }
 
   void forget(BlobId blob) {
@@ -143,7 +153,11 @@ final class RouteDiscovery {
     List<Lane> lanes = channel.lanes();
     lanes.removeIf(lane -> isBluetooth(lane) && !seek.overBluetooth());
     Collections.shuffle(lanes, random);
-    return lanes.subList(0, Math.min(lanes.size(), FAN_OUT_MAX));
+    if (lanes.size() <= FAN_OUT_MAX) return lanes;
+    Set<Lane> toServers = new HashSet<>();
+    for (Neighbour server : keepers.servers()) toServers.add(server.lane);
+    lanes.sort(Comparator.comparing(lane -> !toServers.contains(lane)));
+    return lanes.subList(0, FAN_OUT_MAX);
   }
 
   private static int reachOf(Seek seek) {

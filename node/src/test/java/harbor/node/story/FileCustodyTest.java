@@ -8,16 +8,15 @@ import harbor.node.media.BlobStore;
 import harbor.node.media.BlobStore.Reservation;
 import harbor.node.media.RestoredFiles;
 import harbor.node.store.Delivery;
-import harbor.node.store.MemoryStore;
-import harbor.node.story.Line.Quality;
 import harbor.room.Action;
 import harbor.room.event.BlobId;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
-import harbor.room.identity.Role;
+import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +25,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,8 +39,6 @@ class FileCustodyTest extends FileStory {
    */
   @SuppressWarnings("ArrayRecordComponent") // They are never compared.
   private record Sent(Peer origin, RoomEvent message, byte[] blob, Set<Peer> keepers) {}
-
-  private final List<Line> lines = new ArrayList<>();
 
   @Test
   void aKillBetweenAMessageAndItsPinLosesNoFile() {
@@ -101,6 +99,51 @@ class FileCustodyTest extends FileStory {
 
     assertThat(told).containsExactly(Delivery.REACHED_HOME);
     assertThat(ana.deliveryOf(message)).isEqualTo(Delivery.REACHED_HOME);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+  void aFileThatGoesHomeThroughGatewaysIsMarkedSoOnceItIsThere(int gateways, boolean restart) {
+    Peer home = home("home");
+    List<Peer> chain = new ArrayList<>(List.of(home));
+    for (int i = 0; i < gateways; i++)
+      chain.add(dialling(open(conference.gateway("hall" + i)), chain.get(i)));
+    Peer ana = dialling(open(conference.member("ana")), chain.get(gateways));
+    conference.air.hall(ana, chain.get(gateways));
+    diskBytes.put(home, 0L);
+    RoomEvent message = send(ana, draw(1_000));
+    conference.pass(400_000);
+    assertThat(home.holds(message)).isTrue();
+    assertThat(ana.deliveryOf(message)).isEqualTo(Delivery.LEFT_THIS_DEVICE);
+
+    if (restart) lines.get(gateways).cut();
+    diskBytes.clear();
+    // Only every fourth search goes beyond the first gateway.
+    conference.within(gateways == 1 ? 60_000 : 240_000, () -> keeps(home, message));
+    if (restart) chain.forEach(this::kill);
+    lines.forEach(Line::mend);
+
+    conference.within(
+        restart || gateways > 1 ? 180_000 : 20_000,
+        () -> ana.deliveryOf(message) == Delivery.REACHED_HOME);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 400})
+  void aTightHomeServerKeepsNoFileFromTheOther(long freeMegabytes) {
+    Peer tight = home("tight");
+    Peer roomy = dialling(home("roomy"), tight);
+    Peer hall = dialling(open(conference.gateway("hall")), tight);
+    hall.act(new Action.Join());
+    diskBytes.put(tight, freeMegabytes * MEGABYTE);
+
+    RoomEvent message = sendHome(hall, draw(1_000_000));
+    assertThat(keeps(roomy, message)).isTrue();
+    for (Line line : lines) assertThat(line.fileBytes).isLessThan(1_100_000);
+
+    kill(tight);
+    loseDisk(roomy);
+    conference.within(300_000, () -> keeps(roomy, message));
   }
 
   @Test
@@ -308,12 +351,78 @@ class FileCustodyTest extends FileStory {
     for (Line line : lines) assertThat(line.fileBytes).as("%s", line).isLessThan(2 * dueBytes);
   }
 
+  /** The first home server never has room, and is the only way to the other for half of them. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void withDeletionsRestoresAndATightHomeServerEachFileEndsAtHomeOrNowhere(long seed)
+      throws IOException {
+    conference = new Conference(seed);
+    Peer tight = home("tight");
+    Peer roomy = dialling(home("roomy"), tight);
+    Peer east = dialling(open(conference.gateway("east")), tight);
+    Peer west = dialling(open(conference.gateway("west")), roomy);
+    Peer ana = dialling(open(conference.bystander("ana")), tight);
+    List<Peer> nodes = List.of(tight, roomy, east, west, ana);
+    nodes.forEach(each -> each.act(new Action.Join()));
+    diskBytes.put(tight, seed % 2 * 400 * MEGABYTE);
+    Path backup = Files.createDirectory(folder.resolve("backup"));
+    List<Sent> sent = new ArrayList<>();
+    List<Sent> deleted = new ArrayList<>();
+
+    for (int step = 0; step < 80; step++) {
+      Peer node = pick(nodes);
+      eraseAfter(conference.random.nextInt(120_000), node);
+      switch (conference.random.nextInt(12)) {
+        case 0 -> kill(node);
+        case 1 -> pick(lines).cut();
+        case 2 -> lines.forEach(Line::mend);
+        case 3 -> backUp(roomy, backup);
+        case 4 -> RestoredFiles.handOver(backup, folderOf(pick(List.of(roomy, east, west))));
+        case 5, 6 -> tryToDelete(sent, deleted);
+        default -> tryToSend(node, sent);
+      }
+      for (Sent each : deleted) tap(pick(nodes), each.blob);
+      for (int tick = conference.random.nextInt(100); tick >= 0; tick--) {
+        conference.pass(200);
+        for (Sent each : sent) requireTrueMark(each, nodes, List.of(roomy));
+        for (Sent each : deleted) nodes.forEach(one -> requireGoneIfErased(each, one));
+      }
+    }
+    lines.forEach(Line::mend);
+    nodes.forEach(each -> eraseAfter(0, each));
+    conference.pass(600_000);
+
+    assertThat(deleted).isNotEmpty();
+    for (Sent each : deleted) for (Peer node : nodes) assertThat(readAt(node, each.blob)).isNull();
+    for (Sent each : sent) {
+      assertThat(readAt(roomy, each.blob)).isEqualTo(each.blob);
+      assertThat(each.origin.deliveryOf(each.message)).isEqualTo(Delivery.REACHED_HOME);
+    }
+  }
+
+  private void tryToDelete(List<Sent> sent, List<Sent> deleted) {
+    if (sent.size() < 2) return;
+    Sent file = pick(sent);
+    if (!maySign(file.origin)) return;
+    file.origin.act(new Action.Redact(file.message.id()));
+    sent.remove(file);
+    deleted.add(file);
+  }
+
+  private void requireGoneIfErased(Sent file, Peer node) {
+    Placed message = node.replica().history().placed(file.message.id());
+    if (message != null && message.event().isStub())
+      assertThat(folderOf(node).resolve(BlobId.in(file.message) + "")).doesNotExist();
+  }
+
+  private static boolean maySign(Peer node) {
+    return !node.replica().status().catchingUp() && !node.replica().isStarting();
+  }
+
   /** Returns the size of the file, or 0 if the node would not take it. */
   private long tryToSend(Peer node, List<Sent> sent) {
     byte[] blob = draw(1_000 + conference.random.nextInt(1_000_000));
-    if (diskBytes.containsKey(node)
-        || node.replica().status().catchingUp()
-        || node.replica().isStarting()) return 0;
+    if (diskBytes.containsKey(node) || !maySign(node)) return 0;
     // Its join may have been lost with its disk.
     node.act(new Action.Join());
     sent.add(new Sent(node, send(node, blob), blob, new HashSet<>()));
@@ -342,38 +451,5 @@ class FileCustodyTest extends FileStory {
 
   private <T> T pick(List<T> all) {
     return all.get(conference.random.nextInt(all.size()));
-  }
-
-  private Peer home(String name) {
-    return open(new Peer(conference, conference.enrol(name, Role.HOME)));
-  }
-
-  private Peer dialling(Peer peer, Peer server) {
-    lines.add(new Line(conference, peer, server, Quality.GOOD));
-    conference.pass(60_000);
-    return peer;
-  }
-
-  private RoomEvent sendHome(Peer author, byte[] blob) {
-    RoomEvent message = send(author, blob);
-    conference.within(90_000, () -> deliveryAt(author, message) == Delivery.REACHED_HOME);
-    return message;
-  }
-
-  private void kill(Peer peer) {
-    restart(peer, peer.disk.copy());
-  }
-
-  private void loseDisk(Peer peer) {
-    filesOf(peer).forEach(file -> assertThat(file.delete()).isTrue());
-    restart(peer, new MemoryStore());
-  }
-
-  private void restart(Peer peer, MemoryStore disk) {
-    peer.switchOff();
-    for (Line line : lines) if (line.touches(peer)) line.reset();
-    conference.pass(0);
-    peer.restartProcessWith(disk);
-    open(peer);
   }
 }

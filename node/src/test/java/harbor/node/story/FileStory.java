@@ -1,20 +1,27 @@
 package harbor.node.story;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Replica;
 import harbor.node.media.BlobStore;
 import harbor.node.media.Media;
 import harbor.node.store.Delivery;
+import harbor.node.store.MemoryStore;
+import harbor.node.story.Line.Quality;
 import harbor.room.Action;
 import harbor.room.event.Attachment;
 import harbor.room.event.BlobId;
 import harbor.room.event.MessageOptions;
 import harbor.room.event.RoomEvent;
+import harbor.room.identity.Role;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +45,8 @@ abstract class FileStory {
   /** These nodes neither write nor check any file. */
   final Set<Peer> stalledWriters = new HashSet<>();
 
+  final List<Line> lines = new ArrayList<>();
+
   private final Map<Peer, Media> media = new HashMap<>();
   private final Map<Peer, Replica> runs = new HashMap<>();
 
@@ -55,6 +64,10 @@ abstract class FileStory {
 
   final CompletableFuture<Integer> want(Peer reader, byte[] blob, boolean tapped) {
     return of(reader).want(BlobId.of(blob), "reader", tapped, 0);
+  }
+
+  final void tap(Peer reader, byte[] blob) {
+    var unused = want(reader, blob, true);
   }
 
   final RoomEvent send(Peer author, byte[] blob) {
@@ -97,7 +110,7 @@ abstract class FileStory {
   }
 
   final List<File> filesOf(Peer peer) {
-    File[] files = folderOf(peer).toFile().listFiles();
+    File[] files = folderOf(peer).toFile().listFiles(File::isFile);
     return files == null ? List.of() : List.of(files);
   }
 
@@ -126,6 +139,49 @@ abstract class FileStory {
     }
     peer.tell(each -> {});
     return peer;
+  }
+
+  final Peer home(String name) {
+    return open(new Peer(conference, conference.enrol(name, Role.HOME)));
+  }
+
+  final Peer dialling(Peer peer, Peer server) {
+    lines.add(new Line(conference, peer, server, Quality.GOOD));
+    conference.pass(60_000);
+    return peer;
+  }
+
+  final RoomEvent sendHome(Peer author, byte[] blob) {
+    RoomEvent message = send(author, blob);
+    conference.within(90_000, () -> deliveryAt(author, message) == Delivery.REACHED_HOME);
+    return message;
+  }
+
+  final void kill(Peer peer) {
+    restart(peer, peer.disk.copy());
+  }
+
+  final void loseDisk(Peer peer) {
+    filesOf(peer).forEach(file -> assertThat(file.delete()).isTrue());
+    restart(peer, new MemoryStore());
+  }
+
+  private void restart(Peer peer, MemoryStore disk) {
+    peer.switchOff();
+    for (Line line : lines) if (line.touches(peer)) line.reset();
+    conference.pass(0);
+    peer.restartProcessWith(disk);
+    open(peer);
+  }
+
+  final void backUp(Peer peer, Path backup) throws IOException {
+    for (File each : filesOf(peer))
+      Files.copy(
+          each.toPath(), backup.resolve(each.getName()), StandardCopyOption.REPLACE_EXISTING);
+  }
+
+  final void eraseAfter(long millis, Peer peer) {
+    peer.tell(replica -> replica.eraser().setDelay(millis));
   }
 
   private long freeBytesOf(Peer peer) {

@@ -23,19 +23,28 @@ final class Line {
   private final End dialler;
   private final End listener;
   private final boolean joinsHomes;
+
+  /** Gateways meet on a local network. */
+  private final boolean isLocal;
+
   private long stream;
   private boolean isUp;
   private boolean isCut;
 
   Line(Conference conference, Peer dialler, Peer listener, Quality quality) {
-    this.joinsHomes = dialler.device.enrolment().badge().role() == Role.HOME;
+    this.joinsHomes = roleOf(dialler) == Role.HOME;
+    this.isLocal = roleOf(dialler) == Role.GATEWAY && roleOf(listener) == Role.GATEWAY;
     this.conference = conference;
     this.quality = quality;
     this.dialler = new End(dialler);
     this.listener = new End(listener);
     listener.plugIn(this.listener);
     dialler.plugIn(this.dialler);
-    if (joinsHomes) keepDialling();
+    if (joinsHomes || isLocal) keepDialling();
+  }
+
+  private static Role roleOf(Peer peer) {
+    return peer.device.enrolment().badge().role();
   }
 
   /** A home server leaves that to its link. */
@@ -82,7 +91,7 @@ final class Line {
 
     @Override
     public Medium medium() {
-      return Medium.INTERNET;
+      return isLocal ? Medium.WIFI : Medium.INTERNET;
     }
 
     @Override

@@ -387,7 +387,10 @@ public final class MemoryEventStore implements EventStore {
 
   @Override
   public List<Placed> placedAfter(long number, int limit) {
-    return arrivals.after(number, limit);
+    List<Placed> events = new ArrayList<>(arrivals.after(number, limit));
+    // One may have been replaced since it arrived.
+    events.replaceAll(each -> Objects.requireNonNull(placed.get(each.id())));
+    return events;
   }
 
   @Override

@@ -1,0 +1,89 @@
+package harbor.node.media;
+
+import harbor.node.Replica;
+import harbor.node.media.Media.Standing;
+import harbor.room.History;
+import harbor.room.event.BlobId;
+import harbor.room.event.EventId;
+import harbor.room.graph.Placed;
+import harbor.room.wire.WireWriter;
+import harbor.sync.time.Timers;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Judges a blob by the messages that name it, wherever it comes in or goes out. A stub names none,
+ * so an erasure leaves a tombstone among the store's notes. It counts while no message names the
+ * blob.
+ */
+final class BlobStandings {
+  private static final long RETRY_MILLIS = 60_000;
+
+  private final Replica replica;
+  private final FileMessages messages;
+  private final BlobSweeper sweeper;
+  private final Set<BlobId> unsaved = new HashSet<>();
+  private final Timers.Alarm retry;
+
+  BlobStandings(Replica replica, FileMessages messages, BlobSweeper sweeper) {
+    this.replica = replica;
+    this.messages = messages;
+    this.sweeper = sweeper;
+    this.retry = replica.sideChannel().timers.alarm(() -> unsaved.forEach(this::save));
+  }
+
+  /** For a message that has had a file. */
+  static boolean isErased(History history, EventId message) {
+    Placed placed = history.placed(message);
+    return history.end() != null || (placed != null && BlobId.in(placed.event()) == null);
+  }
+
+  void leaveTombstone(BlobId blob) {
+    if (replica.history().end() == null && unsaved.add(blob)) save(blob);
+  }
+
+  private void save(BlobId blob) {
+    replica.putNote(
+        tombstoneOf(blob),
+        "yes",
+        refusal -> {
+          if (refusal == null) unsaved.remove(blob);
+          else retry.within(RETRY_MILLIS);
+        });
+  }
+
+  private boolean hasTombstone(BlobId blob) {
+    return unsaved.contains(blob) || replica.note(tombstoneOf(blob)) != null;
+  }
+
+  /** It is hashed, so as not to tell even the size. */
+  private static String tombstoneOf(BlobId blob) {
+    return "erased-file/" + EventId.hashOf(blob.write(new WireWriter()).toBytes());
+  }
+
+  /** Such a blob is neither sought nor stored. */
+  boolean isErased(BlobId blob) {
+    if (replica.history().end() != null) return true;
+    if (!messages.naming(blob).isEmpty() || !hasTombstone(blob)) return false;
+    // Its text may have come back, or someone may have forwarded it.
+    sweeper.readHistoryOnce();
+    return true;
+  }
+
+  Standing of(BlobId blob) {
+    List<EventId> naming = messages.naming(blob);
+    if (!naming.isEmpty())
+      return naming.stream().allMatch(this::isRemoved) ? Standing.REMOVED : Standing.IN_USE;
+    Standing unnamed = isErased(blob) ? Standing.REMOVED : Standing.IN_USE;
+    return sweeper.hasReadHistory() ? unnamed : Standing.UNKNOWN;
+  }
+
+  private boolean isRemoved(EventId message) {
+    History history = replica.history();
+    Placed placed = history.placed(message);
+    return isErased(history, message)
+        || (placed != null
+            && (!history.verdict(placed).isAccepted() || history.erasures().isDeleted(message)));
+  }
+}
