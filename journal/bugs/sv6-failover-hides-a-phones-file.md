@@ -11,4 +11,4 @@
 
 **Fix.** A home server offers every blob until a second server has signed for it: first the server that it came from, then another home server, then one gateway. Whichever server holds the lease fetches what it lacks, as in [sv5](sv5-files-do-not-come-back.md).
 
-**What remains.** With a standby and no gateway there is no second server, so a file is hidden while its machine stands by.
+A file that has no second server is the matter of [ua1](ua1-file-stranded-on-the-standby.md).

@@ -182,5 +182,7 @@ public final class HomeCommand extends ServerCommand {
   void openLinks(Assembly assembly, Consumer<String> mention) throws IOException {
     mention.accept("nodes dial TCP port " + assembly.listen(address, allHomes()));
     localLinks.open(assembly, false, mention);
+    DatabaseUrl url = DataFolder.databaseUrl(data);
+    if (url != null) assembly.onClose(FileExchange.ofHolder(assembly.media(), url)::close);
   }
 }

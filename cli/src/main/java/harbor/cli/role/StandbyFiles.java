@@ -14,15 +14,20 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Erases files while a home server stands by, on a thread of its own so that no takeover waits. */
+/**
+ * While a home server stands by, erases its files and gives the holder those that it lacks. No
+ * takeover waits for either.
+ */
 final class StandbyFiles implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyFiles.class);
   private static final long SWEEP_SECONDS = 20;
 
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("harbor-files", true));
+  private final FileExchange exchange;
 
   StandbyFiles(Path files, DatabaseUrl url) {
+    exchange = FileExchange.ofStandby(files, url);
     IdleFolder folder = new IdleFolder(files);
     var unused =
         thread.scheduleWithFixedDelay(
@@ -43,5 +48,6 @@ final class StandbyFiles implements AutoCloseable {
   @Override
   public void close() {
     thread.shutdown();
+    exchange.close();
   }
 }

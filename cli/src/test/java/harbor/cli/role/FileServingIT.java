@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -174,8 +175,37 @@ class FileServingIT {
     }
   }
 
+  @Test
+  void aStandbyGivesTheHolderTheFilesThatNoOtherNodeHas() throws Exception {
+    try (ScratchDatabase database = new ScratchDatabase(folder);
+        HomeServer first = new HomeServer("a", venue, database);
+        HomeServer second = new HomeServer("b", venue, database)) {
+      RunningNode holder =
+          joined(first.start(" --badge v/badges/u1.badge --import v/venue.events"));
+      Map<String, byte[]> files = new HashMap<>();
+      for (int size : List.of(0, 1_000, 5_000_000, 8_000_000, 8 << 20)) {
+        byte[] file = draw(size);
+        String address = upload(holder, file);
+        send(holder, address, "t" + size);
+        files.put(address, file);
+      }
+      Files.createDirectory(folder.resolve("b"));
+      venue.shell.run("cp", "-a", "a/keys", "b");
+      holder.stop();
+      RunningNode next = joined(second.start(""));
+
+      first.start("");
+
+      Shell.await("it has each blob and its pin", () -> fileCountOf("b") == 2L * files.size());
+      for (String address : files.keySet())
+        assertThat(download(next, address).body()).isEqualTo(files.get(address));
+    }
+  }
+
   private long fileCountOf(String data) throws IOException {
-    try (Stream<Path> files = Files.list(folder.resolve(data).resolve("files"))) {
+    Path blobs = folder.resolve(data).resolve("files");
+    if (!Files.exists(blobs)) return 0;
+    try (Stream<Path> files = Files.list(blobs)) {
       return files.count();
     }
   }
