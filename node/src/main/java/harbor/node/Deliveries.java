@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Moves this node's own events forward, as receipts come. */
 final class Deliveries {
@@ -38,6 +39,7 @@ final class Deliveries {
   private final Set<EventId> reachedHome = new LinkedHashSet<>();
 
   private final LeftMarks leftMarks;
+  private Supplier<List<Placed>> withFileOnlyHere = List::of;
 
   /**
    * @param atHome this is the home server, whose own events lack only a second holder
@@ -76,7 +78,20 @@ final class Deliveries {
 
   /** The home server's own events are at home, though they may lack a second holder. */
   UndeliveredCounts underway() {
-    return new UndeliveredCounts(onlyHere.size(), atHome ? 0 : underway.size());
+    Set<EventId> unsent = onlyHereWithFiles();
+    int filesOnly = (int) unsent.stream().filter(id -> !isUnderway(id)).count();
+    return new UndeliveredCounts(unsent.size(), atHome ? 0 : underway.size() + filesOnly);
+  }
+
+  /** Such messages count as unsent, however far they have come themselves. */
+  void countFilesBy(Supplier<List<Placed>> withFileOnlyHere) {
+    this.withFileOnlyHere = withFileOnlyHere;
+  }
+
+  private Set<EventId> onlyHereWithFiles() {
+    Set<EventId> all = new HashSet<>(onlyHere);
+    for (Placed message : withFileOnlyHere.get()) all.add(message.id());
+    return all;
   }
 
   boolean isUnderway(EventId id) {
@@ -85,7 +100,7 @@ final class Deliveries {
 
   List<Placed> messagesOnlyHere() {
     List<Placed> messages = new ArrayList<>();
-    for (EventId id : onlyHere) {
+    for (EventId id : onlyHereWithFiles()) {
       Placed placed = storage.history().placed(id);
       if (placed != null && placed.kind() == Kind.MESSAGE) messages.add(placed);
     }

@@ -48,7 +48,6 @@ public final class Media implements Listener {
 
   public final BlobStore store;
 
-  private final Replica replica;
   private final DeviceId self;
   private final FileMarks marks;
   private final Timers timers;
@@ -67,7 +66,6 @@ public final class Media implements Listener {
    */
   public Media(Replica replica, BlobStore store, Executor writer, Executor node, Random random) {
     SideChannel channel = replica.sideChannel();
-    this.replica = replica;
     this.self = replica.device().id();
     this.marks = new FileMarks(replica, store);
     this.timers = channel.timers;
