@@ -9,6 +9,6 @@
 
 **Cause.** It erased one number. So did the app, and a desk knew only its own replacements.
 
-**Fix.** Now [the history ties a person's badges](../one-holder-many-badges.md), and all three erase each of them. The command lists them in its question.
+**Fix.** Now [the history ties a person's badges](../one-holder-many-badges.md), and all three erase each of them. The command and a desk list them in their question, and the app asks about each.
 
 **Not chosen.** Letting the app erase whatever badges its host names. A hostile host could then have an organiser's browser erase anyone.

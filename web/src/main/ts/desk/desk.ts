@@ -15,6 +15,8 @@ export interface Holder {
 
 export interface Person extends Holder {
   email: string;
+  /** All that its holder has had, with this one. */
+  badges: number[];
   organiser: boolean;
   /** 0 if it was not printed beforehand. */
   sheet: number;

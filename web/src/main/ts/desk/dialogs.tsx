@@ -103,11 +103,11 @@ export function Retire({ holder: { badge, name, replaced_by } }: { holder: Holde
   );
 }
 
-export function Erase({ person: { badge, name } }: { person: Person }) {
+export function Erase({ person: { badge, badges, name } }: { person: Person }) {
   return (
     <AskToErase
       badge={`u${badge}`}
-      name={name}
+      name={badges.length > 1 ? `${name}, under the badges u${badges.join(" and u")}` : name}
       erase={() => change("erase", { badge })}
       onClose={close}
     />

@@ -11,23 +11,26 @@ interface Props {
   onClose(): void;
 }
 
-/** It is the host that names their other badges, so the organiser is asked about each. */
+type Holder = { user_id: string; displayname: string | null };
+
+/** A desk or the host may be wrong about their other badges, so the organiser is asked about each. */
 export function ErasePerson({ session, user, name, onClose }: Props) {
-  const next = useSignal(user);
-  const user_id = next.value;
+  const next = useSignal<Holder>({ user_id: user, displayname: name });
+  const { user_id, displayname } = next.value;
+  const badge = badgeOf(user_id);
   const erase = async () => {
-    const answer = await session.request<{ remaining: string[] }>("POST", `${HARBOR}/erase`, {
+    const answer = await session.request<{ remaining: Holder[] }>("POST", `${HARBOR}/erase`, {
       user_id,
     });
-    next.value = answer.remaining[0] ?? user_id;
+    next.value = answer.remaining[0] ?? next.value;
   };
   return (
     <AskToErase
-      key={user_id}
-      badge={badgeOf(user_id)}
-      name={user_id === user ? name : `their other badge ${badgeOf(user_id)}`}
+      key={badge}
+      badge={badge}
+      name={user_id === user ? name : `${displayname ?? badge} too, who may be the same person`}
       erase={erase}
-      onClose={() => next.value !== user_id || onClose()}
+      onClose={() => next.value.user_id !== user_id || onClose()}
     />
   );
 }

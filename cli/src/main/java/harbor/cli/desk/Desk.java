@@ -185,6 +185,19 @@ final class Desk {
     return pending;
   }
 
+  /** The later badge that its holder is to keep, if there is one. */
+  @Nullable UserId replacementOf(UserId badge, History history) {
+    UserId current = lineages.currentOf(badge, history);
+    return lineages.before(current).contains(badge) ? current : null;
+  }
+
+  /** A replacement that was revoked, while the badge before it works, went to somebody else. */
+  List<UserId> badgesOfHolder(UserId badge, History history) {
+    List<UserId> all = lineages.of(badge);
+    List<UserId> own = all.subList(0, all.indexOf(lineages.currentOf(badge, history)) + 1);
+    return own.contains(badge) ? own : List.of(badge);
+  }
+
   String nameOn(UserId badge) {
     Person person = guests.get(badge.number());
     return person == null ? "" : person.name();

@@ -181,15 +181,19 @@ public final class DeskApi {
   }
 
   private ObjectNode describe(Person person, History history) {
-    int current = desk.lineages().currentOf(new UserId(person.badge()), history).number();
-    return Json.object()
-        .put("badge", person.badge())
+    UserId user = new UserId(person.badge());
+    UserId replacement = desk.replacementOf(user, history);
+    ObjectNode json = Json.object();
+    desk.badgesOfHolder(user, history).stream()
+        .map(UserId::number)
+        .forEach(json.putArray("badges")::add);
+    return json.put("badge", person.badge())
         .put("name", person.name())
         .put("email", person.email())
         .put("organiser", person.organiser())
         .put("sheet", person.sheet())
-        .put("standing", Ids.word(Desk.Standing.of(new UserId(person.badge()), history)))
-        .put("replaced_by", current == person.badge() ? null : current);
+        .put("standing", Ids.word(Desk.Standing.of(user, history)))
+        .put("replaced_by", replacement == null ? null : replacement.number());
   }
 
   /** With an organiser, a replacement is shown only once it has the old badge's bans. */

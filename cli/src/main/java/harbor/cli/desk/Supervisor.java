@@ -89,20 +89,40 @@ final class Supervisor {
   }
 
   /**
-   * Ends a badge and those that it replaces, and hands their bans and levels on to its holder's
-   * next one, wherever that was issued. A repeat finishes what is left.
+   * Ends a badge. If it has been replaced, this also ends those that it replaces, and hands their
+   * bans and levels on to its holder's next one. A repeat finishes what is left.
    */
   void retire(int badge, Revocation.Reason reason) {
+    UserId user = begin(badge);
+    // Otherwise it may be a replacement that the wrong person was given.
+    if (desk.ask(replica -> desk.replacementOf(user, replica.history()) != null))
+      retirePredecessorsOf(user);
+    end(user, reason);
+  }
+
+  /** As {@link #retire}, of a badge that is about to be replaced. */
+  void retireToReplace(int badge, Revocation.Reason reason) {
+    UserId user = begin(badge);
+    retirePredecessorsOf(user);
+    end(user, reason);
+  }
+
+  private UserId begin(int badge) {
     usedAt = Clock.SYSTEM.steadyMillis();
     UserId user = new UserId(desk.attendee(badge).badge());
     requireCaughtUp();
-    retire(user, reason);
+    return user;
   }
 
-  private void retire(UserId user, Revocation.Reason reason) {
-    // Someone who has lost two badges gets the first one's bans by way of the second.
+  /** Someone who has lost two badges gets the first one's bans by way of the second. */
+  private void retirePredecessorsOf(UserId user) {
     UserId predecessor = desk.lineages().predecessorOf(user);
-    if (predecessor != null) retire(predecessor, Revocation.Reason.LOST);
+    if (predecessor == null) return;
+    retirePredecessorsOf(predecessor);
+    end(predecessor, Revocation.Reason.LOST);
+  }
+
+  private void end(UserId user, Revocation.Reason reason) {
     if (!desk.ask(replica -> isEndedAs(reason, user, replica.history())))
       sign(EventId.VENUE, new Action.Retire(user, reason));
     List<UserId> working = desk.ask(replica -> desk.lineages().workingOf(user, replica.history()));
@@ -118,9 +138,8 @@ final class Supervisor {
 
   /** Erases the holder of this badge, under each of their badges. */
   void erase(int badge) {
-    usedAt = Clock.SYSTEM.steadyMillis();
-    requireCaughtUp();
-    for (UserId user : desk.lineages().of(new UserId(desk.attendee(badge).badge()))) {
+    UserId named = begin(badge);
+    for (UserId user : desk.ask(replica -> desk.badgesOfHolder(named, replica.history()))) {
       if (!desk.ask(replica -> replica.history().erasures().isErased(user)))
         sign(EventId.VENUE, new Action.Retire(user, Revocation.Reason.ERASED));
     }

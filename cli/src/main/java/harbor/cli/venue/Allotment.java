@@ -54,7 +54,7 @@ record Allotment(
       UserId first =
           registered != null
               ? registered.user()
-              : holder.isPerson() ? known.walkIn(holder.name(), holder.email()) : null;
+              : holder.email().isEmpty() ? null : known.walkIn(holder.name(), holder.email());
       UserId held =
           first == null || (registered == null && !walkIns.add(first))
               ? null

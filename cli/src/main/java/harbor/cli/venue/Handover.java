@@ -68,6 +68,8 @@ final class Handover {
     for (Replacement each : all) {
       UserId badge = each.badge().user();
       for (Register.Entry earlier : each.earlier()) {
+        // A desk would give back the levels that were taken away with an organiser's role.
+        if (earlier.role() != each.badge().role()) break;
         if (!announced.includes(badge) && !venue.desks().contain(badge)) {
           Issuance.Claims claims = new Issuance.Claims(badge, earlier.user(), 0);
           Issuance issuance = Issuance.sign(venue.venue(), venue.organiser(), null, claims);
@@ -139,9 +141,13 @@ final class Handover {
     }
   }
 
-  /** Not if the ban came late, was passed over before, or is of a used badge that kept nothing. */
+  /**
+   * Not if the ban came late, was passed over before, or is of a used badge that kept nothing or
+   * that a desk's thief could copy.
+   */
   private boolean isSurelyEarned(Replacement replacement, Register.Entry banned) {
     return replacement.isFresh()
+        && !venue.desks().contain(banned.user())
         && banned.equals(replacement.earlier().get(0))
         && (venue.wasRevokedByHistory(banned) || history.badgeOf(banned.user()) == null);
   }

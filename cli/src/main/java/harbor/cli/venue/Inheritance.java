@@ -93,10 +93,11 @@ public record Inheritance(List<Action> actions, List<String> results) {
     for (Replacement each : due) {
       Register.Entry heir = each.badge();
       if (heir.role() == Role.ORGANISER && room.joinRule() == JoinRule.PUBLIC) continue;
-      Register.Entry banned = each.decidedOnlyEarlier(decided.bans());
-      if (banned != null
-          && !thefts.include(banned.user())
-          && room.membership(banned.user()) == Membership.BANNED) {
+      Register.Entry banned =
+          each.decidedOnlyEarlier(
+              decided.bans(),
+              user -> thefts.include(user) && room.membership(user) == Membership.BANNED);
+      if (banned != null && room.membership(banned.user()) == Membership.BANNED) {
         actions.add(new Action.Ban(heir.user(), banOf(banned.user(), room).reason()));
         results.add(each + " is banned");
       }

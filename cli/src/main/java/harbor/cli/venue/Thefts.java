@@ -6,19 +6,25 @@ import harbor.room.event.Cut;
 import harbor.room.event.Revocation;
 import harbor.room.event.Revocation.Reason;
 import harbor.room.graph.Placed;
+import harbor.room.identity.Badge;
+import harbor.room.identity.DeskCertificate;
 import harbor.room.identity.UserId;
 import java.util.HashSet;
 import java.util.Set;
 
 /** The badges whose sanctions a thief has earned, so that their replacements inherit none. */
 public record Thefts(Set<UserId> badges) {
-  /** A revocation that keeps nothing says "stolen" by default, and so tells of no thief. */
+  /**
+   * A revocation that keeps nothing says "stolen" by default, and a desk's recall says so of all
+   * its badges. Neither tells of a thief.
+   */
   public static Thefts in(History history) {
     Set<UserId> badges = new HashSet<>();
     for (Placed each : history.venueSanctions()) {
       if (each.event() instanceof Revocation revocation) {
         if (revocation.reason() == Reason.STOLEN
             && revocation.device() == null
+            && !isOfRecalledDesk(revocation.user(), history)
             && !revocation.cut().equals(Cut.KEEPS_NOTHING)) badges.addAll(revocation.users());
       } else if (each.roomEvent().body() instanceof Body.Retire retire
           && retire.why() == Reason.STOLEN) {
@@ -26,6 +32,14 @@ public record Thefts(Set<UserId> badges) {
       }
     }
     return new Thefts(badges);
+  }
+
+  private static boolean isOfRecalledDesk(UserId user, History history) {
+    Badge badge = history.badgeOf(user);
+    DeskCertificate desk = badge == null ? null : badge.certificate();
+    return desk != null
+        && history.isBadgeRevoked(desk.range().first())
+        && history.isBadgeRevoked(desk.range().last());
   }
 
   public boolean include(UserId badge) {

@@ -280,7 +280,8 @@ class DeskIT extends BrowserTest {
     olga.tab().button("Erase this person").click();
     for (UserId each : List.of(second.badge().user(), first)) {
       if (each.equals(first)) {
-        assertThat(olga.tab().find(AriaRole.HEADING, "their other badge u5")).isVisible();
+        assertThat(olga.tab().find(AriaRole.HEADING, "u5 too, who may be the same person"))
+            .isVisible();
         olga.tab().audit("erasure-other-badge");
       }
       olga.tab().button("Continue").click();
@@ -289,6 +290,50 @@ class DeskIT extends BrowserTest {
     }
 
     await("home", history -> history.erasures().isErased(first));
+  }
+
+  @Test
+  void aProgramIsOnlyToldOfThatBadge() throws Exception {
+    Host desk = startKnowingNothing(DESK);
+    organiser.write("olga.badge", organiser.badges().get(0).code());
+    Host phone = startKnowingNothing("phone --data olga --badge olga.badge");
+    PrintedBadge second =
+        replace(browsers.open(desk.localAddress() + "/desk#token=" + password()), "tom");
+    UserId first = new UserId(5);
+    await("olga", history -> new Issuances(second.venue()).in(history).of(first).size() == 2);
+    String request = "{\"user_id\": \"@" + second.badge().user() + ":harbor\"}";
+
+    Shell.await(
+        "it is erased, and the other is named",
+        () ->
+            phone
+                .node()
+                .call("POST", "unstable/chat.harbor/erase", request)
+                .at("/remaining/0/user_id")
+                .asText()
+                .equals("@u5:harbor"));
+
+    await(
+        "olga",
+        history -> history.isBadgeRevoked(second.badge().user()) && !history.isBadgeRevoked(first));
+  }
+
+  @Test
+  void underHttpsAndWithTheHomeServerDownAGatewayNearbyLetsItRetire() throws Exception {
+    Host desk = startKnowingNothing(DESK + SelfSigned.optionsIn(venue.shell));
+    Tab tab = browsers.open(desk.publicAddress() + "/desk#token=" + password());
+    replace(tab, "tom");
+    unlock(tab, organiser.badges().get(0));
+    assertThat(tab.page().getByText("until you connect this desk")).isVisible();
+    tab.audit("desk-alone");
+
+    String badge = organiser.venue(0, "badge", "--role", "gateway", "Hall");
+    startKnowingNothing("gateway --data hall --badge " + badge);
+    assertThat(tab.page().getByText("Signing as")).not().containsText("Nothing can be retired");
+    tab.button("^Retire$").click();
+    tab.button("Retire it").click();
+
+    await("hall", history -> history.isBadgeRevoked(new UserId(5)));
   }
 
   private static Chat enterTheLobby(Tab tab) {

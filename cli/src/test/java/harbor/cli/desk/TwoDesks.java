@@ -51,6 +51,7 @@ final class TwoDesks implements AutoCloseable {
   final History office;
   final Desk front;
   final Desk side;
+  String organisers = "Olga";
   String rooms = "[room Lobby]\n[room Bar]\n";
 
   private final Random random = new Random(1);
@@ -150,7 +151,10 @@ final class TwoDesks implements AutoCloseable {
   private String runMake() throws IOException {
     return organiser.make(
         0,
-        "name = Fest\norganisers = Olga\ngateways = Office\ndesks = Front, Side\n" + rooms,
+        "name = Fest\norganisers = "
+            + organisers
+            + "\ngateways = Office\ndesks = Front, Side\n"
+            + rooms,
         organiser.write("list.csv", "name,email\n" + String.join("\n", rows)));
   }
 

@@ -10,6 +10,7 @@ import harbor.room.event.Device;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
+import harbor.room.event.Revocation;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import java.io.IOException;
@@ -29,7 +30,9 @@ class TwoDesksTest {
 
   @BeforeAll
   void open(@TempDir Path folder) throws Exception {
-    venue = new TwoDesks(folder, List.of("Ana", "Ben", "Cy", "Dee", "Eve", "Flo", "Gus", "Hal"));
+    venue =
+        new TwoDesks(
+            folder, List.of("Ana", "Ben", "Cy", "Dee", "Eve", "Flo", "Gus", "Hal", "Ivy", "Jo"));
   }
 
   @AfterAll
@@ -112,8 +115,10 @@ class TwoDesksTest {
     UserId namesake = venue.side.admit("Walt", "").badge().user();
     venue.list("Wanda");
     venue.list("Walt");
+    venue.side.admit("Wim", "");
+    venue.rows.add("Wim,");
 
-    assertThat(venue.make()).contains("who gave no email, has " + namesake);
+    assertThat(venue.make()).contains("who gave no email, has " + namesake, "Wim gets u");
     assertThat(venue.rowOf("Wanda")).startsWith(badge + ",");
   }
 
@@ -185,6 +190,73 @@ class TwoDesksTest {
 
     assertThat(venue.office.erasures().isErased(phone.user())).isTrue();
     assertThat(events).content(ISO_8859_1).doesNotContain("555-0101");
+  }
+
+  @Test
+  void aReplacementThatAnImpostorGotIsTakenBackWithoutHarmToTheHolder() throws Exception {
+    UserId own = signIn("Ivy");
+    UserId impostor = replace(venue.front, own);
+
+    venue.retire(venue.side, impostor);
+    venue.olgaAt(venue.side).erase(impostor.number());
+    venue.sync();
+
+    assertThat(venue.office.erasures().isErased(impostor)).isTrue();
+    assertThat(venue.office.isBadgeRevoked(own)).isFalse();
+    assertThat(venue.front.pending()).map(Pending::badge).doesNotContain(own);
+  }
+
+  @Test
+  void aBanFromBeforeATheftIsStillHandedOn() throws Exception {
+    UserId first = signIn("Jo");
+    venue.moderate("Lobby", new Action.Ban(first));
+    UserId second = replace(venue.front, first);
+    UserId third = replace(venue.front, second);
+    venue.sync();
+
+    venue.olgaAt(venue.front).retire(second.number(), Revocation.Reason.STOLEN);
+    venue.sync();
+
+    assertThat(venue.room("Lobby").membership(third)).isEqualTo(Membership.BANNED);
+  }
+
+  @Test
+  void soIsOneFromABadgeOfAStolenDesk(@TempDir Path folder) throws Exception {
+    try (TwoDesks other = new TwoDesks(folder, List.of("Lu"))) {
+      UserId first = other.printedFor("Lu").badge().user();
+      Device second = other.signIn(other.front.replace(first.number(), false));
+      other.retire(other.front, first);
+      other.act(second, other.room("Lobby").id(), new Action.Join());
+      other.moderate("Lobby", new Action.Ban(second.user()));
+
+      other.revoke(other.front.ask(Replica::device).user(), "--reason=stolen");
+      other.make();
+
+      UserId third = other.printedFor("Lu").badge().user();
+      assertThat(third).isNotEqualTo(first);
+      assertThat(other.room("Lobby").membership(third)).isEqualTo(Membership.BANNED);
+    }
+  }
+
+  @Test
+  void aDeskGivesADismissedOrganiserNoLevelBack() throws Exception {
+    venue.list("Max");
+    venue.organisers = "Olga, Max";
+    venue.make();
+    Device max = venue.signIn(venue.printedFor("Max"));
+    EventId room =
+        venue.act(max, EventId.VENUE, new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL));
+    venue.act(max, room, new Action.Configure("name", "Stage"));
+    venue.revoke(max.user(), "--reason=ended");
+    venue.organisers = "Olga";
+    venue.make();
+    UserId second = signIn("Max");
+    venue.sync();
+
+    UserId third = replace(venue.front, second);
+    venue.retire(venue.front, second);
+
+    assertThat(venue.room("Stage").levels().of(third)).isZero();
   }
 
   private UserId signIn(String name) throws IOException {

@@ -12,7 +12,6 @@ import harbor.room.History;
 import harbor.room.Issuances;
 import harbor.room.event.EventId;
 import harbor.room.event.Revocation;
-import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Badge;
 import harbor.room.identity.UserId;
@@ -31,39 +30,26 @@ final class ErasureApi {
     api.addExtension("POST", "/erased", ErasureApi::erased);
   }
 
-  /** A browser signs for one badge in a request, so it is told of the holder's other ones. */
+  /** It only names the holder's other badges, since a volunteer may have been deceived. */
   private static CompletableFuture<JsonNode> erase(Exchange exchange) {
     UserId user = Ids.parseUser(exchange.call().body().text("user_id"));
-    return retire(exchange, user)
-        .thenCompose(
-            order ->
-                exchange
-                    .node()
-                    .ask(replica -> unerasedBadgesOfHolder(user, replica))
-                    .thenCompose(others -> eraseOrName(others, Exchange.receipt(order), exchange)));
+    return exchange
+        .submit(EventId.VENUE, new Action.Retire(user, Revocation.Reason.ERASED))
+        .thenApply(Exchange::receipt)
+        .thenCompose(json -> exchange.node().ask(replica -> withOtherBadges(json, user, replica)));
   }
 
-  private static List<UserId> unerasedBadgesOfHolder(UserId badge, Replica replica) {
+  private static JsonNode withOtherBadges(ObjectNode json, UserId badge, Replica replica) {
     History history = replica.history();
-    return new Issuances(replica.device().venue())
-        .in(history).of(badge).stream()
-            .filter(each -> !each.equals(badge) && !history.erasures().isErased(each))
-            .collect(Collectors.toList());
-  }
-
-  private static CompletableFuture<JsonNode> eraseOrName(
-      List<UserId> others, ObjectNode answer, Exchange exchange) {
-    ArrayNode remaining = answer.putArray("remaining");
-    CompletableFuture<JsonNode> done = CompletableFuture.completedFuture(answer);
-    for (UserId each : others) {
-      if (exchange.session().keyInBrowser()) remaining.add(Ids.user(each));
-      else done = done.thenCompose(json -> retire(exchange, each).thenApply(order -> json));
+    ArrayNode remaining = json.putArray("remaining");
+    for (UserId each : new Issuances(replica.device().venue()).in(history).of(badge)) {
+      if (!each.equals(badge) && !history.erasures().isErased(each))
+        remaining
+            .addObject()
+            .put("user_id", Ids.user(each))
+            .put("displayname", history.displayName(each));
     }
-    return done;
-  }
-
-  private static CompletableFuture<RoomEvent> retire(Exchange exchange, UserId user) {
-    return exchange.submit(EventId.VENUE, new Action.Retire(user, Revocation.Reason.ERASED));
+    return json;
   }
 
   private static CompletableFuture<JsonNode> erased(Exchange exchange) {
