@@ -100,9 +100,10 @@ test("a mention that is edited out no longer counts, unless it may be of an earl
   await roll.loadAll();
   const counts = (text: string) =>
     mentions.includeUser({ text, mentioned: [ANA], edit: eventAt(9) });
-  assert.deepEqual(["Ask me", "Ask @Ana Lima", "Ask @Ana", "Ask @Annie"].map(counts), [
+  assert.deepEqual(["Ask me", "Ask @Ana Lima", "Ask @Ana", "Ask @Annie", "Ana: hi"].map(counts), [
     false,
     false,
+    true,
     true,
     true,
   ]);

@@ -3,7 +3,7 @@ import { test } from "node:test";
 import type { RoomEvent } from "../../../main/ts/chat/model/events";
 import type { Request } from "../../../main/ts/chat/model/requests";
 import { shelfOf } from "../../../main/ts/chat/model/Session";
-import { shareSettings } from "../../../main/ts/chat/roaming/sharedSettings";
+import { chooseInterest, shareSettings } from "../../../main/ts/chat/roaming/sharedSettings";
 import { Finder } from "../../../main/ts/chat/rooms/Finder";
 import { historyToSave } from "../../../main/ts/chat/roaming/savedHistory";
 import { MEMBERS, open, whole } from "./app";
@@ -64,4 +64,16 @@ test("an earlier release's unblocking and unmuting beat an older list at another
   await sync(undefined, { account_data: { events: [{ type: "m.ignored_user_list", content }] } });
 
   assert.deepEqual([session.blocked.all(), session.muted.value], [[], []]);
+});
+
+test("a choice of notifications on a new device unmutes nothing", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const notify = { muted: ["!room"], mutedAt: { "!room": 5 }, chosenAt: 0 };
+  const { session, sync } = await open([], memoryStorage(), { "chat.harbor.app": { notify } });
+  chooseInterest(session, "everything");
+
+  t.after(shareSettings(session));
+  await sync(undefined);
+
+  assert.deepEqual(session.muted.value, ["!room"]);
 });

@@ -73,6 +73,7 @@ public final class Eraser implements BackgroundWriter {
 
   /** As {@link #write}, in a group that is small enough for the store's reserve. */
   void writeWhileFull() {
+    if (!storage.group().stored.isEmpty()) takeOrders();
     eraseWhatIsDue(STEPS_PER_COMMIT / 8);
   }
 

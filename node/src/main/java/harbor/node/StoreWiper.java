@@ -9,8 +9,6 @@ import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.Notary;
 import harbor.room.event.Revocation;
-import harbor.room.identity.Venue;
-import harbor.sync.lane.Arrival;
 import harbor.sync.time.Timers;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -38,15 +36,16 @@ public final class StoreWiper implements BackgroundWriter {
   private final StoredHistory storage;
   private final Device device;
   private final Clock clock;
+  private final OwedRevocations revocations;
   private Supplier<Map<String, String>> keptNotes = Map::of;
   private long dueAt = Timers.NEVER;
   private boolean isEmptied;
-  private @Nullable Revocation heardEnd;
 
   StoreWiper(StoredHistory storage, Device device, Clock clock) {
     this.storage = storage;
     this.device = device;
     this.clock = clock;
+    revocations = new OwedRevocations(storage, device.venue());
   }
 
   /** The supplier is asked just before the store is emptied, for notes to put into it then. */
@@ -54,17 +53,14 @@ public final class StoreWiper implements BackgroundWriter {
     keptNotes = notes;
   }
 
-  /** Keeps the end in mind, since a full store drops it with the rest of its group. */
+  /** Call it with each event that is to be stored, whether or not there is room. */
   void hear(@Nullable Event event) {
-    Venue venue = device.venue();
-    if (event instanceof Revocation end && end.endsTheEvent() && end.isSignedBy(venue, venue.key()))
-      heardEnd = end;
+    revocations.hear(event);
   }
 
   @Override
   public void write(boolean maySign) {
-    if (heardEnd != null && storage.history().end() == null)
-      storage.add(new Arrival(heardEnd, null, false, false, 0));
+    revocations.write();
     if (dueAt != Timers.NEVER || isEmptied || storage.history().end() == null) return;
     isEmptied = storage.store.note(NOTE) != null;
     if (!isEmptied) dueAt = clock.steadyMillis() + NOTICE_MILLIS;

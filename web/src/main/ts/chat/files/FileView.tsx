@@ -27,9 +27,13 @@ export function FileView({ session, file, text }: Props) {
   const [isOpen, setOpen] = useState(false);
   // As a step in the history, so that Back closes the picture and not the room.
   const open = () => {
-    history.pushState(history.state, "");
+    history.pushState({ ...history.state, isOverlay: true }, "");
     addEventListener("popstate", () => setOpen(false), { once: true });
     setOpen(true);
+  };
+  const close = () => {
+    setOpen(false);
+    history.back();
   };
   const [isBroken, setBroken] = useState(false);
   const wanted = tapped || (isPicture(file) && file.size <= UNASKED_BYTES_MAX);
@@ -76,7 +80,7 @@ export function FileView({ session, file, text }: Props) {
         )}
       </button>
       {isOpen && (
-        <Dialog title={name} onClose={() => history.back()}>
+        <Dialog title={name} onClose={close}>
           <img class="whole-picture" src={address} alt={text} />
           {save}
         </Dialog>

@@ -51,12 +51,18 @@ export class Mentions {
 
   includeUser(wording: Wording): boolean {
     const { text, mentioned, edit } = wording;
-    // She may have had another name then, so an edit keeps her while any `@` is unaccounted for.
-    const mayStillBeMeant = () =>
-      text.split(AT).length - 1 > mentionsIn(text, this.everyone.value).length;
-    if (mentioned?.includes(this.user) && (!edit || mayStillBeMeant())) return true;
+    if (mentioned?.includes(this.user) && (!edit || this.mayStillMeanUser(text))) return true;
     if ((mentioned && !edit) || !hasAt(text)) return false;
     return mentionsIn(text, this.namesIn(wording)).flat().includes(this.user);
+  }
+
+  /** An `@` that names nobody may be of her earlier name, and other clients write a name with none. */
+  private mayStillMeanUser(text: string): boolean {
+    const before = text.split(this.roll.nameOf(this.user)).slice(0, -1);
+    return (
+      before.some((part) => !hasAt(part.slice(-1))) ||
+      text.split(AT).length - 1 > mentionsIn(text, this.everyone.value).length
+    );
   }
 
   /** The names to look for in a message. All members' are many, and needed only to rule the user out. */

@@ -66,10 +66,16 @@ function keepMuted(session: Session, { chosen, times }: Choices) {
   session.shelf.put("mutedAt", times);
 }
 
-function noteChoice({ shelf }: Session) {
+/** A list of muted rooms with no times of its own would take this one, so it gets them first. */
+function setChosenAt(session: Session, time: number) {
+  keepMuted(session, mutedIn(session));
+  session.shelf.put("notifyChosenAt", time);
+}
+
+function noteChoice(session: Session) {
   // The later choice wins, and the clock may have been ahead at the last one.
-  const last = shelf.get<number>("notifyChosenAt") ?? 0;
-  shelf.put("notifyChosenAt", Math.max(Date.now(), last + 1));
+  const last = session.shelf.get<number>("notifyChosenAt") ?? 0;
+  setChosenAt(session, Math.max(Date.now(), last + 1));
 }
 
 /** A user's further device asks each host once, since her other devices may have used any. */
@@ -109,7 +115,7 @@ async function merge(session: Session, request = session.request) {
     notify = { ...notify, interest: session.shelf.get<string>("notify"), chosenAt };
   } else if (notify && notify.chosenAt > chosenAt) {
     if (notify.interest) session.shelf.put("notify", notify.interest);
-    session.shelf.put("notifyChosenAt", notify.chosenAt);
+    setChosenAt(session, notify.chosenAt);
   }
   const { muted = [], mutedAt, chosenAt: theirTime = 0 } = theirs.notify ?? {};
   const hosts = {

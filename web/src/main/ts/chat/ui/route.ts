@@ -24,7 +24,8 @@ export function replaceRoute(href: string) {
 
 /** As the browser's button, but it never leaves the app: from the first page it goes up instead. */
 export function goBack(up: string) {
-  if (history.state?.hasEarlier) history.back();
+  // The step of a picture is left behind if a reload or its deletion closed it.
+  if (history.state?.hasEarlier) history.go(history.state.isOverlay ? -2 : -1);
   else replaceRoute(up);
 }
 

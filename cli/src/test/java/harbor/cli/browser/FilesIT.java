@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.microsoft.playwright.Locator;
+import com.microsoft.playwright.options.AriaRole;
 import com.microsoft.playwright.options.FilePayload;
 import harbor.cli.role.Shell;
 import harbor.cli.role.SmallVenue;
@@ -69,6 +70,12 @@ class FilesIT extends BrowserTest {
     ben.page().goBack();
     assertThat(ben.page().locator(".whole-picture")).hasCount(0);
     assertThat(picture).isVisible();
+    ben.tab().button("^Back$").click();
+    ben.tab().find(AriaRole.LINK, "^Hall").click();
+    picture.click();
+    ben.page().reload();
+    ben.tab().button("^Back$").click();
+    assertThat(ben.composer()).isHidden();
   }
 
   @Test

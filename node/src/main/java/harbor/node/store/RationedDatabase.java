@@ -50,6 +50,12 @@ final class RationedDatabase extends ForwardingDatabase {
   }
 
   @Override
+  public void commit() {
+    super.commit();
+    if (!usesReserve && !reserve.topUp()) settle();
+  }
+
+  @Override
   public void purge(List<String> tables, boolean eventsHaveMoved) {
     ration();
     super.purge(tables, eventsHaveMoved);
@@ -60,9 +66,7 @@ final class RationedDatabase extends ForwardingDatabase {
       usesReserve = true;
       reserve.release();
       limitTo(Integer.MAX_VALUE);
-    } else if (hasRoom.getAsBoolean()) {
-      reserve.topUp();
-    } else {
+    } else if (!hasRoom.getAsBoolean()) {
       throw new StorageException(Reason.FULL, "the database has reached its quota", null);
     }
   }
@@ -75,12 +79,14 @@ final class RationedDatabase extends ForwardingDatabase {
       work.run();
     } finally {
       mayUseReserve = isNested;
-      if (usesReserve && !isNested) restoreLimits();
+      if (usesReserve && !isNested) settle();
     }
   }
 
-  private void restoreLimits() {
+  /** Empties the log, which the reserve has room for, and puts both limits back. */
+  private void settle() {
     usesReserve = false;
+    reserve.release();
     try {
       limitTo(pagesMax);
       sqlite.emptyLog();

@@ -32,9 +32,11 @@ final class Reserve {
     log = Sqlite.logOf(store).toFile();
   }
 
-  void topUp() {
+  /** Returns false if the log has outgrown what the disk can keep room for. */
+  boolean topUp() {
     long lacking = neededBytes() - file.length();
     if (lacking > 0 && store.getUsableSpace() - lacking >= LEFT_FREE_BYTES) add(lacking);
+    return !file.exists() || file.length() >= neededBytes() - COMMIT_BYTES / 4;
   }
 
   void release() {

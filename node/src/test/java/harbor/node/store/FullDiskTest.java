@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullDiskTest {
   private static final int KIB = 1024;
@@ -45,9 +47,10 @@ class FullDiskTest {
     runOnDiskOf("3m", OnSmallDisk.class);
   }
 
-  @Test
-  void aStoreThatHasFilledItsDiskCanStillEraseAndBeEmptied() throws Exception {
-    runOnDiskOf("64m", ErasingOnFullDisk.class);
+  @ParameterizedTest
+  @ValueSource(strings = {"12m", "30m", "45m", "64m"})
+  void aStoreThatHasFilledItsDiskCanStillEraseAndBeEmptied(String size) throws Exception {
+    runOnDiskOf(size, ErasingOnFullDisk.class);
   }
 
   private void runOnDiskOf(String size, Class<?> main) throws Exception {

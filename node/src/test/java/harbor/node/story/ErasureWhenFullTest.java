@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.Action;
+import harbor.room.event.Cut;
 import harbor.room.event.Event;
+import harbor.room.event.Revocation.Reason;
+import harbor.room.identity.Role;
 import org.junit.jupiter.api.Test;
 
 /** A store that takes no more events must still give up what is erased. */
@@ -66,6 +69,23 @@ class ErasureWhenFullTest {
     venue.pass(60_000);
 
     assertThat(ana.holds(message)).isTrue();
+  }
+
+  @Test
+  void aFullNodeTakesTheRevocationThatSavesAText() {
+    Peer thief = new Peer(venue, venue.enrol("Olga", Role.ORGANISER));
+    thief.act(new Action.Join());
+    venue.meet(ana, thief);
+    thief.act(new Action.Redact(message.id()));
+    venue.meet(ana, thief);
+    thief.switchOff();
+    fill();
+
+    Event revocation = venue.revoke(thief.device.user(), Reason.STOLEN, Cut.KEEPS_NOTHING);
+    ana.tell(replica -> replica.publish(revocation, refusal -> {}));
+    venue.pass(25 * 3_600_000L);
+
+    assertThat(requireNonNull(ana.disk.events().held(message.id())).isStub()).isFalse();
   }
 
   private void fill() {
