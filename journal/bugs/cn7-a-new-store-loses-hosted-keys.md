@@ -21,7 +21,17 @@
 
 **With no backup.** The audit's `keep --seed 9420 --homes 2 --seconds 100` once broke "guests' private talk outlasts a store" 12 times of 40. A seed does not fix the timing, and in a second run `lose_store` hit only a phone, and the check held. With `--without lose_server lose_writer damage_store` it hit a gateway, and the check broke 9 times of 47. The five that were printed were all of that gateway's guest, and from before the loss. That fault deletes `store/` and restores nothing.
 
-A server now keeps a copy of those notes in `hosted-devices`. A sign-in with a badge takes from it the devices that the store lacks, and they read as restored ones do. A device of an earlier release is copied when its client first calls.
+A server now keeps a copy of those notes in `hosted-devices`. A start gives the store the devices that it lacks, and they read as restored ones do. The first start copies those of an earlier release.
+
+The first version copied a device only when it was used, and read the copy only at a sign-in. An outside test of it found six faults, each of which now has a case in `SignInKeysTest`.
+
+| | How it showed | Now |
+| --- | --- | --- |
+| ue3, ue5 | A restored backup brought older word of a logout, which lost talk or gave it to a copy | The copy is in the store first, and a restore changes no device that is there |
+| ue6 | A backup of the new store lacked the keys of a guest who was not back yet | Likewise |
+| ue4 | An heir's sign-out freed the lost device for any copy of the badge | The sign-out is also that of the devices which only the heir opened |
+| ue9 | A stolen badge signed in at the empty store, and read until its retirement came back | The copy marks a revoked device as signed out |
+| ue10 | A guest of an earlier release who had not called lost her key | The first start copies all |
 
 | Option | Why not |
 | --- | --- |

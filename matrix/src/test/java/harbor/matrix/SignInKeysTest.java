@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.session.Devices;
 import harbor.node.store.MemoryStore;
+import harbor.room.event.Cut;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.identity.EncryptionKey;
 import harbor.room.identity.SigningKey;
+import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +45,14 @@ class SignInKeysTest {
   }
 
   private int deviceCount() {
-    return ben.post(Client.HARBOR + "/rooms/" + room + "/audience", "{}").path("enrolments").size();
+    return deviceCountFor(ben);
+  }
+
+  private int deviceCountFor(Client member) {
+    return member
+        .post(Client.HARBOR + "/rooms/" + room + "/audience", "{}")
+        .path("enrolments")
+        .size();
   }
 
   @Test
@@ -123,6 +132,76 @@ class SignInKeysTest {
     assertThat(badge.signIn(gateway).texts(room)).containsExactly("walrus");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anHeirsSignOutEndsWhatOnlyItCouldRead(boolean losesTheStore) {
+    List<Event> elsewhere = gateway.eventsIn(room);
+    if (losesTheStore) gateway.wipe();
+    else gateway.restartWithAnotherPassword();
+    gateway.receive(elsewhere);
+
+    badge.signIn(gateway).post("/logout", "");
+
+    Client copy = badge.signIn(gateway);
+    assertThat(copy.texts(room)).containsExactly(NO_KEY);
+    if (losesTheStore) assertThat(deviceCountFor(copy)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreUndoesNeitherALoginNorALogout(boolean isOutInTheEnd) {
+    String password = ana.post(Client.HARBOR + "/password", "").path("password").asText();
+    Client stock = clientOf(logIn(password).ok());
+    if (!isOutInTheEnd) stock.post("/logout", "");
+    String saved = noteOfHerDevices();
+    if (isOutInTheEnd) stock.post("/logout", "");
+    else logIn(password).ok();
+    List<Event> elsewhere = gateway.eventsIn(room);
+    gateway.wipe();
+    gateway.receive(elsewhere);
+
+    Devices.restore(gateway.node(), "hosted/u17", saved).join();
+
+    assertThat(badge.signIn(gateway).texts(room))
+        .containsExactly(isOutInTheEnd ? NO_KEY : "walrus");
+  }
+
+  @Test
+  void aBackupOfTheNewStoreHasTheKeysOfAGuestWhoIsNotBackYet() {
+    List<Event> elsewhere = gateway.eventsIn(room);
+    gateway.wipe();
+    gateway.receive(elsewhere);
+
+    gateway.restartWithoutItsLedger();
+
+    assertThat(badge.signIn(gateway).texts(room)).containsExactly("walrus");
+  }
+
+  @Test
+  void aGuestOfAnEarlierReleaseReadsOnThoughSheHadNotCalledBeforeTheLoss() {
+    List<Event> elsewhere = gateway.eventsIn(room);
+    gateway.restartWithoutItsLedger();
+    gateway.receive(elsewhere);
+    gateway.wipe();
+    gateway.receive(elsewhere);
+
+    assertThat(badge.signIn(gateway).texts(room)).containsExactly("walrus");
+  }
+
+  @Test
+  void aStolenBadgeInheritsNothingAtAStoreThatHasLostItsRevocation() {
+    List<Event> elsewhere = gateway.eventsIn(room);
+    gateway.receive(List.of(Badges.revocation(new UserId(17), Cut.KEEPS_NOTHING)));
+    gateway.wipe();
+    gateway.receive(elsewhere);
+
+    assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY);
+  }
+
+  private String noteOfHerDevices() {
+    return gateway.node().ask(replica -> String.valueOf(replica.note("hosted/u17"))).join();
+  }
+
   @Test
   void aLostStoreDoesNotUndoASignOut() {
     ana.post("/logout", "");
@@ -171,9 +250,9 @@ class SignInKeysTest {
   /** Returns what restores Ana's devices. */
   private Runnable loseTheStore() {
     List<Event> elsewhere = gateway.eventsIn(room);
-    String saved = gateway.node().ask(replica -> String.valueOf(replica.note("hosted/u17"))).join();
-    gateway.wipe();
+    String saved = noteOfHerDevices();
     gateway.restartWithoutItsLedger();
+    gateway.wipe();
     gateway.receive(elsewhere);
     return () -> Devices.restore(gateway.node(), "hosted/u17", saved).join();
   }
@@ -203,6 +282,26 @@ class SignInKeysTest {
     restore.run();
 
     assertThat(early.get(sync + "&since=" + since).toString()).contains("walrus");
+  }
+
+  @Test
+  void aBotThatWasSyncingIsGivenAllThatARestoreHasOpened() {
+    List<String> said = new ArrayList<>(List.of("walrus"));
+    for (int i = 0; i < 60; i++) said.add("message " + i);
+    for (String each : said.subList(1, said.size())) ben.say(room, each);
+    Runnable restore = loseTheStore();
+    Client bot = badge.signIn(gateway);
+    JsonNode sync = bot.get("/sync");
+
+    restore.run();
+
+    List<String> given = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      sync = bot.get("/sync?since=" + sync.path("next_batch").asText());
+      given.addAll(sync.findValuesAsText("body"));
+    }
+    assertThat(given).containsAll(said);
+    assertThat(sync.findValuesAsText("body")).isEmpty();
   }
 
   @Test

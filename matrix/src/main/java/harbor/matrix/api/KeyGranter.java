@@ -108,10 +108,10 @@ final class KeyGranter implements Listener {
     DeviceId next = granters.poll();
     if (room == null || next == null) return;
     node.tell(later -> later.readers().run(() -> grantInTurns(id, granters, later)));
-    if (!Devices.maySign(now, next)) return;
     RoomEvent signOut = Devices.signOutDueFrom(now, next);
     // One that is refused is still due at the next turn.
     if (signOut != null) now.publish(signOut, refusal -> {});
+    if (!Devices.maySign(now, next)) return;
     KeyGrants keyGrants = Sealing.of(now.history()).keyGrants;
     for (DeviceId each : Devices.withForebears(now, next)) {
       // A restored device cannot sign, so its heir grants for it.

@@ -133,7 +133,13 @@ public final class BadgeSignIn {
     if (replica.history().isRevoked(enrolment.device())) throw revoked(replica, enrolment.author());
     if (Devices.hasEnded(replica, enrolment.device()))
       throw MatrixError.forbidden("This device has signed out. Sign in with the badge.");
+    requireName(enrolment);
     return Session.browserDevice(replica.device().venue(), enrolment);
+  }
+
+  /** A stub is genuine, but no node would store it. */
+  private static void requireName(Enrolment enrolment) {
+    if (enrolment.isStub()) throw MatrixError.invalid("The enrolment lacks its badge's name.");
   }
 
   private static MatrixError revoked(Replica replica, UserId user) {
@@ -159,6 +165,7 @@ public final class BadgeSignIn {
     if (!keyFor(replica, badge).equals(enrolment.deviceKey())) throw Challenges.stale();
     Device present = present(replica, badge);
     if (present != null) return new Guest(present, null);
+    requireName(enrolment);
     if (enrolment.encryptionKey() != null)
       throw MatrixError.invalid(
           "A hosted device enrols no encryption key, so that others know it.");
@@ -232,7 +239,7 @@ public final class BadgeSignIn {
     }
   }
 
-  private static boolean isPersonal(Badge badge) {
+  static boolean isPersonal(Badge badge) {
     return badge.role() == Role.ATTENDEE || badge.role() == Role.ORGANISER;
   }
 

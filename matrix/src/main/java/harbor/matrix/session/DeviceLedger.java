@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class DeviceLedger {
   private static final Logger LOG = LoggerFactory.getLogger(DeviceLedger.class);
+  private static final String FILLED = "filled";
   private static final int RETRY_SECONDS = 10;
+
+  /** Digests of the node's password, and of a device's tokens and drawn password. */
+  record Credentials(String ofHost, String ofDevice) {}
 
   private record Disk(Path file, ScheduledExecutorService writer) {}
 
@@ -69,13 +74,29 @@ public final class DeviceLedger {
     return lastWrite;
   }
 
-  /** Notes a digest of what opened a device when its client last called. */
-  synchronized void noteCredentials(DeviceId device, String digest) {
-    put(device.toString(), digest);
+  /** Notes what opened a device when its client last called. */
+  synchronized void noteCredentials(DeviceId device, Credentials now) {
+    put(device.toString(), now.ofHost() + " " + now.ofDevice());
   }
 
-  synchronized boolean hasCredentials(DeviceId device, String digest) {
-    return digest.equals(entries.getProperty(device.toString()));
+  synchronized @Nullable Credentials credentialsOf(DeviceId device) {
+    String[] digests = entries.getProperty(device.toString(), "").split(" ", -1);
+    return digests.length == 2 ? new Credentials(digests[0], digests[1]) : null;
+  }
+
+  synchronized List<UserId> users() {
+    List<UserId> users = new ArrayList<>();
+    for (String name : entries.stringPropertyNames())
+      if (name.matches("u[0-9]{1,9}")) users.add(new UserId(Integer.parseInt(name.substring(1))));
+    return users;
+  }
+
+  synchronized boolean isFilled() {
+    return entries.containsKey(FILLED);
+  }
+
+  synchronized void noteFilled() {
+    put(FILLED, "true");
   }
 
   synchronized void clear() {

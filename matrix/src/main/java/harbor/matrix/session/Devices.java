@@ -38,6 +38,8 @@ public final class Devices {
   /** What the name of each user's note begins with. */
   public static final String NOTES = "hosted/";
 
+  private static final String RESTORED = "restored/";
+
   /** For so long after any start, a badge alone is enough to read on. */
   private static final long GRACE_MILLIS = 600_000;
 
@@ -50,14 +52,17 @@ public final class Devices {
 
   final DeviceLedger ledger;
 
-  private final BiFunction<Replica, DeviceId, String> credentials;
+  private final BiFunction<Replica, DeviceId, DeviceLedger.Credentials> credentials;
   private final Clock clock;
   private final long startedAtMillis;
 
   /**
-   * @param credentials gives a digest of the tokens and the password that open a device now
+   * @param credentials gives what opens a device now
    */
-  Devices(DeviceLedger ledger, BiFunction<Replica, DeviceId, String> credentials, Clock clock) {
+  Devices(
+      DeviceLedger ledger,
+      BiFunction<Replica, DeviceId, DeviceLedger.Credentials> credentials,
+      Clock clock) {
     this.ledger = ledger;
     this.credentials = credentials;
     this.clock = clock;
@@ -96,10 +101,17 @@ public final class Devices {
 
   /** Null unless nobody can use this hosted device again, and others have yet to be told. */
   public static @Nullable RoomEvent signOutDueFrom(Replica replica, DeviceId id) {
-    if (replica.device().id().equals(id) || !isLoggedOut(replica, id)) return null;
+    if (replica.device().id().equals(id)) return null;
+    if (!(maySign(replica, id) ? isLoggedOut(replica, id) : hasLoggedOutHeir(replica, id)))
+      return null;
     if (hasEnded(replica, id) || DeviceReuse.appliesTo(replica, id.user())) return null;
     Device device = of(replica, id);
     return device == null ? null : SignOut.of(device);
+  }
+
+  private static boolean hasLoggedOutHeir(Replica replica, DeviceId id) {
+    return idsOf(replica, id.user()).stream()
+        .anyMatch(heir -> isLoggedOut(replica, heir) && withForebears(replica, heir).contains(id));
   }
 
   /** It may have been revoked. */
@@ -142,11 +154,47 @@ public final class Devices {
   private boolean mayBeLockedOut(Replica replica, DeviceId device) {
     return !inUse.contains(device)
         && (clock.steadyMillis() - startedAtMillis < GRACE_MILLIS
-            || !ledger.hasCredentials(device, credentials.apply(replica, device)));
+            || !credentials.apply(replica, device).equals(ledger.credentialsOf(device)));
+  }
+
+  private boolean isLockedOut(Replica replica, DeviceId device) {
+    DeviceLedger.Credentials last = ledger.credentialsOf(device);
+    return !maySign(replica, device)
+        || (last != null && !last.ofHost().equals(credentials.apply(replica, device).ofHost()));
+  }
+
+  /**
+   * Gives the store the devices that it has lost, before a restore can bring older word of them,
+   * and so that a backup has them. If it refuses, each guest's next sign-in does that.
+   */
+  void takeInLedger(Replica replica) {
+    for (UserId user : ledger.users()) {
+      if (withThoseLost(replica, user).size() == hosted(replica, user).size()) continue;
+      replica.reviseNote(
+          noteOf(user), note -> HostedDevice.noteOf(withThoseLost(replica, user)), refusal -> {});
+    }
+  }
+
+  /** Finds the devices of a store that is older than its ledger. That reads much, but only once. */
+  void fillLedger(Replica replica) {
+    if (ledger.isFilled()) return;
+    for (UserId user : replica.history().users()) copyToLedger(replica, user);
+    ledger.noteFilled();
+  }
+
+  void noteRevocations(Replica replica) {
+    for (UserId user : ledger.users()) copyToLedger(replica, user);
+  }
+
+  private List<HostedDevice> withThoseLost(Replica replica, UserId user) {
+    return HostedDevice.union(hosted(replica, user), ledger.devicesOf(user));
   }
 
   DeviceLedger copyToLedger(Replica replica, UserId user) {
-    ledger.keep(user, hosted(replica, user));
+    List<HostedDevice> all = hosted(replica, user);
+    // A new store may be asked to sign a thief in before it has the revocation again.
+    all.replaceAll(each -> replica.history().isRevoked(each.id()) ? each.signedOut(true) : each);
+    if (!all.isEmpty()) ledger.keep(user, all);
     return ledger;
   }
 
@@ -163,7 +211,7 @@ public final class Devices {
    */
   String noteWith(Replica replica, HostedDevice newcomer) {
     UserId user = newcomer.id().user();
-    List<HostedDevice> all = HostedDevice.union(hosted(replica, user), ledger.devicesOf(user));
+    List<HostedDevice> all = withThoseLost(replica, user);
     List<HostedDevice> before = List.copyOf(all);
     all.replaceAll(
         each -> {
@@ -180,7 +228,7 @@ public final class Devices {
 
   private static boolean mayInherit(Replica replica, HostedDevice heir, HostedDevice from) {
     return heir.enrolment().badge().key().equals(from.enrolment().badge().key())
-        && !replica.history().isRevoked(from.id());
+        && !hasEnded(replica, from.id());
   }
 
   /** Whether it has not signed out, and no heir is left that reads with its key. */
@@ -193,10 +241,15 @@ public final class Devices {
     return !device.isSignedOut();
   }
 
-  /** It also moves the device to the end, unless that is the first. */
-  static String noteWithSignOut(@Nullable String note, DeviceId device, boolean isSignedOut) {
-    List<HostedDevice> all = HostedDevice.allIn(note);
-    all.replaceAll(each -> each.id().equals(device) ? each.signedOut(isSignedOut) : each);
+  /**
+   * The mark is also that of the forebears which nothing else opens. It moves the device to the
+   * end, unless that is the first.
+   */
+  String noteWithSignOut(Replica replica, DeviceId device, boolean isSignedOut) {
+    List<DeviceId> marked = withForebears(replica, device);
+    marked.removeIf(each -> !each.equals(device) && !isLockedOut(replica, each));
+    List<HostedDevice> all = hosted(replica, device.user());
+    all.replaceAll(each -> marked.contains(each.id()) ? each.signedOut(isSignedOut) : each);
     if (!all.isEmpty())
       all.subList(1, all.size()).sort(Comparator.comparing(each -> each.id().equals(device)));
     return HostedDevice.noteOf(all);
@@ -210,16 +263,27 @@ public final class Devices {
   public static CompletableFuture<@Nullable Void> restore(Node node, String name, String saved) {
     return Durably.write(
         node,
-        (replica, done) ->
-            replica.reviseNote(
-                name,
-                note -> merged(replica, note, saved),
-                refusal -> {
-                  HostedDevice.allIn(saved).stream()
-                      .findFirst()
-                      .ifPresent(any -> replica.history().noteNewKeysOf(any.id().user()));
-                  done.accept(refusal);
-                }));
+        (replica, done) -> {
+          replica.reviseNote(
+              RESTORED + name,
+              last -> String.valueOf(replica.arrivals().latestArrival()),
+              asTheNext -> {});
+          replica.reviseNote(
+              name,
+              note -> merged(replica, note, saved),
+              refusal -> {
+                HostedDevice.allIn(saved).stream()
+                    .findFirst()
+                    .ifPresent(any -> replica.history().noteNewKeysOf(any.id().user()));
+                done.accept(refusal);
+              });
+        });
+  }
+
+  /** The last arrival before a restore last brought keys of hers, or -1. */
+  public static long restoredAfter(Replica replica, UserId user) {
+    String note = replica.note(RESTORED + noteOf(user));
+    return note == null ? -1 : Long.parseLong(note);
   }
 
   /** A guest may have signed in again before the restore. That device is then the heir. */

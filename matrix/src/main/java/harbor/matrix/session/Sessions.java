@@ -96,6 +96,9 @@ public final class Sessions {
     node.tell(
         replica -> {
           if (replica.history().end() != null) endAll(replica);
+          if (isOver || BadgeSignIn.isPersonal(replica.device().enrolment().badge())) return;
+          devices.takeInLedger(replica);
+          devices.fillLedger(replica);
         });
     node.tell(
         replica ->
@@ -103,13 +106,17 @@ public final class Sessions {
                 new Listener() {
                   @Override
                   public void revoked() {
+                    devices.noteRevocations(replica);
                     forgetRevoked(replica);
                     if (replica.history().end() != null) endAll(replica);
                   }
 
                   @Override
                   public void placed(Placed placed) {
-                    if (placed.kind() == Kind.RETIRE) forgetRevoked(replica);
+                    if (placed.kind() == Kind.RETIRE) {
+                      devices.copyToLedger(replica, requireNonNull(placed.subject()));
+                      forgetRevoked(replica);
+                    }
                     if (SignOut.is(placed.event())) forget(placed.roomEvent().sender());
                     if (placed.kind() != Kind.BAN) return;
                     UserId subject = requireNonNull(placed.subject());
@@ -228,10 +235,11 @@ public final class Sessions {
     throw unknownToken();
   }
 
-  private String credentialsOf(Replica replica, DeviceId device) {
+  private DeviceLedger.Credentials credentialsOf(Replica replica, DeviceId device) {
     Password live = livePassword(replica, device.user());
     String password = live != null && live.device().equals(device) ? live.note() : "";
-    return hash(replica.note(sessionsOf(device)) + " " + password);
+    return new DeviceLedger.Credentials(
+        hash(""), hash(replica.note(sessionsOf(device)) + " " + password));
   }
 
   private boolean isHosted(Device device) {
@@ -361,15 +369,21 @@ public final class Sessions {
                   lines.stream().allMatch(line -> !parent.isEmpty() && line.startsWith(parent)));
             });
     return CompletableFuture.allOf(closed, noteSignOut(session.device(), replica -> wasLast.get()))
+        .thenCompose(noted -> node.ask(replica -> Devices.withForebears(replica, id)))
         .thenCompose(
-            noted ->
-                Durably.write(
-                    node,
-                    (replica, done) -> {
-                      RoomEvent signOut = Devices.signOutDueFrom(replica, id);
-                      if (signOut == null) done.accept(null);
-                      else replica.publish(signOut, done);
-                    }));
+            all ->
+                CompletableFuture.allOf(
+                    all.stream().map(this::publishSignOut).toArray(CompletableFuture[]::new)));
+  }
+
+  private CompletableFuture<@Nullable Void> publishSignOut(DeviceId device) {
+    return Durably.write(
+        node,
+        (replica, done) -> {
+          RoomEvent due = Devices.signOutDueFrom(replica, device);
+          if (due == null) done.accept(null);
+          else replica.publish(due, done);
+        });
   }
 
   /** Nobody inherits the keys of a hosted device whose last client has logged out. */
@@ -381,7 +395,8 @@ public final class Sessions {
             (replica, done) ->
                 replica.reviseNote(
                     Devices.noteOf(device.user()),
-                    note -> Devices.noteWithSignOut(note, device.id(), isSignedOut.test(replica)),
+                    note ->
+                        devices.noteWithSignOut(replica, device.id(), isSignedOut.test(replica)),
                     done))
         .thenCompose(noted -> node.ask(replica -> devices.copyToLedger(replica, device.user())))
         .thenCompose(DeviceLedger::written);
