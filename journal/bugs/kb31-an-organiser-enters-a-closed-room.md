@@ -7,4 +7,11 @@
 
 **How it shows.** With a modified client she signs an official join that cites the room's creation. No such room is sealed.
 
-**Why it stays.** On purpose, no closing that races her binds her, and a late join cannot be told from a racing one. Ending the right at the closing's cut changes stored verdicts, and was not tried.
+**Why no fix keeps stored verdicts.** These two stories leave the same events:
+
+1. She joins a public room on one side of a split and bans a harasser there, while its creator closes it on the other side.
+2. The room is closed, and she later signs that join with an early clock.
+
+Stores hold the first, in which her join and her ban stand. A rule that ended her right at the closing's cut would reject both there, and would let any creator undo the staff's acts by a backdated closing. A new form of closing would bind only rooms that are closed from then on, and would give creators that same power.
+
+She gains no secret by it. A room that was ever public is not encrypted, and says "Not private", so any badge can read it. Her join is shown to its members.

@@ -1,23 +1,27 @@
-# R104. An invitee cannot read a private message whose writer had not seen the invitation
+# R104. An invitee could not read a private message whose writer had not seen the invitation
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a review of [private talk](../private-talk.md)
-- **Test:** `LateKeysTest.anInviteeReadsALaterMessageWhoseWriterHadNotHeardOfTheInvitation`, which is expected to fail
-- **Cost:** none
+- **Test:** `LateKeysTest.anInviteeReadsALaterMessageWhoseWriterHadNotHeardOfTheInvitation`, `WhoReadsTest`, `PrivateTalkIT.aBrowserGivesAnInviteeTheKeyOfAPostThatRacedHerInvitation`
+- **Cost:** one key share for each post that raced an invitation. Each has the room's clients read it again
 
-**How it shows.** Ana invites Cy to a sealed room that is in use. Ben, who has not heard of that, writes under the epoch that he has used so far. His message comes after the invitation, and Cy sees "This message was not encrypted for this device". Direct messages are not affected, since their invitation is older than every epoch.
+**How it showed.** Ana invited Cy to a sealed room that was in use. Ben, who had not heard of that, wrote under the epoch that he had used so far. Cy saw "This message was not encrypted for this device".
 
-**Why it stays.** These were worked through against the code. None was built.
+**Cause.** Only a whole epoch could be granted, and this one had talk from before the invitation.
 
-| Option | What speaks against it |
+**Fix.** Ben's device gives Cy [the key of each such post](../../docs/encryption.md#post-keys). Three things had spoken against that.
+
+- It seemed to need a new form. A post's key has the size of an epoch's secret, so the usual share carries it.
+- AES-GCM-SIV does not commit to its key, so Ben could make one post read differently for Cy. A commitment in the post would break its 40 bytes. But the share names a hash of its secret, and all members get it. Whoever has another key shows the post as damaged, as if Ben had edited it.
+- An invitation can be backdated. It counts only if it comes from someone who has the key anyway, and a device signs 256 at most.
+
+| Option | Why not |
 | --- | --- |
 | Grant Cy the epoch | He could read all that was said under it before his invitation |
 | Change the epoch every minute, so that a grant discloses less | It still discloses some. A share has 180 bytes and 69 for each device, so slow talk in a room of 20 devices would cost about ten times its bytes |
 | Ben's device posts the text again, as an edit | It signs in his name what he did not ask for, can undo an edit from his other device, and cannot carry a file or a reaction |
-| Ben's device grants the key of each such post | This is the one that could work. It needs a new form of share, in Java and in the app. A post's key is not bound to the epoch's id, and AES-GCM-SIV does not commit to its key, so Ben could make one post read differently for Cy. That must be solved first |
+| A ratchet, so that a late secret opens only later posts | Every post would need its index, and no stored post could be mended |
 
-The last two share a danger. An invitation can be backdated, so a member could make the others' devices hand an accomplice all that they have written under a long epoch.
+**Its limits.** The writer's device must come back, and still be a member. Someone who had left and is invited back gets no such key, since a writer who has seen her go is promised to give her none.
 
-Among more than 16 users a join no longer makes an epoch ([st11](st11-welcomes-spend-a-badge.md)). So there it can also hit the first post after a join.
-
-Ben can edit the message or send it again once he has the invitation. Cy can read either.
+`WhoReadsTest` found one more at its seed 14: the writer had seen the inviter leave, and not her invitation. A key for that guest would give a leaver's accomplice all that was said since the leave ([KB30](kb30-a-leaver-invites-an-accomplice.md)). So none is given, and the test excuses a late invitation that leads through someone who has left.

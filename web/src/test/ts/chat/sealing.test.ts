@@ -139,13 +139,18 @@ test("a host can neither put plain text into a sealed room nor change a sender",
   assert.deepEqual(await read(keysOf(ANA), events), ["DAMAGED", "DAMAGED"]);
 });
 
-// It fails once the bug is mended. Then take `assert.rejects` away.
-test("expected to fail: a post whose signature is wrong is not shown", () =>
-  assert.rejects(async () => {
-    const post = vectors.posts[0]!;
+test("a post whose signature is wrong is not shown, even among true ones", async () => {
+  for (const [at, post] of vectors.posts.entries()) {
     const forged = { ...post, bytes: post.bytes.slice(0, -128) + vectors.grant.slice(-128) };
-    assert.deepEqual(await read(keysOf(ANA), [eventOf(forged)]), ["DAMAGED"]);
-  }, assert.AssertionError));
+    assert.deepEqual(
+      await read(
+        keysOf(ANA),
+        vectors.posts.map((each) => eventOf(each === post ? forged : each)),
+      ),
+      vectors.posts.map(({ reads }, i) => (i === at ? "DAMAGED" : reads)),
+    );
+  }
+});
 
 test("a key that no member has signed opens nothing", async () => {
   const forged = vectors.share.slice(0, -128) + vectors.grant.slice(-128);

@@ -9,7 +9,7 @@ import { hexOf, textIn, userOf } from "../roaming/intents";
 import { fromBase64, toBase64 } from "../roaming/signing";
 import { Auditor } from "../sealing/Auditor";
 import { fillContent } from "../sealing/bodies";
-import { Epoch, openWith, shareOf, unlessDamaged } from "../sealing/Epoch";
+import { openWith, shareOf, unlessDamaged } from "../sealing/Epoch";
 import type { Report } from "./report";
 
 /** Each takes three signature checks. */
@@ -29,13 +29,14 @@ export async function gather(session: Session, room: string, event: string): Pro
   const path = HARBOR + roomPath(room, "evidence", event);
   const { versions } = await session.request<{ versions: string[] }>("GET", path);
   const withKey = async (version: string) => {
-    const post = parse(fromBase64(version.split(".")[0]!));
+    const signed = fromBase64(version.split(".")[0]!);
+    const post = parse(signed);
     const [share, { hosts }] = [shareOf(post), session];
-    const epoch =
-      share &&
-      hosts &&
-      (await hosts.signer.sealer.keys.find(hosts.request, room, [share])).get(share);
-    return epoch instanceof Epoch ? version + toBase64(epoch.keyOf(post)) : version;
+    if (!share || !hosts) return version;
+    const { keys } = hosts.signer.sealer;
+    const epoch = (await keys.find(hosts.request, room, [share])).get(share)!;
+    const key = keys.keyOf(room, idOfSigned(signed), post, epoch);
+    return typeof key === "string" ? version : version + toBase64(key);
   };
   return (await Promise.all(versions.map(withKey))).join();
 }

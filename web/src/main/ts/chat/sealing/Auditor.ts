@@ -28,9 +28,11 @@ export interface Told extends Proof, NeedsPage {
   lacks_grounds?: boolean;
   /** With that: whether it has all that is at home, so that waiting would not help. */
   caught_up?: boolean;
+  /** Whether the epoch of the question's `last_share` is still good, once the grants are signed. */
+  lasts?: boolean;
   obstacle?: string;
   epochs: string[][];
-  grants: ({ source: string; follows: string; enrolments: string[] } & Proof)[];
+  grants: ({ source: string; follows: string; post?: string; enrolments: string[] } & Proof)[];
 }
 
 /** What this browser knew when it first wrote under an epoch. No later host has a say in it. */

@@ -66,7 +66,7 @@ export class Epoch {
 
   constructor(
     private readonly room: string,
-    private readonly secret: Uint8Array,
+    readonly secret: Uint8Array,
   ) {
     this.extracted = extract(sha256, secret, hexToBytes(hexOf(room)));
     this.postKeys = hmac.create(sha256, this.extracted).update(sized("harbor/3/post"));
@@ -97,8 +97,9 @@ export class Epoch {
     return shares;
   }
 
-  grantTo(devices: Enrolled[]): Uint8Array {
-    return this.sharesFor({ digest: "00".repeat(ID_BYTES), invited: [], devices })[0]!;
+  /** @param digest the id of the post, if the secret is the key of one */
+  grantTo(devices: Enrolled[], digest = "00".repeat(ID_BYTES)): Uint8Array {
+    return this.sharesFor({ digest, invited: [], devices })[0]!;
   }
 
   /** The body for a post whose `after` names this share. */

@@ -100,38 +100,52 @@ export class Sealer {
     throw new Refusal(403, "M_FORBIDDEN", "This browser no longer has the key to that message.");
   }
 
-  /** Gives an epoch's secret to those who were invited when it was made, and have joined since. */
+  /** Gives an epoch's secret, or the key of one post, to those who were invited before it. */
   async grant(send: Request, room: string, grants: Told["grants"]) {
-    for (const { source, follows, enrolments, ...proof } of grants) {
+    const { auditor } = this.keys;
+    for (const { source, follows, post, enrolments, ...proof } of grants) {
       const epoch = this.keys.openAny(room, [source]);
       if (!epoch) continue;
       // The secret opens only under the header that it was sealed with.
       const { invited } = readShare(parse(fromBase64(source)).body)!;
       const writing = this.witnessOf(room).writingUnder(epoch.id);
+      const own = post ? auditor.signedByOneOf([this.keys.device], post) : undefined;
+      expect(!post || !!(own && epoch.open(own)), "key");
       const owed = [
         ...invited,
-        ...(writing ? this.keys.auditor.overlookedBy(writing, proof, room) : []),
+        ...(writing
+          ? auditor.overlookedBy(
+              { ...writing, time: own?.declaredTime ?? writing.time },
+              proof,
+              room,
+            )
+          : []),
       ];
       const { revoked } = this.witnessOf(room).exclusions();
-      const named = enrolments
-        .map(this.keys.auditor.genuine)
-        .filter(({ user }) => owed.includes(user));
+      const named = enrolments.map(auditor.genuine).filter(({ user }) => owed.includes(user));
       // An honest host cannot know whom this browser will take for overlooked.
       expect(named.length === enrolments.length || proof.invitations.length > 0, "members");
-      const devices = named.filter((each) => !revoked.includes(textOf(each)));
+      const devices = named.filter(
+        (each) =>
+          !revoked.includes(textOf(each)) &&
+          !(own && this.witnessOf(room).showsAsGone(userOf(each.user))),
+      );
+      const body = own
+        ? new Epoch(room, epoch.keyOf(own)).grantTo(devices, idOfSigned(fromBase64(post!)))
+        : epoch.grantTo(devices);
       if (devices.length > 0 || enrolments.length === 0)
-        await this.publish(send, room, epoch.grantTo(devices), follows);
+        await this.publish(send, room, body, follows);
     }
   }
 
   private async epochIn(send: Request, room: string, seen: unknown): Promise<Current> {
     const witness = this.witnessOf(room);
     const exclusions = JSON.stringify(witness.exclusions());
-    const last = [this.current.get(room)].find(
-      (each) => each?.exclusions === exclusions && each.digest === witness.digest,
-    );
-    const told = await witness.askHost(send, { share: last?.share, [SEEN]: seen });
-    if (last && told.unchanged) return last;
+    const last = [this.current.get(room)].find((each) => each?.exclusions === exclusions);
+    const inUse = last?.digest === witness.digest ? last : undefined;
+    const question = { share: inUse?.share, last_share: last?.share, [SEEN]: seen };
+    const told = await witness.askHost(send, question);
+    if (inUse && told.unchanged) return inUse;
     if (told.obstacle) throw new Refusal(403, "M_FORBIDDEN", told.obstacle);
     expect(!told.unchanged, "members");
     const audience = this.keys.auditor.audienceIn(told, room);
@@ -143,6 +157,10 @@ export class Sealer {
     if (users.some((user) => witness.showsAsGone(userOf(user))))
       throw new Refusal(409, BEHIND, "This node counts someone as a member who has gone.");
     witness.take(told);
+    if (last && told.lasts) {
+      await this.grant(send, room, told.grants);
+      return Object.assign(last, { digest: told.digest });
+    }
     const [epoch, share, time] =
       this.adopt(room, audience, told) ?? (await this.make(send, room, audience));
     witness.noteWriting({

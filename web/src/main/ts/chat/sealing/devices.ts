@@ -26,12 +26,12 @@ export interface Enrolled extends DeviceName {
   mayBeHosted: boolean;
 }
 
-export type OwnDevice = DeviceName & KeyPair;
+export type OwnDevice = Enrolled & KeyPair;
 
 export const isSameDevice = (one: DeviceName, other: DeviceName) =>
   one.user === other.user && one.device === other.device;
 
-/** As a list of `revoked` devices names one. */
+/** As a list of `revoked` devices or of `writers` names one. */
 export const textOf = ({ user, device }: DeviceName) =>
   toBase64(join(varint(user), hexToBytes(device)));
 

@@ -1,11 +1,11 @@
 /** Opens the sealed posts in a host's answers, so that the rest of the app sees plain events. */
 import { type RoomEvent, SEALED, UNREADABLE, type Unreadable } from "../model/events";
 import type { Request } from "../model/requests";
-import { type Kind, parse, type Parsed } from "../roaming/drafts";
+import { idOf, type Kind, linkTo, parse, type Parsed } from "../roaming/drafts";
 import { hexOf, userOf, wordsIn } from "../roaming/intents";
-import { fromBase64 } from "../roaming/signing";
+import { fromBase64, SIGNATURE_BYTES } from "../roaming/signing";
 import { fillContent, putWords } from "./bodies";
-import { type Epoch, shareOf, unlessDamaged } from "./Epoch";
+import { openWith, shareOf, unlessDamaged } from "./Epoch";
 import type { Keys } from "./Keys";
 
 /** As a node words them. */
@@ -28,6 +28,7 @@ interface Post {
   /** Undefined unless it is sealed, and is what the host says of it. */
   event?: Parsed;
   share?: string;
+  signed?: string;
   show(content: RoomEvent["content"]): void;
 }
 
@@ -50,14 +51,33 @@ export async function openAll(
       send,
       room,
       posts.flatMap(({ share }) => share ?? []),
+      posts.flatMap(({ event }) => event ?? []),
     );
-    for (const post of posts) post.show(contentOf(post, found.get(post.share ?? "") ?? "damaged"));
+    // Talk names a hash of its device's last, so one signature vouches for a run of posts.
+    const vouched = new Set<string>();
+    const keyOf = ({ event, share, signed }: Post) => {
+      if (!event || !share || !signed) return "damaged";
+      const id = idOf(event, fromBase64(signed).subarray(-SIGNATURE_BYTES));
+      const key = keys.keyOf(room, id, event, found.get(share)!);
+      if (typeof key === "string") return key;
+      const writer = event.user + event.device;
+      const isGenuine =
+        vouched.has(writer + linkTo(id)) ||
+        unlessDamaged(() => keys.auditor.signedByOneOf(keys.members.get(room)!, signed));
+      if (!isGenuine) return "damaged";
+      vouched.add(writer + event.previous);
+      return key;
+    };
+    for (const post of posts.sort((a, b) => timeOf(b) - timeOf(a)))
+      post.show(contentOf(post, keyOf(post)));
   };
   await Promise.all(sealed.map(openRoom));
 }
 
-function contentOf({ kind, event }: Post, key: Epoch | Unreadable): RoomEvent["content"] {
-  const body = typeof key === "string" ? key : (key.open(event!) ?? "damaged");
+const timeOf = ({ event }: Post) => event?.declaredTime ?? 0;
+
+function contentOf({ kind, event }: Post, key: Uint8Array | Unreadable): RoomEvent["content"] {
+  const body = typeof key === "string" ? key : (openWith(key, event!) ?? "damaged");
   const content: RoomEvent["content"] = {};
   const event_id = event?.target && `$${event.target}`;
   const rel_type = kind === "edit" ? "m.replace" : kind === "reaction" ? "m.annotation" : "";
@@ -107,5 +127,7 @@ function postOf(item: Item, kind: Kind, bytes: unknown, show: Post["show"]): Pos
     (event.kind === "message_in_thread" ? "message" : event.kind) === kind &&
     userOf(event.user) === item.sender &&
     hexOf(room).startsWith(event.roomPrefix);
-  return fits ? { kind, event, share: shareOf(event), show } : { kind, show };
+  return fits
+    ? { kind, event, share: shareOf(event), signed: bytes as string, show }
+    : { kind, show };
 }

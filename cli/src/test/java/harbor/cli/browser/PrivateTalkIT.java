@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.microsoft.playwright.APIResponse;
+import com.microsoft.playwright.Request;
 import com.microsoft.playwright.Route;
 import harbor.cli.role.RunningNode;
 import harbor.cli.role.Shell;
@@ -17,8 +18,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -174,6 +177,56 @@ class PrivateTalkIT extends BrowserTest {
 
     cy.awaitText(room, "Unaware walrus");
     cy.awaitText(room, "🔒 This message was " + NO_KEY + ".");
+  }
+
+  @Test
+  void aBrowserGivesAnInviteeTheKeyOfAPostThatRacedHerInvitation() throws Exception {
+    Host ben = start(SmallVenue.BEN);
+    Chat ana = arrive(east, "u3");
+    Chat cy = arrive(west, "u5");
+    String room = createRoom(ben, Map.of("name", "Crew", "invite", List.of("@u3:harbor")));
+    accept(ana, "Crew");
+    ana.send("Before Cy");
+    ben.awaitText(room, "Before Cy");
+    ana.page().route(west.publicAddress() + "/**", Route::abort);
+    east.leaveHall();
+    ben.call("POST", "rooms/" + RunningNode.id(room) + "/invite", Map.of("user_id", "@u5:harbor"));
+    accept(cy, "Crew");
+    ana.send("Unaware walrus");
+    assertThat(ana.row("Unaware walrus")).hasAttribute("data-delivery", "only_on_this_device");
+    ana.page().unrouteAll();
+
+    east.enterHall();
+
+    assertThat(cy.message("Unaware walrus")).isVisible();
+    assertThat(cy.message(NO_KEY)).hasCount(1);
+  }
+
+  @Test
+  void aBrowserKeepsItsEpochWhenAnInviteeOfALargeRoomSignsIn() throws Exception {
+    Host ben = start(SmallVenue.BEN);
+    Chat ana = arrive(east, "u3");
+    List<String> crowd = new ArrayList<>(List.of("@u3:harbor", "@u5:harbor"));
+    for (int i = 100; i < 120; i++) crowd.add("@u" + i + ":harbor");
+    String room = createRoom(ben, Map.of("name", "Crew", "invite", crowd));
+    Shell.await("East has it all", () -> eventsAt(east) == eventsAt(ben));
+    accept(ana, "Crew");
+    ana.send("Before Cy");
+    ben.awaitText(room, "Before Cy");
+    Host cy = start(SmallVenue.CY);
+    cy.node().join(room);
+    awaitReaders(ana, 3);
+
+    ana.send("Welcome walrus");
+
+    cy.awaitText(room, "Welcome walrus");
+    Set<String> shares = new HashSet<>();
+    for (Request each : ana.tab().requests())
+      if (each.method().equals("PUT")
+          && each.url().contains(room)
+          && each.url().contains("/m.room.message/"))
+        shares.add(JSON.readTree(each.postData()).path("chat.harbor.share").asText());
+    assertThat(shares).hasSize(1);
   }
 
   @Test

@@ -21,15 +21,18 @@ import harbor.room.seal.Audience;
 import harbor.room.seal.Invitations;
 import harbor.room.seal.KeyGrants;
 import harbor.room.seal.Opener;
+import harbor.room.seal.PostKeys;
 import harbor.room.seal.Sealing;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -48,6 +51,7 @@ final class SealingApi {
   private static CompletableFuture<JsonNode> audience(Exchange exchange, NeedsCursors cursors) {
     Fields body = exchange.call().body();
     EventId inUse = body.has("share") ? Ids.parseEvent(body.text("share")) : null;
+    EventId last = body.has("last_share") ? Ids.parseEvent(body.text("last_share")) : null;
     DeviceId device = exchange.session().device().id();
     return exchange.read(
         replica -> {
@@ -55,14 +59,21 @@ final class SealingApi {
           if (room.membership(device.user()) != Membership.JOINED)
             throw Exchange.missing(replica, notIn(room, device.user()));
           Sealing sealing = Sealing.of(replica.history());
-          Audience audience = sealing.sealer.audienceOf(room, exclusions(body, replica.history()));
+          Audience.Exclusions without = exclusions(body, replica.history());
+          Audience audience = sealing.sealer.audienceOf(room, without);
           if (inUse != null && sealing.sealer.fits(inUse, audience))
+            return Json.object().put("unchanged", true);
+          List<KeyGrants.Due> toExtend =
+              last == null
+                  ? null
+                  : sealing.sealer.grantsToExtend(device, last, room, audience, without);
+          if (toExtend != null && toExtend.isEmpty() && Objects.equals(inUse, last))
             return Json.object().put("unchanged", true);
           boolean isKnown = audience.digest().toString().equals(body.text("digest", ""));
           ObjectNode json =
               isKnown
                   ? Json.object().put("unchanged", true)
-                  : describe(audience, device, room, replica.history());
+                  : describe(audience, device, toExtend != null, room, replica.history());
           if (!isKnown) AudienceGrounds.describe(audience, device, replica, cursors, json);
           if (body.texts("grounds").stream().anyMatch(id -> lacks(replica.history(), id))) {
             json.put("lacks_grounds", true)
@@ -86,10 +97,14 @@ final class SealingApi {
     for (Fields gone : List.of(body.object("departures"), body.object("sanctions")))
       for (String user : gone.names())
         if (lacks(history, gone.text(user))) users.add(Ids.parseUser(user));
+    return new Audience.Exclusions(users, devicesIn(body, "revoked"));
+  }
+
+  private static Set<DeviceId> devicesIn(Fields body, String name) {
     Set<DeviceId> devices = new HashSet<>();
-    for (String device : body.texts("revoked"))
+    for (String device : body.texts(name))
       devices.add(DeviceId.read(new WireReader(Secrets.bytes(device))));
-    return new Audience.Exclusions(users, devices);
+    return devices;
   }
 
   private static boolean lacks(History history, String event) {
@@ -98,7 +113,7 @@ final class SealingApi {
   }
 
   private static ObjectNode describe(
-      Audience audience, DeviceId device, Room room, History history) {
+      Audience audience, DeviceId device, boolean lasts, Room room, History history) {
     ObjectNode json = Json.object().put("digest", audience.digest().toString());
     addAll(audience.devices(), json.putArray("enrolments"));
     Set<UserId> users = new HashSet<>(audience.invited());
@@ -121,14 +136,16 @@ final class SealingApi {
       each.write(out);
       revoked.add(Secrets.text(out.toBytes()));
     }
+    if (lasts) json.put("lasts", true);
+    List<List<Placed>> offers = Sealing.of(history).sealer.offersTo(device, audience);
     try {
       audience.requireWritableBy(device);
+      if (!lasts && offers.isEmpty()) audience.requireEpochAffordableBy(device.user(), history);
     } catch (Refused refusal) {
       json.put("obstacle", refusal.getMessage());
     }
     ArrayNode epochs = json.putArray("epochs");
-    for (List<Placed> parts : Sealing.of(history).sealer.offersTo(device, audience))
-      addPlaced(parts, epochs.addArray());
+    for (List<Placed> parts : offers) addPlaced(parts, epochs.addArray());
     return json;
   }
 
@@ -141,6 +158,8 @@ final class SealingApi {
         continue;
       ObjectNode grant = grants.addObject().put("follows", Ids.event(due.follows()));
       grant.put("source", Secrets.text(due.source().event().bytes()));
+      Placed post = due.post();
+      if (post != null) grant.put("post", Secrets.text(post.event().bytes()));
       addAll(devices, grant.putArray("enrolments"));
       addProof(due.invitations(), List.of(), history, grant);
     }
@@ -151,6 +170,8 @@ final class SealingApi {
     List<String> asked = exchange.call().body().texts("shares");
     if (asked.size() > SHARES_MAX) throw MatrixError.tooLarge("Ask for fewer.");
     List<EventId> ids = asked.stream().map(Ids::parseEvent).collect(Collectors.toList());
+    Set<DeviceId> writers = devicesIn(exchange.call().body(), "writers");
+    if (writers.size() > Audience.SIZE_MAX) throw MatrixError.tooLarge("Ask for fewer.");
     DeviceId device = exchange.session().device().id();
     return exchange.read(
         replica -> {
@@ -168,11 +189,22 @@ final class SealingApi {
             addPlaced(given.shares(), key.putArray("shares"));
             all.addAll(given.shares());
           }
+          for (PostKeys.Told each :
+              Sealing.of(replica.history()).postKeys.toldTo(device, room.id(), ids)) {
+            ObjectNode key = json.withObjectProperty("posts").putObject(Ids.event(each.post()));
+            addPlaced(
+                each.shares(),
+                key.put("key", Objects.toString(each.keyId(), "")).putArray("shares"));
+          }
+          Set<DeviceId> signers = new LinkedHashSet<>(writers);
+          signers.removeIf(
+              each -> !replica.history().roomsConcerning(each.user()).contains(room.id()));
+          for (Placed each : all) signers.add(each.roomEvent().device());
           Set<UserId> authors = new HashSet<>();
-          for (Placed each : all) authors.add(each.roomEvent().sender());
+          for (DeviceId each : signers) authors.add(each.user());
           addProof(
               new Invitations(room, replica.history()).proofOf(authors),
-              all,
+              signers,
               replica.history(),
               json);
           return json;
@@ -180,13 +212,13 @@ final class SealingApi {
         json -> json);
   }
 
-  /** With the enrolments of those who signed the invitations, and the shares. */
+  /** With the enrolments of those who signed the invitations, and of these. */
   private static void addProof(
-      List<Placed> invitations, List<Placed> shares, History history, ObjectNode json) {
+      List<Placed> invitations, Collection<DeviceId> others, History history, ObjectNode json) {
     addPlaced(invitations, json.putArray("invitations"));
     Set<DeviceId> signers = new LinkedHashSet<>();
     for (Placed each : invitations) signers.add(each.roomEvent().device());
-    for (Placed each : shares) signers.add(each.roomEvent().device());
+    signers.addAll(others);
     ArrayNode list = json.putArray("signers");
     for (DeviceId each : signers) addAll(history.keysOf(each), list);
   }

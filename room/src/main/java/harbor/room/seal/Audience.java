@@ -10,6 +10,7 @@ import harbor.room.graph.Placed;
 import harbor.room.graph.SignOuts;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
+import harbor.room.limit.Allowance;
 import harbor.room.state.Member;
 import harbor.room.state.Membership;
 import harbor.room.wire.WireWriter;
@@ -44,12 +45,21 @@ public record Audience(
    */
   private static final int RENEWED_AT_A_JOIN_MAX = 16;
 
+  /** A large room's keys leave a badge this much, which is some 1,500 messages. */
+  private static final long WEIGHT_RESERVED = Allowance.USUAL.honestShare() / 8;
+
   /** What a browser has learnt at other hosts, and this node may lack. */
   public record Exclusions(Set<UserId> users, Set<DeviceId> devices) {
     public static final Exclusions NONE = new Exclusions(Set.of(), Set.of());
   }
 
   static Audience of(History history, EventStore store, Room room, Exclusions without) {
+    return of(history, store, room, without, Set.of());
+  }
+
+  /** As it would be, had this node not heard of some devices. */
+  static Audience of(
+      History history, EventStore store, Room room, Exclusions without, Set<DeviceId> unheardOf) {
     List<Enrolment> devices = new ArrayList<>();
     List<UserId> readers = new ArrayList<>();
     List<UserId> invited = new ArrayList<>();
@@ -72,7 +82,7 @@ public record Audience(
             || signOuts.includes(each.device())
             || without.devices().contains(each.device())) {
           revoked.add(each.device());
-        } else if (reads && !history.isOverdrawn(each.id())) {
+        } else if (reads && !history.isOverdrawn(each.id()) && !unheardOf.contains(each.device())) {
           devices.add(each);
           grounds.add(each.id());
         }
@@ -97,6 +107,19 @@ public record Audience(
 
   public boolean includes(DeviceId device) {
     return devices.stream().anyMatch(each -> each.device().equals(device));
+  }
+
+  boolean isTooDearFor(UserId signer, History history) {
+    return readers.size() > RENEWED_AT_A_JOIN_MAX && !history.affords(signer, WEIGHT_RESERVED);
+  }
+
+  /** Refuses, in words for the user, if the keys of this room are about to end her badge. */
+  public void requireEpochAffordableBy(UserId author, History history) throws Refused {
+    if (!isTooDearFor(author, history)) return;
+    throw new Refused(
+        Refused.Reason.RESTRICTED,
+        "This room needs a new key, and too little is left of your badge to make one."
+            + " You can write here once another member has.");
   }
 
   /** Refuses, in words for the user, if this device of a member cannot seal for it. */

@@ -85,6 +85,22 @@ final class Epoch {
     return share(new KeyShare.Header(id(), EventId.VENUE, List.of()), devices);
   }
 
+  /** A share whose secret is the key of this post. */
+  KeyShare postKeyTo(RoomEvent post, List<Enrolment> devices) {
+    Epoch single = new Epoch(room, keyOf(post));
+    return single.share(new KeyShare.Header(single.id(), post.id(), List.of()), devices);
+  }
+
+  /** Null unless the share gives it to this device. */
+  static byte @Nullable [] postKeyIn(KeyShare share, Device reader, EventId room) {
+    Epoch single = openedBy(reader, room, share);
+    return single == null ? null : single.secret;
+  }
+
+  static EventId idOfPostKey(EventId room, byte[] key) {
+    return new Epoch(room, key).id();
+  }
+
   /**
    * HPKE's randomness is derived from the secret. So whoever holds that can make the share again,
    * and see that nobody was given rubbish.
@@ -115,11 +131,11 @@ final class Epoch {
   }
 
   /** Null if it is damaged, or was sealed for another envelope. */
-  byte @Nullable [] open(RoomEvent sealed) {
+  static byte @Nullable [] open(RoomEvent sealed, byte[] postKey) {
     byte[] ciphertext = SealedBody.ciphertextOf(sealed);
     try {
       if (ciphertext.length < TAG_BITS / 8) return null;
-      return SealedBody.withPrefixOf(sealed, crypt(false, keyOf(sealed), sealed, ciphertext));
+      return SealedBody.withPrefixOf(sealed, crypt(false, postKey, sealed, ciphertext));
     } catch (InvalidCipherTextException damaged) {
       return null;
     }

@@ -8,6 +8,7 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.EventStore;
+import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
@@ -38,6 +39,9 @@ public final class KeyGrants {
    */
   static final int FAVOURS_MAX = 32;
 
+  /** The rest are due once these are signed. */
+  private static final int POST_KEYS_AT_ONCE = 16;
+
   private static final int ROOMS_KEPT = 1_024;
 
   /**
@@ -47,9 +51,14 @@ public final class KeyGrants {
    * @param follows the share that the grant is to name, and so to retain
    * @param devices none if the grant is only to retain an overdrawn badge's share
    * @param invitations of those whom the epoch overlooked, for a browser to check
+   * @param post set if only this post's key is to be given: see {@link PostKeys}
    */
   public record Due(
-      Placed source, EventId follows, List<Enrolment> devices, List<Placed> invitations) {}
+      Placed source,
+      EventId follows,
+      List<Enrolment> devices,
+      List<Placed> invitations,
+      @Nullable Placed post) {}
 
   private final History history;
   private final EventStore store;
@@ -72,8 +81,15 @@ public final class KeyGrants {
     Survey survey = surveys.get(placed.room());
     if (survey == null) return;
     KeyShare share = KeyShare.in(placed);
+    if (share != null && share.isPostKeyIn(placed)) return;
     if (share != null && share.header().isGrant()) survey.ungranted.remove(share.header().epoch());
     else surveys.remove(placed.room());
+  }
+
+  /** A browser may bring a post long after it was signed. */
+  void reconsiderPostsOf(DeviceId writer, EventId room) {
+    Survey survey = surveys.get(room);
+    if (survey != null) survey.settled.remove(List.of(writer, writer));
   }
 
   void reconsiderDevicesOf(UserId user) {
@@ -98,6 +114,7 @@ public final class KeyGrants {
     // A host still grants for a device that has signed out, which may be the only holder.
     if (!survey.audience.readers().contains(granter.user()) || history.isRevoked(granter))
       return List.of();
+    if (survey.audience.isTooDearFor(granter.user(), history)) return List.of();
     List<Due> due = new ArrayList<>();
     int favoursLeft = FAVOURS_MAX - shares.grantsBy(granter, room.id()).size();
     Set<EventId> followed = new HashSet<>();
@@ -125,13 +142,40 @@ public final class KeyGrants {
               && shares.grantsBy(granter, room.id()).stream()
                   .noneMatch(grant -> grant.epoch.equals(last.epoch));
       if (devices.isEmpty() && !mustRetain) continue;
-      for (ShareSummary part : epoch.parts()) {
-        Placed source = part.lists(holder) ? history.placed(part.id) : null;
-        if (source != null) due.add(new Due(source, last.id, devices, epoch.invitations()));
-      }
+      for (Placed source : sourcesOf(holder, epoch))
+        due.add(new Due(source, last.id, devices, epoch.invitations(), null));
     }
+    due.addAll(postKeysDue(granter, holder, survey));
     if (due.isEmpty() && !history.hasOverdrafts()) survey.settled.add(both);
     return due;
+  }
+
+  private List<Due> postKeysDue(DeviceId granter, DeviceId writer, Survey survey) {
+    int left = PostKeys.PER_DEVICE_MAX - shares.postKeyCountOf(granter, survey.room);
+    List<Due> due = new ArrayList<>();
+    for (KeyNeeds.OfEpoch epoch : survey.epochs()) {
+      if (epoch.outdatedAt() == null || !KeyNeeds.listsAny(epoch.parts(), Set.of(writer))) continue;
+      for (OrderKey post :
+          shares.postsUnder(writer, survey.room, epoch.last().id).tailSet(epoch.outdatedAt())) {
+        if (due.size() >= Math.min(left, POST_KEYS_AT_ONCE)) return due;
+        KeyNeeds.OfPost missed = survey.needs.of(epoch, post);
+        List<Enrolment> devices = survey.devicesIn(lackingPostKey(missed, survey.room, post.id()));
+        Placed placed = devices.isEmpty() ? null : history.placed(post.id());
+        if (placed == null || placed.event().isStub()) continue;
+        for (Placed source : sourcesOf(writer, epoch))
+          due.add(new Due(source, post.id(), devices, missed.invitations(), placed));
+      }
+    }
+    return due;
+  }
+
+  private List<Placed> sourcesOf(DeviceId holder, KeyNeeds.OfEpoch epoch) {
+    List<Placed> sources = new ArrayList<>();
+    for (ShareSummary part : epoch.parts()) {
+      Placed source = part.lists(holder) ? history.placed(part.id) : null;
+      if (source != null) sources.add(source);
+    }
+    return sources;
   }
 
   /** Null if the source does not give the granter the secret. */
@@ -139,7 +183,29 @@ public final class KeyGrants {
     EventId room = due.source().room();
     KeyShare source = KeyShare.in(due.source());
     Epoch epoch = source == null ? null : Epoch.openedBy(granter, room, source);
-    return epoch == null ? null : epoch.grantTo(due.devices()).asAction(room, due.follows());
+    if (epoch == null) return null;
+    Placed post = due.post();
+    KeyShare grant =
+        post == null
+            ? epoch.grantTo(due.devices())
+            : epoch.postKeyTo(post.roomEvent(), due.devices());
+    return grant.asAction(room, due.follows());
+  }
+
+  /** Whether a device is yet to be given the key of a post that names this share. */
+  boolean isOwedPostKey(DeviceId device, Room room, EventId share, OrderKey post) {
+    Survey survey = surveyOf(room);
+    KeyNeeds.OfEpoch epoch = survey.epochEndingIn(share);
+    return epoch != null
+        && lackingPostKey(survey.needs.of(epoch, post), room.id(), post.id()).stream()
+            .anyMatch(need -> need.devices().contains(device));
+  }
+
+  private List<Need> lackingPostKey(KeyNeeds.OfPost missed, EventId room, EventId post) {
+    List<ShareSummary> given = shares.postKeysIn(room).getOrDefault(post, List.of());
+    List<Need> unmet = new ArrayList<>(missed.needs());
+    unmet.removeIf(need -> KeyNeeds.listsAny(given, need.devices()));
+    return unmet;
   }
 
   /** Whether a device that has joined is yet to be granted the epoch of this share. */
@@ -192,6 +258,7 @@ public final class KeyGrants {
     /** By epoch, and then by its last share. */
     final Map<EventId, Map<EventId, List<Need>>> ungranted = new HashMap<>();
 
+    private final Map<EventId, KeyNeeds.OfEpoch> byLastShare = new HashMap<>();
     private @Nullable List<KeyNeeds.OfEpoch> epochs;
 
     Survey(Room of) {
@@ -214,6 +281,15 @@ public final class KeyGrants {
       }
       epochs = all;
       return all;
+    }
+
+    KeyNeeds.@Nullable OfEpoch epochEndingIn(EventId share) {
+      return byLastShare.computeIfAbsent(
+          share,
+          same -> {
+            List<ShareSummary> parts = Shares.summariesOf(shares.partsUpTo(room, share));
+            return parts.isEmpty() ? null : needs.of(parts);
+          });
     }
 
     /** The needs that any holder of the secret may meet, and that no accepted grant has met. */

@@ -6,16 +6,19 @@ import harbor.room.History;
 import harbor.room.Room;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Kind;
+import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.graph.SignOuts;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Whom each epoch's own shares have missed, in one state of a room. It reads no share. */
 final class KeyNeeds {
@@ -29,12 +32,20 @@ final class KeyNeeds {
 
   /**
    * @param invitations of those whom the epoch overlooked, an inviter before her guests
+   * @param outdatedAt the first later invitation of someone who is a reader now
    */
-  record OfEpoch(List<ShareSummary> parts, List<Need> needs, List<Placed> invitations) {
+  record OfEpoch(
+      List<ShareSummary> parts,
+      List<Need> needs,
+      List<Placed> invitations,
+      @Nullable OrderKey outdatedAt) {
     ShareSummary last() {
       return parts.get(parts.size() - 1);
     }
   }
+
+  /** Whom one post has missed, beyond those whom its epoch has. */
+  record OfPost(List<Need> needs, List<Placed> invitations) {}
 
   final Invitations invitations;
 
@@ -43,16 +54,22 @@ final class KeyNeeds {
   private final Map<UserId, Set<DeviceId>> devicesOfInvited = new HashMap<>();
   private final Set<DeviceId> readers = new HashSet<>();
 
+  /** The readers' invitations. */
+  private final List<Placed> laterFirst = new ArrayList<>();
+
   KeyNeeds(Room room, History history, Audience audience) {
     invitations = new Invitations(room, history);
     signOuts = Sealing.of(history).signOuts;
+    Set<UserId> users = new HashSet<>(audience.readers());
     for (Placed each : history.stateEvents(room.id())) {
+      if (each.kind() == Kind.INVITE && users.contains(each.subject())) laterFirst.add(each);
       if (each.kind() == Kind.JOIN
           || (Invitations.isDeparture(each) && history.verdict(each).isAccepted()))
         joinsAndDepartures
             .computeIfAbsent(requireNonNull(each.subject()), none -> new ArrayList<>())
             .add(each);
     }
+    laterFirst.sort(Comparator.comparing(Placed::key).reversed());
     for (UserId user : audience.invited()) devicesOfInvited.put(user, new HashSet<>());
     for (Enrolment each : audience.devices()) {
       readers.add(each.device());
@@ -62,20 +79,11 @@ final class KeyNeeds {
   }
 
   OfEpoch of(List<ShareSummary> parts) {
-    Set<UserId> invited = parts.get(0).invited();
-    Set<UserId> known = new HashSet<>(invited);
-    for (ShareSummary part : parts) part.addListedUsersTo(known);
+    Set<UserId> known = usersIn(parts);
     Map<UserId, Placed> overlooked =
         invitations.overlookedAt(parts.get(parts.size() - 1).key, known);
     List<Need> needs = new ArrayList<>();
-    for (UserId user : invited) {
-      Set<DeviceId> joiners = joinersOf(user, parts);
-      // The writer may be gone for good by the time that the invitee joins.
-      needs.add(
-          joiners.isEmpty()
-              ? new Need(devicesOfInvited.getOrDefault(user, Set.of()), true)
-              : new Need(joiners, false));
-    }
+    for (UserId user : parts.get(0).invited()) needs.add(ofInvitee(user, parts));
     // Only a writer has checked that these shares are the epoch's own.
     for (UserId user : overlooked.keySet()) {
       Set<DeviceId> joiners = joinersOf(user, parts);
@@ -86,7 +94,39 @@ final class KeyNeeds {
         need ->
             need.devices().stream().noneMatch(readers::contains)
                 || listsAny(parts, need.devices()));
-    return new OfEpoch(parts, needs, List.copyOf(overlooked.values()));
+    OrderKey outdatedAt = null;
+    for (Placed each : laterFirst) {
+      if (each.key().compareTo(parts.get(parts.size() - 1).key) < 0) break;
+      if (!known.contains(each.subject())) outdatedAt = each.key();
+    }
+    return new OfEpoch(parts, needs, List.copyOf(overlooked.values()), outdatedAt);
+  }
+
+  /** Those who were invited between the epoch and the post. */
+  OfPost of(OfEpoch epoch, OrderKey post) {
+    OrderKey outdatedAt = epoch.outdatedAt();
+    if (outdatedAt == null || post.compareTo(outdatedAt) < 0)
+      return new OfPost(List.of(), List.of());
+    Map<UserId, Placed> missed = invitations.overlookedAt(post, usersIn(epoch.parts()));
+    List<Placed> proof = List.copyOf(missed.values());
+    for (Placed each : epoch.invitations()) missed.remove(each.subject());
+    List<Need> needs = new ArrayList<>();
+    for (UserId user : missed.keySet()) needs.add(ofInvitee(user, epoch.parts()));
+    return new OfPost(needs, proof);
+  }
+
+  private Need ofInvitee(UserId user, List<ShareSummary> parts) {
+    Set<DeviceId> joiners = joinersOf(user, parts);
+    // The writer may be gone for good by the time that the invitee joins.
+    return joiners.isEmpty()
+        ? new Need(devicesOfInvited.getOrDefault(user, Set.of()), true)
+        : new Need(joiners, false);
+  }
+
+  private static Set<UserId> usersIn(List<ShareSummary> parts) {
+    Set<UserId> users = parts.get(0).invited();
+    for (ShareSummary part : parts) part.addListedUsersTo(users);
+    return users;
   }
 
   static boolean listsAny(List<ShareSummary> parts, Set<DeviceId> devices) {

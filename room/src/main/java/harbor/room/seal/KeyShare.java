@@ -29,7 +29,7 @@ public record KeyShare(Header header, List<Wrap> wraps) {
   private static final int WRAPS_TRIED_MAX = 4;
 
   /**
-   * @param audience its {@link Audience#digest}, or zeros in a grant
+   * @param audience its {@link Audience#digest}, zeros in a grant, or the post's id in a post key
    * @param invited those who had not joined yet, and so may be granted the secret later
    */
   public record Header(EventId epoch, EventId audience, List<UserId> invited) {
@@ -97,6 +97,11 @@ public record KeyShare(Header header, List<Wrap> wraps) {
     } catch (Malformed damaged) {
       return null;
     }
+  }
+
+  /** Whether this, the body of that event, gives the key of one post and not of an epoch. */
+  boolean isPostKeyIn(Placed placed) {
+    return placed.roomEvent().citations().after().contains(header.audience());
   }
 
   byte[] toBytes() {

@@ -38,10 +38,12 @@ public final class Opener {
   private final History history;
   private final Shares shares;
   private final KeyGrants keyGrants;
+  private final PostKeys postKeys;
   private final Map<EventId, Map<Use, Key>> keysByRoom = new HashMap<>();
   private int keyCount;
 
-  Opener(History history, Shares shares, KeyGrants keyGrants) {
+  Opener(History history, Shares shares, KeyGrants keyGrants, PostKeys postKeys) {
+    this.postKeys = postKeys;
     this.history = history;
     this.shares = shares;
     this.keyGrants = keyGrants;
@@ -76,25 +78,31 @@ public final class Opener {
   /** For a reader who has the keys of any number of devices. */
   public Placed open(List<Device> reader, Room room, Placed placed) {
     if (!room.isSealed() || !placed.kind().isPost()) return placed;
-    return placed.event().isStub() ? placed : placed.with(open(reader, room, placed.roomEvent()));
+    return placed.event().isStub() ? placed : placed.with(read(reader, room, placed));
   }
 
-  private RoomEvent open(List<Device> reader, Room room, RoomEvent post) {
+  private RoomEvent read(List<Device> reader, Room room, Placed placed) {
+    RoomEvent post = placed.roomEvent();
     EventId share = SealedBody.shareOf(post);
     if (share == null) return illegible(post, Legibility.DAMAGED);
-    Key key = keyOf(reader, room, share);
-    if (key.epoch() == null) return illegible(post, key.legibility());
-    byte[] plain = key.epoch().open(post);
+    byte[] key = keyOf(reader, room, post);
+    if (key == null) {
+      for (Device each : reader)
+        if (keyGrants.isOwedPostKey(each.id(), room, share, placed.key()))
+          return illegible(post, Legibility.KEY_AWAITED);
+      return illegible(post, keyOf(reader, room, share).legibility());
+    }
+    byte[] plain = postKeys.isTheOnlyKey(key, room.id(), post) ? Epoch.open(post, key) : null;
     return plain == null
         ? illegible(post, Legibility.DAMAGED)
         : post.readAs(plain, Legibility.OPENED);
   }
 
-  /** The key that opens this post and no other, if the device has its epoch. */
+  /** The key that opens this post and no other, if the reader has it. */
   public byte @Nullable [] keyOf(List<Device> reader, Room room, RoomEvent post) {
     EventId share = SealedBody.shareOf(post);
     Epoch epoch = share == null ? null : keyOf(reader, room, share).epoch();
-    return epoch == null ? null : epoch.keyOf(post);
+    return epoch == null ? postKeys.keyFor(reader, room.id(), post) : epoch.keyOf(post);
   }
 
   private static RoomEvent illegible(RoomEvent post, Legibility why) {
@@ -146,7 +154,10 @@ public final class Opener {
   /** The shares and grants that give a device this post's key. */
   public List<Placed> sharesFor(DeviceId reader, Room room, RoomEvent post) {
     EventId share = SealedBody.shareOf(post);
-    return share == null ? List.of() : givenTo(reader, room, share).shares();
+    if (share == null) return List.of();
+    List<Placed> all = new ArrayList<>(givenTo(reader, room, share).shares());
+    for (Shares.Found each : postKeys.listing(reader, room.id(), post)) all.add(each.placed());
+    return all;
   }
 
   /** Of the epoch whose share a post names. */

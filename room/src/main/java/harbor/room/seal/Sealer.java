@@ -1,10 +1,13 @@
 package harbor.room.seal;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.Room;
 import harbor.room.event.Device;
+import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
@@ -15,8 +18,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +45,11 @@ public final class Sealer {
   private final History history;
   private final EventStore store;
   private final Shares shares;
+  private final KeyGrants keyGrants;
   private final Map<Writer, Current> current = new HashMap<>();
 
-  Sealer(History history, EventStore store, Shares shares) {
+  Sealer(History history, EventStore store, Shares shares, KeyGrants keyGrants) {
+    this.keyGrants = keyGrants;
     this.history = history;
     this.store = store;
     this.shares = shares;
@@ -67,12 +74,57 @@ public final class Sealer {
     Writer writer = new Writer(author.enrolment().id(), roomId);
     Current known = current.get(writer);
     Current now =
-        known != null && audience.isNamedIn(known.header()) && isSound(known.share())
+        known != null
+                && isSound(known.share())
+                && (audience.isNamedIn(known.header())
+                    || extend(author, room, audience, known.share(), publisher))
             ? known
             : adoptOrMake(author, audience, nowMillis, publisher);
     if (current.size() > ROOMS_KEPT) current.clear();
     current.put(writer, now);
     return new Action.Sealed(action, now.share(), plain -> now.epoch().seal(plain, now.share()));
+  }
+
+  /** Signs the grants with which the epoch of this share lasts. False if it cannot. */
+  private boolean extend(
+      Device author, Room room, Audience audience, EventId share, Publisher publisher)
+      throws Refused {
+    List<KeyGrants.Due> grants =
+        grantsToExtend(author.id(), share, room, audience, Audience.Exclusions.NONE);
+    if (grants == null) return false;
+    for (KeyGrants.Due each : grants)
+      publisher.publish(requireNonNull(keyGrants.actionFor(author, each)));
+    return true;
+  }
+
+  /**
+   * A writer keeps to its epoch while all that is new are devices which it grants that epoch to
+   * anyway. Or a room whose invitees sign in as they join would make an epoch for each, and grant
+   * each to all who come later.
+   *
+   * @return the grants that it must sign first, or null if the epoch is outdated
+   */
+  public @Nullable List<KeyGrants.Due> grantsToExtend(
+      DeviceId writer, EventId share, Room room, Audience audience, Audience.Exclusions without) {
+    List<Shares.Found> parts = shares.partsUpTo(room.id(), share);
+    List<ShareSummary> listed = Shares.summariesOf(parts);
+    Set<DeviceId> newcomers = new HashSet<>();
+    for (Enrolment each : audience.devices())
+      if (!KeyNeeds.listsAny(listed, Set.of(each.device()))) newcomers.add(each.device());
+    if (newcomers.isEmpty() || !fits(parts, Audience.of(history, store, room, without, newcomers)))
+      return null;
+    newcomers.removeIf(
+        each ->
+            shares.grantsTo(each, room.id(), listed.get(0).epoch).stream()
+                .anyMatch(grant -> grant.author.equals(writer)));
+    List<KeyGrants.Due> grants = new ArrayList<>();
+    if (newcomers.isEmpty()) return grants;
+    for (KeyGrants.Due due : keyGrants.dueFrom(writer, room)) {
+      if (!due.follows().equals(share)) continue;
+      grants.add(due);
+      for (Enrolment each : due.devices()) newcomers.remove(each.device());
+    }
+    return newcomers.isEmpty() ? grants : null;
   }
 
   private boolean isSound(EventId share) {
@@ -87,6 +139,7 @@ public final class Sealer {
         return new Current(
             parts.get(0).share().header(), parts.get(parts.size() - 1).placed().id(), epoch);
     }
+    audience.requireEpochAffordableBy(author.user(), history);
     Epoch epoch = Epoch.madeBy(author, audience, nowMillis);
     EventId last = audience.room();
     List<KeyShare> made = epoch.sharesFor(audience);

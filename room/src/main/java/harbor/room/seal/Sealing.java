@@ -15,6 +15,7 @@ public final class Sealing implements KeyTracker {
   public final Sealer sealer;
   public final Opener opener;
   public final KeyGrants keyGrants;
+  public final PostKeys postKeys;
   public final SignOuts signOuts;
 
   private final History history;
@@ -24,9 +25,10 @@ public final class Sealing implements KeyTracker {
     this.history = history;
     shares = new Shares(history, store);
     signOuts = new SignOuts(store);
-    sealer = new Sealer(history, store, shares);
+    postKeys = new PostKeys(history, shares);
     keyGrants = new KeyGrants(history, store, shares);
-    opener = new Opener(history, shares, keyGrants);
+    sealer = new Sealer(history, store, shares, keyGrants);
+    opener = new Opener(history, shares, keyGrants, postKeys);
   }
 
   public static Sealing of(History history) {
@@ -41,6 +43,7 @@ public final class Sealing implements KeyTracker {
       keyGrants.reconsiderDevicesOf(placed.roomEvent().sender());
     }
     Kind kind = placed.kind();
+    if (kind.isPost()) keyGrants.reconsiderPostsOf(placed.roomEvent().device(), placed.room());
     if (!KeyShare.is(placed) && !kind.isState() && !kind.revokes() && kind != Kind.ENROLMENT)
       return;
     opener.reconsider(placed.room());
@@ -50,6 +53,9 @@ public final class Sealing implements KeyTracker {
   @Override
   public boolean isLateKey(Placed placed) {
     KeyShare share = KeyShare.in(placed);
-    return share != null && (share.header().isGrant() || history.isOverdrawn(placed.id()));
+    return share != null
+        && (share.header().isGrant()
+            || share.isPostKeyIn(placed)
+            || history.isOverdrawn(placed.id()));
   }
 }

@@ -7,6 +7,7 @@ import harbor.room.event.Device;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
+import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.graph.Relation;
 import harbor.room.identity.DeviceId;
@@ -17,7 +18,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -46,13 +49,24 @@ final class Shares {
     final Map<Gift, List<ShareSummary>> grants = new HashMap<>();
     final Map<DeviceId, List<ShareSummary>> grantsByAuthor = new HashMap<>();
 
-    /** The shares that each device's posts name, once that has been asked for. */
-    final Map<DeviceId, Set<EventId>> used = new HashMap<>();
+    /** By the post that they open. */
+    final Map<EventId, List<ShareSummary>> postKeys = new LinkedHashMap<>();
+
+    final Map<DeviceId, Integer> postKeyCounts = new HashMap<>();
+
+    /** Each device's latest posts by the share that they name, once that has been asked for. */
+    final Map<DeviceId, Map<EventId, NavigableSet<OrderKey>>> used = new HashMap<>();
 
     void add(Placed placed) {
       KeyShare share = KeyShare.in(placed);
       if (share == null) return;
       ShareSummary summary = new ShareSummary(placed, share);
+      if (share.isPostKeyIn(placed)) {
+        if (!summary.author.user().equals(summary.audience.author())) return;
+        postKeys.computeIfAbsent(summary.audience, none -> new ArrayList<>(1)).add(summary);
+        postKeyCounts.merge(summary.author, 1, Integer::sum);
+        return;
+      }
       if (!summary.isGrant()) {
         parts.add(summary);
         if (share.wraps().size() == KeyShare.WRAPS_MAX) longEpochs.add(summary.epoch);
@@ -65,10 +79,14 @@ final class Shares {
           .forEach(gift -> grants.computeIfAbsent(gift, none -> new ArrayList<>(1)).add(summary));
     }
 
-    void noteUse(RoomEvent post) {
-      Set<EventId> known = used.get(post.device());
+    void noteUse(Placed placed) {
+      RoomEvent post = placed.roomEvent();
+      Map<EventId, NavigableSet<OrderKey>> known = used.get(post.device());
       EventId share = known == null ? null : SealedBody.shareOf(post);
-      if (known != null && share != null) known.add(share);
+      if (known == null || share == null) return;
+      NavigableSet<OrderKey> posts = known.computeIfAbsent(share, none -> new TreeSet<>());
+      posts.add(placed.key());
+      if (posts.size() > PostKeys.PER_DEVICE_MAX) posts.pollFirst();
     }
   }
 
@@ -85,7 +103,7 @@ final class Shares {
     Index known = byRoom.get(placed.room());
     if (known == null || !placed.kind().isPost()) return;
     known.add(placed);
-    known.noteUse(placed.roomEvent());
+    known.noteUse(placed);
   }
 
   private Index indexOf(EventId room) {
@@ -136,15 +154,29 @@ final class Shares {
 
   /** Whether one of the device's posts names this share. */
   boolean hasWrittenUnder(DeviceId device, EventId room, EventId share) {
+    return !postsUnder(device, room, share).isEmpty();
+  }
+
+  /** The device's latest posts that name this share. */
+  NavigableSet<OrderKey> postsUnder(DeviceId device, EventId room, EventId share) {
     Index index = indexOf(room);
-    if (index.used.putIfAbsent(device, new HashSet<>()) == null) {
+    if (index.used.putIfAbsent(device, new HashMap<>()) == null) {
       List<Placed> page = store.pageOfSender(room, device.user(), null, PAGE);
       while (!page.isEmpty()) {
-        for (Placed each : page) index.noteUse(each.roomEvent());
+        for (Placed each : page) index.noteUse(each);
         page = store.pageOfSender(room, device.user(), page.get(page.size() - 1).key(), PAGE);
       }
     }
-    return requireNonNull(index.used.get(device)).contains(share);
+    return requireNonNull(index.used.get(device)).getOrDefault(share, new TreeSet<>());
+  }
+
+  /** By the post that they open, whatever their verdicts. */
+  Map<EventId, List<ShareSummary>> postKeysIn(EventId room) {
+    return indexOf(room).postKeys;
+  }
+
+  int postKeyCountOf(DeviceId author, EventId room) {
+    return indexOf(room).postKeyCounts.getOrDefault(author, 0);
   }
 
   /** As {@link #partsUpTo}. It reads the store once, and only if the epoch has a full share. */
@@ -191,7 +223,7 @@ final class Shares {
     return null;
   }
 
-  private @Nullable Found find(EventId room, EventId id) {
+  @Nullable Found find(EventId room, EventId id) {
     Placed placed = history.placed(id);
     if (placed == null || !placed.room().equals(room)) return null;
     KeyShare share = KeyShare.in(placed);

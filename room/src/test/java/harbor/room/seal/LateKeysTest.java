@@ -2,6 +2,7 @@ package harbor.room.seal;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harbor.room.Action;
 import harbor.room.History;
@@ -125,28 +126,113 @@ class LateKeysTest {
   }
 
   @Test
-  @ExpectedToFail("an epoch that is older than the invitation cannot be granted")
+  void aGuestReadsOnThoughHerInviterLeavesOnADeviceThatHadNotHeardOfHer() throws Refused {
+    Device laptop = conference.newDeviceOf(ben.user());
+    Hall far = hall.split();
+    Hall rogue = hall.split();
+    long before = conference.nowMillis;
+    RoomEvent honest = far.act(laptop, new Action.Invite(cleo.user()));
+    far.act(cleo, new Action.Join());
+    hall.act(ben, new Action.Leave());
+    hall.hear(far);
+
+    assertThat(hall.read(cleo, hall.post(ana, "hello"))).isEqualTo("hello");
+
+    conference.nowMillis = before;
+    RoomEvent backdated = rogue.act(laptop, new Action.Invite(cleo.user()));
+    assertThat(backdated.bytes()).isEqualTo(honest.bytes());
+  }
+
+  @Test
   void anInviteeReadsALaterMessageWhoseWriterHadNotHeardOfTheInvitation() throws Refused {
-    hall.post(ben, "before");
+    RoomEvent before = hall.post(ben, "before");
     Hall far = hall.split();
     hall.act(ana, new Action.Invite(cleo.user()));
     hall.act(cleo, new Action.Join());
     RoomEvent racing = far.post(ben, "after");
     hall.hear(far);
+    assertThat(hall.read(cleo, racing)).isEqualTo("KEY_AWAITED");
 
     hall.grant(ben);
 
     assertThat(hall.read(cleo, racing)).isEqualTo("after");
+    assertThat(hall.read(cleo, before)).isEqualTo("NO_KEY");
+    assertThat(hall.grant(ben)).isZero();
   }
 
   @Test
-  @ExpectedToFail("each new device makes an epoch, which is then granted to every later one")
+  void aNewcomersBackdatedInvitationEarnsNoPostFromBeforeHerOwn() throws Refused {
+    hall.post(ben, "first");
+    long early = conference.nowMillis;
+    conference.nowMillis += 5_000;
+    RoomEvent before = hall.post(ben, "before");
+    hall.act(ana, new Action.Invite(cleo.user()));
+    EventId join = hall.act(cleo, new Action.Join()).id();
+    Device accomplice = conference.attendee();
+    conference.nowMillis = early;
+    hall.forge(
+        cleo,
+        join,
+        new Body.SetMembership(Kind.INVITE, accomplice.user(), null, Cut.KEEPS_NOTHING));
+    hall.act(accomplice, new Action.Join());
+
+    assertThat(hall.grant(ben)).isZero();
+    assertThat(hall.read(accomplice, before)).isEqualTo("NO_KEY");
+  }
+
+  @Test
+  void aPostForWhichItsAuthorGivesASecondKeyIsDamagedForAll() throws Refused {
+    RoomEvent post = hall.post(ben, "yes");
+    hall.add(cleo.enrolment());
+    KeyShare other =
+        Epoch.madeBy(ben, hall.audience(), 0).postKeyTo(post, List.of(cleo.enrolment()));
+    hall.sign(ana, other.asAction(hall.roomId, post.id()));
+    assertThat(hall.read(ana, post)).isEqualTo("yes");
+
+    hall.sign(ben, other.asAction(hall.roomId, post.id()));
+
+    assertThat(List.of(hall.read(ana, post), hall.read(cleo, post))).containsOnly("DAMAGED");
+  }
+
+  @Test
+  void aMembersSecondDeviceStillMakesAnEpochInALargeRoom() throws Refused {
+    Device first = invite(20).get(0);
+    RoomEvent before = hall.post(ana, "before");
+    hall.act(first, new Action.Join());
+    hall.post(ana, "welcome");
+    Device second = conference.newDeviceOf(first.user());
+    hall.add(second.enrolment());
+
+    assertThat(hall.read(second, hall.post(ana, "after"))).isEqualTo("after");
+    assertThat(hall.read(second, before)).isEqualTo("NO_KEY");
+  }
+
+  @Test
+  void aLargeRoomsKeysNeverTakeTheLastOfABadge() throws Refused {
+    List<Device> crowd = invite(20);
+    while (hall.history.affords(ana.user(), 800_000)) hall.post(ana, "x".repeat(8_000));
+
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; ; i++) {
+                hall.add(conference.newDeviceOf(crowd.get(i % 20).user()).enrolment());
+                hall.post(ana, "welcome");
+                hall.grant(ana);
+              }
+            })
+        .hasMessageContaining("once another member has");
+
+    hall.post(ben, "hello");
+    for (int i = 0; i < 1_000; i++) hall.post(ana, "still here");
+  }
+
+  @Test
   void inviteesWhoSignInOnlyAsTheyJoinCostSharesInProportionToTheirNumber() throws Refused {
     List<Device> crowd = invite(20);
     for (Device each : crowd) {
       hall.act(each, new Action.Join());
       hall.grant(ana);
-      hall.post(ana, "welcome");
+      assertThat(hall.read(each, hall.post(ana, "welcome"))).isEqualTo("welcome");
     }
 
     assertThat(hall.shares().size()).isLessThanOrEqualTo(3 * crowd.size());
