@@ -121,7 +121,7 @@ test("a block holds at once, follows the user to a new host, and its end has the
   const told = (content: unknown) => ({
     account_data: { events: [{ type: "m.ignored_user_list", content }] },
   });
-  session.blocked.block(BEN, "Ben");
+  session.blocked.block(BEN);
   assert.deepEqual([room.messages.value.length, uploads()], [0, 1]);
 
   await sync(whole([eventAt(10)]), { "chat.harbor.afresh": true });
@@ -176,9 +176,9 @@ test("a block on another device unblocks nobody, and an unblock there only that 
       "chat.harbor.times": times,
     };
     await sync(undefined, { account_data: { events: [{ type: "m.ignored_user_list", content }] } });
-    return session.blocked.all().map(([user]) => user);
+    return session.blocked.all();
   };
-  session.blocked.block(BEN, "Ben");
+  session.blocked.block(BEN);
 
   assert.deepEqual(await blockedAfter({ [CY]: later }), [BEN, CY]);
   assert.deepEqual(await blockedAfter({ [CY]: later, [BEN]: later }), [CY]);

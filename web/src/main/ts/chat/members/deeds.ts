@@ -50,7 +50,7 @@ export function blockingOf({ blocked }: Session, user: string, name: string): De
         danger: true,
         consequence:
           "You will not see their messages or invitations, in any room. They are not told, and can still read what you write. You can undo this in Settings.",
-        perform: async () => blocked.block(user, name),
+        perform: async () => blocked.block(user),
       };
 }
 

@@ -8,12 +8,16 @@ const TYPE = "m.ignored_user_list";
 
 /** The content of Matrix's ignore list. A stock client writes only `ignored_users`. */
 interface Content {
+  /** An earlier release kept names here, where no erasure finds them. */
   ignored_users?: Record<string, { name?: string } | null>;
   "chat.harbor.changed_at"?: number;
   "chat.harbor.times"?: Choices["times"];
 }
 
+const listOf = (users: readonly string[]) => Object.fromEntries(users.map((user) => [user, {}]));
 const usersIn = (content: Content) => Object.keys(content.ignored_users ?? {});
+const hasNames = (content: Content) =>
+  Object.values(content.ignored_users ?? {}).some((entry) => entry?.name);
 const timeOf = (content: Content) => content["chat.harbor.changed_at"] ?? 0;
 
 /** @param others those whom a list without a time for each person has left out on purpose */
@@ -43,23 +47,21 @@ export class BlockList {
     return this.own.value.ignored_users?.[user] !== undefined;
   }
 
-  /** Each with the name that they had when they were blocked. */
-  all(): [user: string, name: string][] {
-    const listed = Object.entries(this.own.value.ignored_users ?? {});
-    return listed.map(([user, entry]) => [user, String(entry?.name ?? user)]);
+  all(): string[] {
+    return usersIn(this.own.value);
   }
 
-  block(user: string, name: string) {
-    this.change({ ...this.own.value.ignored_users, [user]: { name } });
+  block(user: string) {
+    this.change([...this.all(), user]);
   }
 
   unblock(user: string) {
-    const { [user]: _, ...others } = this.own.value.ignored_users ?? {};
-    this.change(others);
+    this.change(this.all().filter((each) => each !== user));
   }
 
   reload() {
-    this.own.value = this.shelf.get("blocked") ?? {};
+    const kept = (this.own.value = this.shelf.get("blocked") ?? {});
+    if (hasNames(kept)) this.shelve({ ...kept, ignored_users: listOf(usersIn(kept)) });
   }
 
   /** Returns whether the host has stopped hiding someone, whose messages must then be fetched. */
@@ -71,7 +73,7 @@ export class BlockList {
     if (told || afresh) this.hosts = told ?? {};
     if (told && !timeOf(told)) {
       // A stock client's list has no time. Unless it has just been written, it may be the older.
-      this.change({ ...told.ignored_users, ...(afresh && this.own.value.ignored_users) });
+      this.change([...usersIn(told), ...(afresh ? this.all() : [])]);
     } else this.merge();
     return !afresh && before.some((user) => !usersIn(this.hosts).includes(user));
   }
@@ -80,24 +82,26 @@ export class BlockList {
     const own = choicesIn(this.own.value, usersIn(this.hosts));
     const hosts = choicesIn(this.hosts, own.chosen);
     if (laterIn(hosts, own).length > 0) {
-      const names = { ...this.hosts.ignored_users, ...this.own.value.ignored_users };
-      this.keep(merged(own, hosts), names, Math.max(timeOf(this.hosts), timeOf(this.own.value)));
+      this.keep(merged(own, hosts), Math.max(timeOf(this.hosts), timeOf(this.own.value)));
     }
-    if (laterIn(own, hosts).length > 0) this.upload();
+    if (laterIn(own, hosts).length > 0 || hasNames(this.hosts)) this.upload();
   }
 
-  private change(users: Content["ignored_users"] = {}) {
+  private change(users: string[]) {
     const time = Math.max(Date.now(), timeOf(this.own.value) + 1);
-    this.keep(choose(choicesIn(this.own.value), Object.keys(users), time), users, time);
+    this.keep(choose(choicesIn(this.own.value), [...new Set(users)], time), time);
     this.upload();
   }
 
-  private keep({ chosen, times }: Choices, names: Content["ignored_users"], time: number) {
-    const content: Content = {
-      ignored_users: Object.fromEntries(chosen.map((user) => [user, names?.[user] ?? {}])),
+  private keep({ chosen, times }: Choices, time: number) {
+    this.shelve({
+      ignored_users: listOf(chosen),
       "chat.harbor.changed_at": time,
       "chat.harbor.times": times,
-    };
+    });
+  }
+
+  private shelve(content: Content) {
     this.own.value = content;
     this.shelf.put("blocked", content);
   }

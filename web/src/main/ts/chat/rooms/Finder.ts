@@ -1,4 +1,4 @@
-import { batch, signal } from "@preact/signals";
+import { batch, signal, untracked } from "@preact/signals";
 import type { Gap, RoomEvent } from "../model/events";
 import { loneMessage, type Message } from "../model/messages";
 import type { Request } from "../model/requests";
@@ -31,6 +31,8 @@ export class Finder {
   /** The hits of the page's own search that are not shown yet, the latest first. */
   private own: Hit[] | undefined;
   private stopped = false;
+  /** The hits whose senders were seen to be members. */
+  private readonly ofMembers = new WeakSet<Hit>();
 
   constructor(
     private readonly request: Request,
@@ -77,6 +79,16 @@ export class Finder {
       const now = roomOf(room)?.message(message.id);
       return !now || now.text === message.text;
     });
+  }
+
+  /** In an effect, it searches again once a sender has gone, whose talk may have gone too. */
+  watchSenders(roomOf: (id: string) => Room | undefined) {
+    for (const hit of this.hits.value) {
+      const member = roomOf(hit.room)?.state.members.value.get(hit.message.sender);
+      if (member?.membership === "join") this.ofMembers.add(hit);
+      else if (this.ofMembers.has(hit) && this.phase.value !== "searching")
+        return void untracked(() => this.restart());
+    }
   }
 
   stop() {

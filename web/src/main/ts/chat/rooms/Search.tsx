@@ -1,4 +1,4 @@
-import { useSignal, useSignalEffect } from "@preact/signals";
+import { effect, useSignal, useSignalEffect } from "@preact/signals";
 import { useLayoutEffect, useMemo, useRef } from "preact/hooks";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
@@ -100,6 +100,7 @@ function Results({ session, term, room }: { session: Session; term: string; room
     void (resumed ? finder.resume((id) => session.room(id)) : finder.findMore());
     return () => finder.stop();
   }, [finder]);
+  useLayoutEffect(() => effect(() => finder.watchSenders((id) => session.room(id))), [finder]);
   const leave = () => {
     trail.left = { visit: history.state?.visit, term, finder, scrollTop: scroller().scrollTop };
   };

@@ -1,21 +1,37 @@
+import { useSignal } from "@preact/signals";
+import { useEffect } from "preact/hooks";
+import { badgeOf } from "../model/Roll";
 import type { Session } from "../model/Session";
 import { Icon } from "../ui/Icon";
 
 /** The people whom the user has blocked, and the way to undo that. */
-export function Blocked({ session: { blocked } }: { session: Session }) {
+export function Blocked({ session }: { session: Session }) {
+  const { blocked } = session;
   const people = blocked.all();
   if (people.length === 0) return null;
   return (
     <fieldset class="card">
       <legend>Blocked</legend>
-      {people.map(([user, name]) => (
+      {people.map((user) => (
         <button key={user} type="button" class="action" onClick={() => blocked.unblock(user)}>
           <Icon name="check" />
           <span>
-            Unblock <bdi>{name}</bdi>
+            Unblock <Name session={session} user={user} />
           </span>
         </button>
       ))}
     </fieldset>
   );
+}
+
+/** The list keeps no names, since those may be erased. With no host it is the badge's number. */
+function Name({ session, user }: { session: Session; user: string }) {
+  const name = useSignal("");
+  useEffect(() => {
+    session.request<{ displayname: string }>("GET", `/profile/${encodeURIComponent(user)}`).then(
+      ({ displayname }) => (name.value = displayname),
+      () => {},
+    );
+  }, []);
+  return <bdi>{name.value || badgeOf(user)}</bdi>;
 }

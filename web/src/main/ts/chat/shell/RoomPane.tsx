@@ -142,7 +142,7 @@ function Doorstep({ session, id }: { session: Session; id: string }) {
         {host && !host.staff && (
           <ActionButton
             act={async () => {
-              session.blocked.block(host.user, host.name);
+              session.blocked.block(host.user);
               replaceRoute(hrefOf());
             }}
           >

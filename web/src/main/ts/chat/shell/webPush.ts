@@ -31,7 +31,7 @@ export function followPush(session: Session, device: DeviceKey): () => void {
     const choices = {
       urgent_only: interestOf(session) === "nothing",
       muted: session.muted.value,
-      blocked: session.blocked.all().map(([user]) => user),
+      blocked: session.blocked.all(),
     };
     const renew = async () => {
       const wanted = systemPermission() === "granted";

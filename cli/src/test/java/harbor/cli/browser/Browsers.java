@@ -53,12 +53,18 @@ final class Browsers implements AutoCloseable {
   }
 
   Tab open(String url) {
+    return open(new Browser.NewContextOptions(), url);
+  }
+
+  /** With the storage in this file, as Playwright saves it. */
+  Tab openWith(Path storage, String url) {
+    return open(new Browser.NewContextOptions().setStorageStatePath(storage), url);
+  }
+
+  private Tab open(Browser.NewContextOptions options, String url) {
     BrowserContext context =
         chromium.newContext(
-            new Browser.NewContextOptions()
-                .setViewportSize(Tab.PHONE)
-                .setLocale("en-GB")
-                .setIgnoreHTTPSErrors(true));
+            options.setViewportSize(Tab.PHONE).setLocale("en-GB").setIgnoreHTTPSErrors(true));
     context.setDefaultTimeout(PATIENCE_MILLIS);
     return open(context, url);
   }

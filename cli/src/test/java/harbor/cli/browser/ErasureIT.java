@@ -89,6 +89,46 @@ class ErasureIT extends BrowserTest {
   }
 
   @Test
+  void anErasedPersonLeavesTheBlockedListASearchAndAPrivateRoom() throws Exception {
+    venue.shell.runHarbor("venue badge v Zebedee");
+    Host gateway = startRoamingHosts(SmallVenue.GATEWAY + SOON).get(0);
+    Chat zebedee = arrive(gateway, "u6");
+    Chat blocker = arrive(gateway, "u3");
+    Chat seeker = arrive(gateway, "u4");
+    Chat partner = arrive(gateway, "u5");
+    zebedee.send("My walrus is 555");
+    partner.choose(partner.message("walrus"), "About the sender");
+    partner.tab().button("Write privately").click();
+    assertThat(partner.tab().button("End-to-end encrypted")).isVisible();
+    zebedee.page().navigate(partner.page().url());
+    zebedee.tab().button("Accept").click();
+    zebedee.send("Yes, 555");
+    partner.choose(partner.message("555"), "Reply");
+    partner.send("A penguin answers");
+    blocker.choose(blocker.message("walrus"), "About the sender");
+    blocker.tab().button("^Block").click();
+    blocker.tab().button("^Block$").click();
+    assertThat(blocker.message("walrus")).hasCount(0);
+    seeker.page().evaluate("location.hash = '#/search'");
+    seeker.page().getByLabel("Search messages").fill("walrus");
+    assertThat(seeker.page().locator("a.result")).containsText("Zebedee");
+
+    venue.shell.answer("venue revoke v u6 --erase --history gateway --force", "y", "u6");
+
+    assertThat(zebedee.page().getByText("You were erased")).isVisible();
+    blocker.page().evaluate("location.hash = '#/settings'");
+    assertThat(blocker.tab().button("Unblock Erased person")).isVisible();
+    for (Chat each : List.of(blocker, seeker, partner)) {
+      for (String words : List.of("555", "Zebedee"))
+        assertThat(each.page().getByText(words)).hasCount(0);
+      awaitForgotten(each, "Zebedee");
+    }
+    Shell.await(
+        "no node has it",
+        () -> filesWith("Zebedee").stream().allMatch(file -> file.startsWith("v/")));
+  }
+
+  @Test
   void theCommandLineErasesAnOrganiserToo() throws Exception {
     venue.addOrganiser("Ottoline");
     Host gateway = startRoamingHosts(SmallVenue.GATEWAY + SOON).get(0);

@@ -9,6 +9,10 @@ import com.microsoft.playwright.Route;
 import com.microsoft.playwright.options.FilePayload;
 import harbor.cli.role.Shell;
 import harbor.cli.role.SmallVenue;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -97,6 +101,57 @@ class SignOutIT extends BrowserTest {
     assertThat(ana.page().locator("dialog").innerText()).contains("1 file may not have been");
     ana.page().setViewportSize(Tab.PHONE.width, Tab.PHONE.height);
     ana.tab().photograph("sign-out-with-a-file");
+  }
+
+  @Test
+  void noRunOfSignInsLeavesAnothersWordsAndTheEndLeavesNobodys() throws Exception {
+    Random random = new Random(50);
+    List<String> users = List.of("u3", "u4", "u5");
+    Set<String> joined = new HashSet<>(Set.of("u3"));
+    String user = "u3";
+    ana.page().evaluate("location.hash = '#/'");
+    openARoomOfHerOwn();
+    for (int step = 0; step < 10; step++) {
+      String words = "walrus of " + user + " at " + step;
+      ana.send("A sent " + words);
+      assertThat(ana.message("A sent " + words)).isVisible();
+      if (random.nextBoolean()) ana.composer().fill("A drafted " + words);
+      int exit = random.nextInt(3);
+      if (exit == 0) {
+        gateway.toBrowsers().cut();
+        ana.send("An unsent " + words);
+        ana.awaitDelivery("An unsent " + words, "only_in_this_browser", "Only in this browser");
+        assertThat(ana.tab().storage()).contains(words);
+      }
+      // Otherwise the next badge ends the sign-in.
+      if (exit < 2) signOut();
+      if (exit == 0) gateway.toBrowsers().mend();
+
+      user = users.get((users.indexOf(user) + 1 + random.nextInt(2)) % users.size());
+      enterAs(user);
+
+      for (String other : users)
+        if (!other.equals(user))
+          assertThat(ana.tab().storage()).doesNotContain("walrus of " + other + " at ");
+      if (joined.add(user)) openARoomOfHerOwn();
+      else ana.tab().find(LINK, "Notes").click();
+    }
+
+    venue.shell.answer("venue end v", "y", "end the event");
+
+    assertThat(ana.page().getByText("The event is over")).isVisible();
+    if (ana.tab().button("Delete these too").count() > 0)
+      ana.tab().button("Delete these too").click();
+    assertThat(ana.tab().storage()).doesNotContain("walrus");
+  }
+
+  private void openARoomOfHerOwn() {
+    ana.tab().find(LINK, "Browse rooms").click();
+    ana.tab().button("New room").click();
+    ana.page().locator("dialog").getByLabel("Name").fill("Notes");
+    ana.page().getByLabel("Only those who are invited").check();
+    ana.page().locator("dialog").locator(ana.tab().button("^Create$")).click();
+    ana.composer().waitFor();
   }
 
   private void signOutWithUnsentWords() throws Exception {
