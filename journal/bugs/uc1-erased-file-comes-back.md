@@ -13,4 +13,4 @@
 
 **Not chosen.** Fetching only what a message on the node names needs no tombstone. But it refuses an address that was shared without its message, and every file while a large history is being read.
 
-**What remains.** A node that only ever had the stub can still cache the file for a day, from a holder that has not heard of the deletion. So can one that had only cached it, and was killed between the erasure and the tombstone.
+**What remains.** [A node can lack the tombstone](uc1b-node-without-a-tombstone.md).

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A file goes with its message, and comes back only with that. */
 class FileErasureTest extends FileStory {
@@ -76,6 +77,18 @@ class FileErasureTest extends FileStory {
     requireInVain(home, () -> {});
     assertThat(folderOf(home).resolve("restored")).isEmptyDirectory();
     assertThat(standingAt(home)).isEqualTo(Standing.REMOVED);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/uc1b-node-without-a-tombstone.md")
+  void aNodeThatHasOnlyEverHadTheStubTakesNoFileFromOneThatKnowsOfNoDeletion() {
+    Peer stranger = dialling(open(conference.bystander("stranger")), home);
+    millisToFetch(stranger, blob, false);
+    stranger.disk.setFull(true);
+    deleteBy(hall);
+    Peer late = dialling(open(conference.gateway("late")), home);
+
+    requireInVain(late, () -> tap(late, blob));
   }
 
   @Test
