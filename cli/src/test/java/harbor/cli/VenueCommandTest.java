@@ -23,7 +23,6 @@ import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
-import harbor.room.event.Kind;
 import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
@@ -48,7 +47,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VenueCommandTest {
   @TempDir Path folder;
@@ -238,22 +236,12 @@ class VenueCommandTest {
   }
 
   @Test
-  void aRevocationThatCannotListAllItsRoomsNeedsForceAndKeepsBansFirst() throws Exception {
+  void aRevocationOfSomeoneInManyRoomsWithdrawsNothingThatTheHistoryHolds() throws Exception {
     List<Event> held = organiserInManyRooms();
 
-    assertThat(venue(1, "revoke", "u1", "--history=" + data)).contains("more rooms");
-    venue(0, "revoke", "u1", "--history=" + data, "--force");
+    venue(0, "revoke", "u1", "--history=" + data);
 
-    assertThat(withdrawnOf(held)).noneMatch(each -> each.kind() == Kind.BAN);
-  }
-
-  @Test
-  @ExpectedToFail("A cut has 512 tips, and a revocation has one cut")
-  void andWithdrawsNothingThatTheHistoryHolds() throws Exception {
-    List<Event> held = organiserInManyRooms();
-
-    venue(0, "revoke", "u1", "--history=" + data, "--force");
-
+    assertThat(venue(0, "list")).containsOnlyOnce("revoked ");
     assertThat(withdrawnOf(held)).isEmpty();
   }
 
@@ -284,6 +272,7 @@ class VenueCommandTest {
     History node = nodeWith();
     held.forEach(node::add);
     while (node.hasBacklog()) node.placeBacklog();
+    assertThat(node.isBadgeRevoked(held.get(0).id().author())).isTrue();
     return held.stream()
         .filter(each -> !node.verdict(requireNonNull(node.placed(each.id()))).isAccepted())
         .toList();
@@ -311,6 +300,37 @@ class VenueCommandTest {
     assertThat(venue(1, "revoke", "u3", "--keep-nothing")).contains("1 messages of other people");
     assertThat(venue(0, "revoke", "u3", "--keep-nothing", "--force")).contains("are withdrawn");
     assertThat(venue(0, "revoke", "u1", "--keep-nothing")).contains("u2, revoked as lost at 1970");
+  }
+
+  @Test
+  void keepingNothingUpholdsTheSanctionsThatWereNotAThiefs() throws Exception {
+    Device olga = enrol("Olga", "--role=organiser");
+    List<Device> subjects = List.of(enrol("Ana"), enrol("Erika"), enrol("Victim"));
+    History node = nodeWith(olga);
+    List<Event> held = new ArrayList<>(List.of(olga.enrolment()));
+    for (Device each : subjects) {
+      node.add(each.enrolment());
+      held.add(each.enrolment());
+      act(
+          node,
+          olga,
+          EventId.VENUE,
+          new Action.Retire(each.user(), Revocation.Reason.STOLEN),
+          held);
+    }
+    fillData(held);
+    KnownNodes.noteImport(folder.resolve("venue.events"), data);
+    assertThat(venue(1, "revoke", "u1", "--keep-nothing", "--uphold=4")).contains("from 1 to 3");
+    assertThat(venue(1, "revoke", "u1", "--keep-nothing", "--uphold=2")).contains("2 follows 1");
+
+    venue(0, "revoke", "u1", "--keep-nothing", "--uphold=1,2");
+
+    History other = nodeWith();
+    assertThat(other.isBadgeRevoked(olga.user())).as("where nothing else has come").isTrue();
+    held.forEach(other::add);
+    assertThat(subjects)
+        .extracting(each -> other.isBadgeRevoked(each.user()))
+        .containsExactly(true, true, false);
   }
 
   private void hearAnotherNode() throws IOException {

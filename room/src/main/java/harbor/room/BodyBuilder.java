@@ -6,6 +6,7 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
+import harbor.room.event.Revocation;
 import harbor.room.graph.CutBuilder;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
@@ -59,10 +60,7 @@ final class BodyBuilder {
       Cut cut = allChainsOf(ban.user()).forVenueBan(tipsAffordable(author, 1));
       return new Body.SetMembership(Kind.BAN, ban.user(), null, cut);
     }
-    if (room == null && action instanceof Action.Retire retire) {
-      Cut cut = allChainsOf(retire.user()).forRevocation(tipsAffordable(author, 1));
-      return new Body.Retire(retire.user(), retire.why(), cut);
-    }
+    if (room == null && action instanceof Action.Retire retire) return retirement(author, retire);
     if (room == null) throw new Refused(Verdict.WRONG_ROOM);
     if (action instanceof Action.Join join) return new Body.Join(currentRule(room), join.reason());
     if (action instanceof Action.Invite invite)
@@ -115,6 +113,18 @@ final class BodyBuilder {
   private static Body grant(Kind kind, UserId user, String reason, RoomState room) {
     return new Body.SetMembership(
         kind, user, currentMembership(user, room), Cut.KEEPS_NOTHING, reason);
+  }
+
+  private Body retirement(UserId author, Action.Retire retire) throws Refused {
+    CutBuilder chains = allChainsOf(retire.user());
+    Cut cut = chains.forRevocation(tipsAffordable(author, 1));
+    boolean keepsTalk = retire.why() != Revocation.Reason.ERASED;
+    if (chains.endsLeftOutOf(cut).stream().anyMatch(end -> keepsTalk || !end.event().isTalk()))
+      throw new Refused(
+          Refused.Reason.RESTRICTED,
+          "That badge has been used in so many rooms that some of what it did would be withdrawn."
+              + " Revoke it with 'harbor venue revoke', which keeps it all.");
+    return new Body.Retire(retire.user(), retire.why(), cut);
   }
 
   private Body kick(UserId author, Action.Kick kick, RoomState room) {

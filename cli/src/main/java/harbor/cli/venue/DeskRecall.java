@@ -2,12 +2,16 @@ package harbor.cli.venue;
 
 import harbor.room.History;
 import harbor.room.event.Cut;
+import harbor.room.event.EventId;
 import harbor.room.event.Revocation;
+import harbor.room.graph.WholeCut;
 import harbor.room.identity.BadgeRange;
 import harbor.room.identity.UserId;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +31,14 @@ final class DeskRecall {
     if (data != null) {
       try (NodeHistory node = new NodeHistory(data, venue.venue())) {
         History history = node.history();
-        for (UserId each : range.users())
-          if (history.badgeOf(each) != null) used.put(each, history.cutOf(each));
-        venue.carry(
-            node.needsNotAtHome(
-                used.values().stream().flatMap(cut -> cut.all().stream()).toList()));
+        List<EventId> tips = new ArrayList<>();
+        for (UserId each : range.users()) {
+          if (history.badgeOf(each) == null) continue;
+          WholeCut whole = Revoke.wholeCut(node, venue, each, null);
+          used.put(each, whole.cut());
+          for (Cut piece : whole.pieces()) tips.addAll(piece.all());
+        }
+        venue.carry(node.needsNotAtHome(tips));
       }
     }
     int next = range.first().number();

@@ -1,6 +1,5 @@
 package harbor.cli.venue;
 
-import harbor.matrix.view.Ids;
 import harbor.room.History;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
@@ -9,9 +8,6 @@ import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
 import harbor.room.graph.Relation;
 import harbor.room.identity.DeviceId;
-import harbor.room.identity.UserId;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,16 +18,15 @@ import java.util.function.Predicate;
 /**
  * What other people lose by a revocation that keeps nothing.
  *
- * @param sanctions a line for each ban from the venue, retirement and erasure that is undone
  * @param restored how many events show only because the target has restored them
  */
-record Fallout(List<String> sanctions, int restored) {
+record Fallout(Sanctions sanctions, int restored) {
   static Fallout of(Predicate<DeviceId> isTarget, History history, EventStore store) {
-    List<String> sanctions = new ArrayList<>();
+    List<Placed> sanctions = new ArrayList<>();
     for (Placed each : history.venueSanctions()) {
       if (each.event() instanceof RoomEvent act
           && isTarget.test(act.device())
-          && history.verdict(each).isAccepted()) sanctions.add(describe(each));
+          && history.verdict(each).isAccepted()) sanctions.add(each);
     }
     Set<EventId> byTarget = new HashSet<>();
     Set<EventId> byOthers = new HashSet<>();
@@ -49,17 +44,6 @@ record Fallout(List<String> sanctions, int restored) {
             .filter(Objects::nonNull)
             .filter(history::isRestored)
             .count();
-    return new Fallout(sanctions, (int) restored);
-  }
-
-  private static String describe(Placed sanction) {
-    UserId subject = Objects.requireNonNull(sanction.subject());
-    return "%s, %s at %s"
-        .formatted(
-            subject,
-            sanction.roomEvent().body() instanceof Body.Retire retire
-                ? "revoked as " + Ids.word(retire.why())
-                : "banned from the venue",
-            Instant.ofEpochMilli(sanction.event().clock()).truncatedTo(ChronoUnit.SECONDS));
+    return new Fallout(new Sanctions(sanctions), (int) restored);
   }
 }

@@ -6,6 +6,7 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
+import harbor.room.graph.WholeCut;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import java.io.IOException;
@@ -38,7 +39,7 @@ final class ListAll extends Chore {
       for (Event event : venue.events()) {
         if (event instanceof Revocation each && each.endsTheEvent()) {
           out.println("ended");
-        } else if (event instanceof Revocation each) {
+        } else if (event instanceof Revocation each && !WholeCut.isPart(each)) {
           Revocation.Reason reason = each.reason();
           out.printf(
               "revoked  %s%s%n",

@@ -14,14 +14,17 @@ import harbor.room.event.Revocation;
 import harbor.room.event.Revocation.Reason;
 import harbor.room.graph.CutBuilder;
 import harbor.room.graph.Placed;
+import harbor.room.graph.WholeCut;
 import harbor.room.identity.BadgeRange;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
+import java.io.Console;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -84,6 +87,13 @@ final class Revoke extends Chore {
   @Option(names = "--keep-nothing", description = "Withdraw all that it ever wrote instead.")
   boolean keepNothing;
 
+  @Option(
+      names = "--uphold",
+      paramLabel = "WHICH",
+      description =
+          "With --keep-nothing, those of an organiser's revocations, erasures and bans from the venue that stay: all, none, or their numbers, such as 1,2. Without it a terminal is asked, and in a script none stays.")
+  @Nullable String upheld;
+
   // Allows a revocation by a node that is stopped, alone or behind. It is off because such a node
   // once withdrew 20 of 21 honest messages for good. Turn it on if the venue has only one server,
   // or the revocation cannot wait. There is no figure for the gain. See
@@ -99,6 +109,7 @@ final class Revoke extends Chore {
     Matcher parts = TARGET.matcher(target);
     require(parts.matches(), "'" + target + "' is neither a badge nor a device");
     require(keepNothing == (data == null), "Give either --history or --keep-nothing");
+    require(keepNothing || upheld == null, "--uphold goes with --keep-nothing");
     Reason usual = keepNothing ? Reason.STOLEN : Reason.LOST;
     require(
         givenReason == null || givenReason.compareTo(Reason.ENDED) <= 0,
@@ -126,8 +137,9 @@ final class Revoke extends Chore {
       if (erase) confirmErasure(user, known.nameOf(user), badges, out);
       else if (device == null) nameOtherBadges(user, known, out);
       if (data != null) nameUnheardGateways(data, venue, reason, out);
-      else for (UserId each : badges) weighFallout(venue, each, device, out);
-      Map<UserId, Cut> cuts = data == null ? Map.of() : cutsFrom(data, venue, badges, device, out);
+      Map<UserId, Cut> cuts = new HashMap<>();
+      if (data != null) cuts.putAll(cutsFrom(data, venue, badges, device, out));
+      else for (UserId each : badges) cuts.put(each, weighFallout(venue, each, device, out));
       if (erase)
         venue.dropCarried(
             event -> badges.contains(event.id().author()) && event.isErasable() && !event.isStub());
@@ -177,12 +189,13 @@ final class Revoke extends Chore {
     return String.join(", ", badges.stream().map(UserId::toString).toList());
   }
 
-  /** Only whoever revokes can tell a thief's sanctions from the owner's, so they are named. */
-  private void weighFallout(
+  /** Returns the cut, which keeps only the sanctions that are upheld. */
+  private Cut weighFallout(
       VenueFolder venue, UserId user, @Nullable DeviceId device, PrintWriter out)
       throws IOException {
     if (venue.register().entries().stream()
-        .noneMatch(each -> each.user().equals(user) && each.role() != Role.ATTENDEE)) return;
+        .noneMatch(each -> each.user().equals(user) && each.role() != Role.ATTENDEE))
+      return Cut.KEEPS_NOTHING;
     try (LiveVenue live = LiveVenue.open(path, venue, null, out::println)) {
       if (live.data() == null)
         out.printf(
@@ -200,19 +213,40 @@ final class Revoke extends Chore {
         out.printf(
             "%d messages that %s had restored are withdrawn. A moderator can restore them again.%n",
             fallout.restored(), target);
-      if (fallout.sanctions().isEmpty()) return;
-      out.printf("These acts of %s are undone. Repeat each that was not a thief's:%n", target);
-      for (String each : fallout.sanctions()) out.println("  " + each);
+      Path known = live.data();
+      if (known == null && upheld != null && !upheld.equals("none"))
+        throw new IOException("nothing can be upheld without a history, so nothing was revoked");
+      if (known == null || fallout.sanctions().all().isEmpty()) return Cut.KEEPS_NOTHING;
+      Cut cut = fallout.sanctions().upholding(choiceAmong(fallout.sanctions(), out));
+      if (cut.isEmpty()) {
+        out.println("They are undone. Repeat each that was not a thief's.");
+        return cut;
+      }
+      try (NodeHistory node = new NodeHistory(known, venue.venue())) {
+        venue.carry(node.needsNotAtHome(cut.tips()));
+      }
+      return cut;
     }
+  }
+
+  private String choiceAmong(Sanctions sanctions, PrintWriter out) {
+    out.printf("These acts of %s fall with it, unless they are upheld:%n", target);
+    for (Placed each : sanctions.all()) out.println("  " + sanctions.describe(each));
+    out.flush();
+    if (upheld != null) return upheld;
+    Console terminal = System.console();
+    if (terminal == null) return "none";
+    String question = "Which were not a thief's, and stay? [all, none, or numbers such as 1,2] ";
+    return Objects.toString(terminal.readLine(question), "").strip();
   }
 
   private static Predicate<DeviceId> devicesOf(UserId user, @Nullable DeviceId device) {
     return each -> device == null ? each.user().equals(user) : each.equals(device);
   }
 
-  /** A device has a chain of acts and one of talk in each room, and a cut names only so many. */
-  private Cut wholeCut(NodeHistory node, UserId user, @Nullable DeviceId device, PrintWriter out)
-      throws IOException {
+  /** Its parts go into the folder. */
+  static WholeCut wholeCut(
+      NodeHistory node, VenueFolder venue, UserId user, @Nullable DeviceId device) {
     Predicate<EventId> isOfAnother =
         id ->
             !devicesOf(user, device)
@@ -220,21 +254,9 @@ final class Revoke extends Chore {
     CutBuilder chains =
         new CutBuilder(
             node.store(), List.of(user), CutBuilder.everyRoom(node.store()), isOfAnother);
-    Cut cut = chains.forRevocation(Cut.TIPS_MAX);
-    long rooms =
-        chains.endsLeftOutOf(cut).stream()
-            .filter(end -> !erase || !end.event().isTalk())
-            .map(Placed::room)
-            .distinct()
-            .count();
-    if (rooms == 0) return cut;
-    String loss =
-        "%s has written in more rooms, or from more devices, than a revocation can list. Some of what it did in %d rooms is withdrawn"
-            .formatted(target, rooms);
-    if (!force)
-      throw new IOException(loss + " if you give --force. Its bans and the like are kept first");
-    out.println(loss + ".");
-    return cut;
+    WholeCut whole = WholeCut.of(chains, venue.organiser(), System.currentTimeMillis());
+    whole.parts().forEach(venue::add);
+    return whole;
   }
 
   /** A node that hears only its own side of a split cannot tell what it lacks. */
@@ -303,14 +325,16 @@ final class Revoke extends Chore {
     out.printf(
         "The node holds %d messages of %s (%s).%n",
         node.messageCountOf(user), user, node.history().displayName(user));
-    Cut cut = wholeCut(node, user, device, out);
+    WholeCut whole = wholeCut(node, venue, user, device);
+    List<EventId> tips = new ArrayList<>();
+    for (Cut piece : whole.pieces()) tips.addAll(erase ? piece.tips() : piece.all());
     // The revocation withdraws nothing on a node that lacks these, and this one may be cut off.
-    List<Event> needs = node.needsNotAtHome(erase ? cut.tips() : cut.all());
+    List<Event> needs = node.needsNotAtHome(tips);
     if (erase)
       needs.replaceAll(
           each -> user.equals(each.author()) && each.isErasable() ? each.stub() : each);
     venue.carry(needs);
-    return cut;
+    return whole.cut();
   }
 
   /**

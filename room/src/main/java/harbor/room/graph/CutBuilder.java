@@ -223,6 +223,15 @@ public final class CutBuilder {
     return cutOf(tips, tipsMax);
   }
 
+  /** That cut, and as many more as it takes to name the chains that it leaves out. */
+  List<Cut> completing(Cut first) {
+    List<EventId> ends = endsLeftOutOf(first).stream().map(Placed::id).collect(Collectors.toList());
+    List<Cut> cuts = new ArrayList<>(List.of(first));
+    for (int from = 0; from < ends.size(); from += Cut.TIPS_MAX)
+      cuts.add(cutOf(ends.subList(from, ends.size()), Cut.TIPS_MAX));
+    return cuts;
+  }
+
   /** One tip for each chain. If they are too many, what others depend on goes first. */
   private Set<EventId> keeping(Function<Chain, @Nullable Placed> tipOf, int tipsMax) {
     List<Placed> ends = new ArrayList<>();
