@@ -9,11 +9,13 @@ import { Refusal } from "../../../main/ts/common/api";
 import { open, whole } from "./app";
 import {
   ANA,
+  BEN,
   editOf,
   eventAt,
   idAt,
   memberAt,
   memoryStorage,
+  reactionTo,
   redactionOf,
   roomSync,
 } from "./fakes";
@@ -98,4 +100,44 @@ test("a deleted message stays deleted for its author when she is banned", async 
   const { room, sync } = await open([own, eventAt(11, redactionOf(own.event_id))]);
   await sync(roomSync([memberAt(12, ANA, "ban")]));
   assert.equal(room.message(own.event_id)?.text, "");
+});
+
+const MOVED = { "chat.harbor.afresh": true };
+const BAN = { ...memberAt(11, BEN, "ban"), sender: ANA };
+const RESTORED = eventAt(10);
+RESTORED.unsigned["chat.harbor.restored"] = true;
+
+for (const [host, answer, copy, expected] of [
+  ["lacks the ban", new Refusal(404, "M_NOT_FOUND", ""), eventAt(10), ""],
+  ["counts it despite the ban", BAN, eventAt(10), "message 10"],
+  ["has restored it", CATCHING_UP, RESTORED, "message 10"],
+] as const)
+  test(`what a ban has withdrawn, at a host that ${host}`, async () => {
+    const { room, sync } = await open([eventAt(10)], memoryStorage(), { $11: answer });
+    await sync(roomSync([BAN], { "chat.harbor.withdrawn": { [idAt(10)]: "banned" } }));
+    await sync(whole([copy]), MOVED);
+    assert.equal(room.message(idAt(10))!.text, expected);
+  });
+
+for (const [host, answer, expected] of [
+  ["has only its message", CATCHING_UP, 1],
+  [
+    "has withdrawn it",
+    eventAt(11, { unsigned: { "chat.harbor.withdrawn": "banned" } as never }),
+    0,
+  ],
+] as const)
+  test(`a reaction, at a host that ${host}`, async () => {
+    const events = [eventAt(10), eventAt(11, reactionTo(idAt(10)))];
+    const { room, sync } = await open(events, memoryStorage(), { $11: answer });
+    await sync(whole([eventAt(10)]), MOVED);
+    assert.equal(room.message(idAt(10))!.reactions?.length ?? 0, expected);
+  });
+
+test("a host's failure does not bring back a message that it has withdrawn", async () => {
+  const node = { $10: new Refusal(500, "M_UNKNOWN", "") };
+  const { room, sync } = await open([eventAt(10)], memoryStorage(), node);
+  await sync(whole([]));
+  await room.timeline.explain(idAt(10)).catch(() => {});
+  assert.equal(room.message(idAt(10))?.text ?? "", "");
 });

@@ -4,21 +4,24 @@
  */
 import { Refusal } from "../../common/api";
 import type { RoomEvent } from "./events";
-import { isFinal, type Request, roomPath } from "./requests";
+import { type Request, roomPath } from "./requests";
 
 /** No sync tells of an event that reaches the host as withdrawn, so the page asks again. */
 const ASK_EVERY_MILLIS = 30_000;
 
 export const isAbsent = (event: RoomEvent) => event.unsigned["chat.harbor.absent"] === true;
 
+/** No other refusal says anything of what the host holds. */
+export const isNotFound = (failure: unknown) =>
+  failure instanceof Refusal && failure.status === 404;
+
 /** The host's copy of an event. Undefined if it has none, whether or not it expects to get one. */
 export async function copyAtHost(request: Request, room: string, id: string) {
   try {
     return await request<RoomEvent>("GET", roomPath(room, "event", id));
   } catch (failure) {
-    const isCatchingUp =
-      failure instanceof Refusal && failure.errcode === "CHAT.HARBOR_CATCHING_UP";
-    if (isCatchingUp || isFinal(failure)) return undefined;
+    if (isNotFound(failure) || (failure as Refusal).errcode === "CHAT.HARBOR_CATCHING_UP")
+      return undefined;
     throw failure;
   }
 }

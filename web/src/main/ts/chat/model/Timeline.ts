@@ -1,5 +1,5 @@
 import { batch, computed, signal } from "@preact/signals";
-import { copyAtHost, isAbsent, type Keeper } from "./Absences";
+import { copyAtHost, isAbsent, isNotFound, type Keeper } from "./Absences";
 import {
   firstFrom,
   isEdit,
@@ -10,13 +10,15 @@ import {
   type RoomEvent,
   type RoomSync,
 } from "./events";
-import { isFinal, roomPath, type Request } from "./requests";
+import { roomPath, type Request } from "./requests";
 
 // Order keys are hex, so these sort before and after them all.
 const START = "";
 const END = "~";
 
 const PAGE_MAX = 1_000;
+/** A poll has thousands, and each takes a request. */
+const REACTIONS_ASKED_MAX = 20;
 const LAZY = encodeURIComponent(JSON.stringify({ lazy_load_members: true }));
 
 /** The verdict on an event that was missing when the history was read again, until `explain`. */
@@ -50,8 +52,15 @@ export class Timeline implements Keeper {
   private readonly byId = new Map<string, RoomEvent>();
   /** What an earlier visit showed. Each is asked about if the history turns out to lack it. */
   private remembered: RoomEvent[] = [];
-  /** The edits and deletions that only another host is known to hold. */
+  /** The edits, deletions and reactions that only another host is known to hold. */
   private fromElsewhere = new Set<string>();
+  private lastAct: string | undefined;
+  /** For each withdrawn event, the last act that the host had told of by then. */
+  private readonly withdrawnBy = new Map<string, string>();
+  /** Those acts, from a move until the new host is known to hold them. */
+  private actsElsewhere = new Set<string | undefined>();
+  /** The host's copies of the events that it counts, perhaps only for want of such an act. */
+  private readonly disputed = new Map<string, RoomEvent>();
   private readonly sorted = signal<readonly RoomEvent[]>([]);
   private readonly shownFrom = signal(END);
   private readonly trueFrom = signal(END);
@@ -70,8 +79,8 @@ export class Timeline implements Keeper {
     const sorted = this.sorted.value;
     return sorted.slice(0, sorted.length - this.events.value.length).filter(isEdit);
   });
-  private readonly absentRewordings = computed(() =>
-    this.sorted.value.filter((event) => isAbsent(event) && rewords(event) && !verdictOf(event)),
+  private readonly absentAmendments = computed(() =>
+    this.sorted.value.filter((event) => isAbsent(event) && amends(event) && !verdictOf(event)),
   );
   /** The talk that the node itself has yet to fetch. */
   readonly missing = signal<Gap | undefined>(undefined);
@@ -122,7 +131,14 @@ export class Timeline implements Keeper {
 
   /** Messages are left out: they may be many, and each is asked about while it is on the screen. */
   get absentIds(): string[] {
-    return this.absentRewordings.value.map((event) => event.event_id);
+    const reactions = this.absentAmendments.value.filter((event) => !rewords(event));
+    return [
+      ...new Set([...this.disputed.keys()].map((id) => this.withdrawnBy.get(id)!)),
+      ...[
+        ...this.absentAmendments.value.filter(rewords),
+        ...reactions.slice(-REACTIONS_ASKED_MAX),
+      ].map((event) => event.event_id),
+    ];
   }
 
   /** From this key on, all is held. */
@@ -148,6 +164,8 @@ export class Timeline implements Keeper {
       const gap = sync["chat.harbor.gap"];
       if (limited || gap !== undefined) this.noteMissing(gap ?? undefined);
       for (const event of events) this.put(event, !limited);
+      for (const act of [...sync.state.events, ...events].filter(isAct))
+        this.lastAct = act.event_id;
       for (const [id, verdict] of withdrawn) this.withdraw(id, verdict);
       const elsewhere = withdrawn.map(([id]) => id).filter((id) => !this.byId.has(id));
       if (elsewhere.length > 0)
@@ -176,7 +194,9 @@ export class Timeline implements Keeper {
   remember(events?: readonly RoomEvent[]) {
     if (events) this.remembered = events.filter((it) => amendedBy(it) || this.outlivesHost(it));
     const shown = [...this.remembered, ...this.byId.values()];
-    this.fromElsewhere = new Set(shown.filter(rewords).map((event) => event.event_id));
+    this.fromElsewhere = new Set(shown.filter(amends).map((event) => event.event_id));
+    this.actsElsewhere = new Set(this.withdrawnBy.values());
+    this.disputed.clear();
   }
 
   clear() {
@@ -236,7 +256,7 @@ export class Timeline implements Keeper {
     try {
       return this.asLastShown(await this.request("GET", roomPath(this.room, "event", id)));
     } catch (failure) {
-      if (isFinal(failure)) return undefined;
+      if (isNotFound(failure)) return undefined;
       throw failure;
     }
   }
@@ -244,7 +264,7 @@ export class Timeline implements Keeper {
   /** The node's copy of a message, with the edit or the deletion that the node lacks. */
   asLastShown(message: RoomEvent): RoomEvent {
     const unsigned = { ...message.unsigned };
-    for (const event of this.absentRewordings.peek()) {
+    for (const event of this.absentAmendments.peek().filter(rewords)) {
       if (amendedBy(event) !== message.event_id) continue;
       const edit = unsigned["m.relations"]?.["m.replace"];
       if (event.redacts) unsigned.redacted_because ??= event;
@@ -256,6 +276,7 @@ export class Timeline implements Keeper {
 
   /** Finds out why an event is not in the history, and marks its place if it is withdrawn. */
   explain(id: string): Promise<void> {
+    if (this.actsElsewhere.has(id)) return this.askAboutAct(id);
     const shown = this.byId.get(id);
     const copy =
       shown && this.outlivesHost(shown) ? copyAtHost(this.request, this.room, id) : this.fetch(id);
@@ -265,12 +286,21 @@ export class Timeline implements Keeper {
       if (held && !verdictOf(held) && !isAbsent(held)) return;
       if (!event && held && this.outlivesHost(held)) this.keepAbsent(id);
       else if (!event) this.byId.delete(id);
-      else if (verdictOf(event)) this.byId.set(id, marker(held ?? event, verdictOf(event)!));
+      else if (verdictOf(event)) this.withdraw(id, verdictOf(event)!, held ?? event);
+    });
+  }
+
+  /** A host that holds an act, and counts an event all the same, knows better. */
+  private askAboutAct(act: string): Promise<void> {
+    return this.unlessVoided(copyAtHost(this.request, this.room, act), (copy) => {
+      if (!copy) return;
+      this.actsElsewhere.delete(act);
+      for (const event of [...this.disputed.values()]) this.put(event, false);
     });
   }
 
   private outlivesHost(event: RoomEvent): boolean {
-    return rewords(event) || this.listener.outlivesHost?.(event) === true;
+    return amends(event) || this.listener.outlivesHost?.(event) === true;
   }
 
   /** A host that lacks a message lacks its reactions too, so those count again as well. */
@@ -316,6 +346,11 @@ export class Timeline implements Keeper {
 
   private put(event: RoomEvent, justAppeared: boolean) {
     const held = this.byId.get(event.event_id);
+    const act = this.withdrawnBy.get(event.event_id);
+    if (held && this.actsElsewhere.has(act) && !event.unsigned["chat.harbor.restored"])
+      return void this.disputed.set(event.event_id, event);
+    if (!verdictOf(event)) this.withdrawnBy.delete(event.event_id);
+    this.disputed.delete(event.event_id);
     this.byId.set(event.event_id, event);
     this.fromElsewhere.delete(event.event_id);
     this.listener.given(event);
@@ -323,8 +358,9 @@ export class Timeline implements Keeper {
     if (news) this.listener.arrived(event);
   }
 
-  private withdraw(id: string, verdict: string) {
-    const held = this.byId.get(id);
+  private withdraw(id: string, verdict: string, held = this.byId.get(id)) {
+    this.disputed.delete(id);
+    if (this.lastAct && verdict !== UNEXPLAINED) this.withdrawnBy.set(id, this.lastAct);
     if (held) this.byId.set(id, marker(held, verdict));
   }
 
@@ -337,7 +373,9 @@ export class Timeline implements Keeper {
     const counted = new Set(events.map((event) => event.event_id));
     for (const [id, held] of this.byId) {
       if (orderOf(held) < from || orderOf(held) >= until) continue;
-      if (counted.has(id) || overtaken.has(id) || verdictOf(held)) continue;
+      if (counted.has(id) || overtaken.has(id)) continue;
+      this.disputed.delete(id);
+      if (verdictOf(held)) continue;
       // Words that were taken back must not show again, even while the node is asked.
       if (this.fromElsewhere.has(id)) this.byId.set(id, absent(held));
       else this.withdraw(id, UNEXPLAINED);
@@ -380,6 +418,11 @@ const later = (one: string, other: string) => (one > other ? one : other);
 const amendedBy = (event: RoomEvent) => event.redacts ?? event.content["m.relates_to"]?.event_id;
 
 const rewords = (event: RoomEvent) => event.redacts !== undefined || isEdit(event);
+
+const amends = (event: RoomEvent) => rewords(event) || event.type === "m.reaction";
+
+/** A change of the room's state, other than its sender's own coming and going. */
+const isAct = ({ state_key, sender }: RoomEvent) => state_key !== undefined && state_key !== sender;
 
 const absent = (event: RoomEvent): RoomEvent => ({
   ...event,
