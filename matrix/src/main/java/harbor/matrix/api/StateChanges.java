@@ -92,16 +92,18 @@ final class StateChanges {
   }
 
   /**
-   * A node that is cut off may have missed a kick, or a leave on another device. A gateway's bots
-   * join all their rooms at each start, so there such joins may spend only half of a badge's share.
+   * Any node may have missed a kick, or a leave on another device, beyond a split. But bots join
+   * all their rooms at each start. So such joins may spend only a quarter of a badge's share where
+   * the node is online, and half at a gateway that is not.
    */
   private static boolean mayBeUndone(ClientEvent join, Replica replica) {
     Status status = replica.status();
     long left = replica.history().honestShareLeft(join.placed().id().author());
+    long share = Allowance.USUAL.honestShare();
     boolean isAffordable =
-        status.role() != Role.GATEWAY || 2 * left > Allowance.USUAL.honestShare();
+        status.online() ? 4 * left > 3 * share : status.role() != Role.GATEWAY || 2 * left > share;
     long age = Clock.SYSTEM.wallMillis() - join.placed().event().clock();
-    return isAffordable && !status.online() && Math.abs(age) > RETRY_MILLIS;
+    return isAffordable && Math.abs(age) > RETRY_MILLIS;
   }
 
   private static @Nullable String objection(Action action, Room room, History history) {
