@@ -2,14 +2,18 @@ package harbor.node;
 
 import static harbor.node.CatchUpState.FRUITFUL_REFUSAL_MILLIS_MAX;
 
+import harbor.node.siblings.Siblings;
 import harbor.node.time.Clock;
 import harbor.node.time.Stopwatch;
 import harbor.room.Action;
 import harbor.room.History;
+import harbor.room.Room;
 import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
 import harbor.sync.Progress;
 import harbor.sync.Sync;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class CutGuard {
   /** What has come and is not placed yet takes less than this, unless it is a flood. */
   private static final long BACKLOG_WAIT_MILLIS = 3_000;
+
+  /** By then a gateway that has dialled has said how much it holds. */
+  private static final long GREETING_MILLIS = 5_000;
 
   /** Why an act may not be signed now. */
   enum Doubt {
@@ -38,7 +45,9 @@ final class CutGuard {
   private final Recovery recovery;
   private final TipPoll poll;
   private final WholeVenueNote wholeVenue;
+  private final Siblings siblings;
   private final Stopwatch cutsWait;
+  private final Stopwatch withGateway;
   private final Map<CutScope, CutProof> proofs = new HashMap<>();
 
   CutGuard(
@@ -57,6 +66,8 @@ final class CutGuard {
     this.recovery = recovery;
     this.poll = poll;
     this.wholeVenue = new WholeVenueNote(storage, progress);
+    this.siblings = standing.siblings();
+    this.withGateway = new Stopwatch(clock);
     this.cutsWait = new Stopwatch(clock);
     if (!storage.isHost) storage.backfill.blindCuts.load(storage);
   }
@@ -83,7 +94,7 @@ final class CutGuard {
       return Doubt.CATCHING_UP;
     // The rules refuse whoever it is not open to.
     if (scope == null || !scope.isOpenTo(request.author().user(), history())) return null;
-    if (scope.isFinal() && loss.awaitsHome()) return Doubt.CATCHING_UP;
+    if (loss.awaitsAServer()) return Doubt.CATCHING_UP;
 
     CutProof proof = proofOf(scope);
     TipPoll.Round round = proof.best();
@@ -98,6 +109,43 @@ final class CutGuard {
     return null;
   }
 
+  /** Seeks the servers' word on its author's own events in its room. Returns whether it is due. */
+  boolean awaitsWordOnAuthor(Request request, long sinceMillis) {
+    if (!isBehindAServer()) return false;
+    CutProof proof = proofOfAuthor(request);
+    proof.seek(sinceMillis);
+    return proof.best() == null;
+  }
+
+  /** Whether a server may hold later events of its author in its room, or has said that it does. */
+  boolean lacksEventsOfAuthor(Request request) {
+    return isBehindAServer() && proofOfAuthor(request).best() == null;
+  }
+
+  private boolean isBehindAServer() {
+    return (state.doubtsHostedChains() || loss.awaitsAServer())
+        && (state.awaitsHome() || !state.serversAhead().isEmpty());
+  }
+
+  private CutProof proofOfAuthor(Request request) {
+    return proofOf(
+        new CutScope(CutScope.Extent.CHAINS, request.room(), List.of(request.author().user())));
+  }
+
+  /**
+   * Whether talk must wait for a request that its author made before. Whom an act shuts out must
+   * not read what follows it, but in a public room anybody can.
+   */
+  boolean mustFollow(Request talk, Request earlier) {
+    if (!earlier.room().equals(talk.room()) && !earlier.room().equals(EventId.VENUE)) return false;
+    CutScope scope = CutScope.of(earlier, history());
+    Room room = history().room(talk.room());
+    return scope == null
+        || scope.extent() == CutScope.Extent.STATE
+        || room == null
+        || room.joinRule() != JoinRule.PUBLIC;
+  }
+
   void timeTheWait() {
     cutsWait.runIf(state.storeAge() == StoreAge.UNKNOWN && state.getsEarlierEvents());
   }
@@ -109,7 +157,10 @@ final class CutGuard {
 
   void write() {
     wholeVenue.write();
-    loss.write();
+    boolean hasGateway = storage.isHome && sync.outlook().hasGateway();
+    if (!hasGateway) withGateway.reset();
+    withGateway.runIf(hasGateway);
+    loss.write(siblings, withGateway.millis() >= GREETING_MILLIS);
     if (!storage.isHost) storage.backfill.blindCuts.write(storage);
   }
 

@@ -18,6 +18,7 @@ import java.util.Set;
  * <p>Every wait ends. A fork is harmless as long as it is ordered last, and the {@link Timekeeper}
  * sees to that without anybody's help. So the reasons to refuse a message, true or false, share one
  * allowance of time, which nothing renews. The node's own device has one, and its guests another.
+ * After that a guest waits only on a server's word that this node lacks some of her events.
  */
 final class ForkGuard {
   private record Chain(DeviceId device, EventId room) {}
@@ -62,6 +63,13 @@ final class ForkGuard {
     return author.equals(self)
         ? mayRefuseOwn() && (awaitsClock || doubtsOwnChainIn(room))
         : mayRefuseGuests() && (awaitsClock || mustWait(author, room));
+  }
+
+  /** Whether it is a guest's device that may have signed in that room before this run. */
+  boolean canFork(DeviceId device, EventId room) {
+    return !device.equals(self)
+        && !newborn.contains(device)
+        && !signedIn.contains(new Chain(device, room));
   }
 
   void overslept() {
@@ -128,8 +136,7 @@ final class ForkGuard {
   private boolean mayLackEventsOf(DeviceId hosted, EventId room) {
     if (!state.doubtsHostedChains() || continued.contains(new Chain(hosted, room))) return false;
     // The longer wait is only against a fork, and these have made theirs or can make none.
-    boolean canFork = !newborn.contains(hosted) && !signedIn.contains(new Chain(hosted, room));
-    if (!canFork && guestsWait.millis() >= REFUSAL_MILLIS_MAX) return false;
+    if (!canFork(hosted, room) && guestsWait.millis() >= REFUSAL_MILLIS_MAX) return false;
     // A new device waits only for its user's earlier talk, if that can come, or for the time.
     if (newborn.contains(hosted))
       return recovery.isRestored() || (recovery.isUnderway() && sync.canFetch());

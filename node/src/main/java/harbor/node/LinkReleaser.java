@@ -84,7 +84,7 @@ final class LinkReleaser implements BackgroundWriter {
     for (Arrival each : storage.group().stored) note(each.event());
     if (!maySign || dueAt() > clock.steadyMillis()) return;
     reviewedAt = clock.steadyMillis();
-    caughtUp.runIf(!readiness.isCatchingUp());
+    caughtUp.runIf(!readiness.expectsMore());
     Set<Integer> sought = new LinkedHashSet<>();
     waiters.forEach((author, own) -> review(author, own, sought));
     List<Integer> hints = sought.stream().limit(ASKED_MAX).collect(Collectors.toList());

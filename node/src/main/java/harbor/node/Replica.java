@@ -147,7 +147,7 @@ public final class Replica {
   private void addDuties() {
     duties.add(storage.backfill);
     KeepSigner signer = new KeepSigner(storage, device, readiness, rulesVersion, clock);
-    if (storage.isHome) duties.add(new ModerationRetainer(storage, clock, signer));
+    if (storage.isHost) duties.add(new ModerationRetainer(storage, clock, signer));
     if (storage.isHost) duties.add(new LinkReleaser(storage, readiness, sync, clock, signer));
     if (storage.isHost) duties.add(new TalkRestorer(storage, readiness, sync, clock, signer));
     duties.add(rulesVersion);
@@ -209,9 +209,13 @@ public final class Replica {
     return clock.steadyMillis() - OVERSLEPT_MILLIS > dueAt;
   }
 
-  /** Whether it has only just started, and may yet refuse messages for what it could lack. */
+  /**
+   * Whether it has only just started, and may yet refuse messages for what it could lack, or is one
+   * of several home servers and has yet to be filled by another server.
+   */
   public boolean isStarting() {
-    return readiness.state.isStarting();
+    return readiness.state.isStarting()
+        || (siblings.areExpected() && standing.loss().awaitsAServer());
   }
 
   /**

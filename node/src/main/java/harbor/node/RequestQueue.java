@@ -1,12 +1,13 @@
 package harbor.node;
 
 import harbor.node.time.Clock;
+import harbor.room.Action;
 import harbor.room.identity.DeviceId;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /**
  * Clients' requests, until they may be signed. All but browsers' talk wait just after a start. An
@@ -21,6 +22,10 @@ final class RequestQueue {
     /** A browser brings its own past, and says how late its talk must be ordered. */
     boolean needsNoRecall() {
       return write instanceof Drafting && request.action().isPost();
+    }
+
+    boolean isTalk() {
+      return request.action().isPost() || request.action() instanceof Action.Redact;
     }
   }
 
@@ -43,26 +48,39 @@ final class RequestQueue {
     return dueAt;
   }
 
-  /** Each device's come in the order given. */
+  /** Each device's come in the order given, except that talk passes what has no bearing on it. */
   List<Write> take() {
     if (entries.isEmpty()) return List.of();
     boolean isHolding = readiness.state.isHolding();
     if (isHolding && !readiness.state.wasOnlyRestarted()) return List.of();
     List<Write> taken = new ArrayList<>();
-    Set<DeviceId> waiting = new HashSet<>();
+    Map<DeviceId, List<Request>> waiting = new HashMap<>();
     List<Entry> all = List.copyOf(entries);
     entries.clear();
     for (Entry entry : all) {
       DeviceId author = entry.request().author().id();
       boolean mayWait = clock.steadyMillis() - entry.since() < WAIT_MILLIS_MAX;
-      if (readiness.awaitsProof(entry.request(), entry.since()) && mayWait) waiting.add(author);
-      if (isHolding && !entry.needsNoRecall()) waiting.add(author);
-      if (waiting.contains(author)) entries.add(entry);
-      else taken.add(entry.write());
+      List<Request> ahead = waiting.computeIfAbsent(author, same -> new ArrayList<>());
+      if ((awaitsProof(entry) && mayWait)
+          || (isHolding && !entry.needsNoRecall())
+          || ahead.stream()
+              .anyMatch(each -> !entry.isTalk() || readiness.mustFollow(entry.request(), each))) {
+        ahead.add(entry.request());
+        entries.add(entry);
+      } else {
+        taken.add(entry.write());
+      }
     }
     // What waits for the hold is due at its very end.
     dueAt =
         entries.isEmpty() ? Timers.NEVER : clock.steadyMillis() + (isHolding ? 0 : REVIEW_MILLIS);
     return taken;
+  }
+
+  private boolean awaitsProof(Entry entry) {
+    boolean awaitsChain =
+        !(entry.write() instanceof Drafting)
+            && readiness.awaitsChain(entry.request(), entry.since());
+    return readiness.awaitsProof(entry.request(), entry.since()) || awaitsChain;
   }
 }

@@ -68,7 +68,8 @@ record SiblingsHost(
 
   @Override
   public boolean knowsOfLoss() {
-    return state.knowsOfLoss();
+    // After the end a store is empty by design, and clients must be told why.
+    return archive.history().end() == null && (state.knowsOfLoss() || LossNote.isCertain(archive));
   }
 
   @Override

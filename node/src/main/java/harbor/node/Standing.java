@@ -23,7 +23,7 @@ record Standing(
   public boolean mayLackEvents() {
     return isCatchingUp()
         || !disk.canStore()
-        || loss.awaitsHome()
+        || loss.awaitsAServer()
         || siblings.areGathering()
         || home.heard() == Word.GATHERING;
   }

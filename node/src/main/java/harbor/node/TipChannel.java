@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Carries {@link TipMessage}s between neighbours, sealed as receipts are: names can be forged. */
@@ -30,12 +32,18 @@ final class TipChannel {
   private static final int OVERHEAD_BYTES = 32;
 
   private static final long QUIET_MILLIS = 10_000;
+  private static final long PROBE_GAP_MILLIS = 4_000;
+
+  /** It asks for the tips of nobody. */
+  private static final TipMessage PROBE =
+      new TipMessage.Question(0, new CutScope(CutScope.Extent.CHAINS, EventId.VENUE, List.of()));
 
   private final StoredHistory storage;
   private final DeviceId self;
   private final SideChannel side;
   private final PairwiseMac mac;
-  private long promptedAt = Timers.LONG_AGO;
+  private long probedAt = Timers.LONG_AGO;
+  private long vouchedAt = Timers.LONG_AGO;
 
   TipChannel(StoredHistory storage, Device device, SideChannel side) {
     this.storage = storage;
@@ -64,22 +72,53 @@ final class TipChannel {
 
   /**
    * For how long no such neighbour has been heard, if there is one. A gateway on a quiet radio says
-   * nothing for minutes, so after a while it is asked for the tips of nobody.
+   * nothing for minutes, so after a while it is probed. A gateway with no line hears nothing from
+   * the home server of what it lacks, so it counts only a server's word that it is level.
    */
   OptionalLong silentMillis(boolean ofServers) {
-    Neighbour latest =
+    List<Neighbour> company =
         side.neighbours().stream()
             .filter(each -> !ofServers || isServer(each.device))
-            .min(Comparator.comparingLong(Neighbour::silentMillis))
-            .orElse(null);
-    if (latest == null) return OptionalLong.empty();
-    if (Math.min(latest.silentMillis(), side.timers.since(promptedAt)) > QUIET_MILLIS) {
-      promptedAt = side.timers.now();
-      CutScope nobody = new CutScope(CutScope.Extent.CHAINS, EventId.VENUE, List.of());
-      // The number is always the same, so that it is passed on only once.
-      send(new TipMessage.Question(0, nobody), latest);
+            .sorted(Comparator.comparingLong(Neighbour::silentMillis))
+            .collect(Collectors.toList());
+    if (company.isEmpty()) return OptionalLong.empty();
+    long silent = needsAWord() ? side.timers.since(vouchedAt) : company.get(0).silentMillis();
+    if (silent > QUIET_MILLIS && side.timers.since(probedAt) > PROBE_GAP_MILLIS) {
+      probedAt = side.timers.now();
+      List<Neighbour> online = needsAWord() ? onlineServers() : List.of();
+      for (Neighbour each : online.isEmpty() ? company.subList(0, 1) : online) send(PROBE, each);
     }
-    return OptionalLong.of(latest.silentMillis());
+    return OptionalLong.of(silent);
+  }
+
+  /** Takes a probe or its answer, which nobody passes on. Returns false for any other message. */
+  boolean takeProbe(TipMessage message, Neighbour from, BooleanSupplier mayLackEvents) {
+    if (message.round() != PROBE.round()) return false;
+    if (message instanceof TipMessage.Question && storage.isHost) {
+      boolean followsADoubter =
+          needsAWord()
+              && !onlineServers().isEmpty()
+              && side.timers.since(vouchedAt) > 2 * QUIET_MILLIS;
+      boolean isLevel = !mayLackEvents.getAsBoolean() && !followsADoubter;
+      send(new TipMessage.Tips(PROBE.round(), isLevel, false, List.of()), from);
+    } else if (message instanceof TipMessage.Tips tips
+        && tips.isVouchedFor()
+        && isServer(from.device)) {
+      vouchedAt = probedAt;
+    }
+    return true;
+  }
+
+  private boolean needsAWord() {
+    return storage.isHost
+        && !storage.isHome
+        && side.neighbours().stream().noneMatch(each -> each.lane.isStream());
+  }
+
+  private List<Neighbour> onlineServers() {
+    return side.neighbours().stream()
+        .filter(each -> each.saysOnline() && isServer(each.device))
+        .collect(Collectors.toList());
   }
 
   boolean isServer(DeviceId device) {

@@ -228,6 +228,7 @@ final class TipPoll {
   }
 
   private void heard(TipMessage message, Neighbour from) {
+    if (channel.takeProbe(message, from, host::mayLackEvents)) return;
     Round round = byId.get(message.round());
     if (message instanceof TipMessage.Question question) {
       if (storage.isHost) asked(question, round, from);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 enum HistoryDoubt {
   PHONE("is a phone, which may hold only its own rooms"),
   BEHIND("is still catching up, or cannot store, or has a home server that is behind or full"),
-  ALONE("is in touch with no other node that is a server"),
+  ALONE("is in touch with no other node that is a server, or only with one that is behind"),
   STOPPED("is not running, or this is a copy of its folder");
 
   /** It follows "the node in DATA". */

@@ -10,6 +10,7 @@ import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;
+import harbor.room.event.Cut;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
@@ -36,7 +37,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An act with a cut is refused, or its signer has all that a connected server held before it was
@@ -45,6 +45,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class CutGuardTest {
   private static final int MINUTE = 60_000;
   private static final int THIN_LINE = 100_000;
+  private static final Action TALK = new Action.Post("Still here", null);
 
   enum Act {
     BAN,
@@ -365,13 +366,12 @@ class CutGuardTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"CLOSING", "VENUE_BAN", "RETIREMENT"})
-  void aGatewayWithAnOldDiskAndNoLineSignsNothingThatNoServerCouldMakeGood(Act act) {
+  @EnumSource
+  void aGatewayWithAnOldDiskAndNoLineTakesTalkAndSignsNoCut(Act act) {
     Story story = withAnOldDiskInTheEast();
     assertThat(story.attempt(story.east, act).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
     assertThat(Lag.of(story.east.replica())).isEqualTo(Lag.BEHIND);
-    Action ban = new Action.Ban(story.venue.enrol("heckler", Role.ATTENDEE).user());
-    story.ask(story.east, story.olgaAt(story.east), story.room, ban).event();
+    story.ask(story.east, story.olgaAt(story.east), story.room, TALK).event();
 
     story.lines.mend();
     story.venue.within(MINUTE, () -> story.east.replica().status().online());
@@ -380,9 +380,128 @@ class CutGuardTest {
   }
 
   @Test
-  @ExpectedToFail("Once it is level with its hall's phones, it takes itself for whole")
   void andSaysThatItIsCatchingUp() {
     assertThat(withAnOldDiskInTheEast().east.replica().status().catchingUp()).isTrue();
+  }
+
+  @Test
+  void aPhoneDoesNotMakeOneOfSeveralHomeServersWholeAfterALostDisk() {
+    Story story = joined();
+    story.servers.forEach(story.lines::cutOff);
+    story.lines.restart(story.north, () -> story.north.restartWith(new MemoryStore()));
+
+    story.venue.air.hall(story.north, story.phone);
+    story.venue.pass(20 * MINUTE);
+
+    assertThat(story.north.replica().siblings().state()).isEqualTo(Siblings.State.JOINING);
+    story.lines.mend();
+    story.venue.within(3 * MINUTE, () -> !story.north.replica().status().catchingUp());
+  }
+
+  @Test
+  void norOneThatHasLostItsKeyTooAndSoSeemsNew() {
+    Conference venue = new Conference(1);
+    Peer north = venue.home();
+    north.tell(replica -> replica.siblings().expect(1));
+    venue.internet.connect(venue.member("ana"));
+    venue.pass(5 * MINUTE);
+    assertThat(north.replica().status().catchingUp()).isTrue();
+    assertThat(north.replica().isStarting()).isTrue();
+
+    venue.internet.connect(venue.gateway("gateway"));
+
+    venue.within(
+        MINUTE, () -> !north.replica().status().catchingUp() && !north.replica().isStarting());
+  }
+
+  @Test
+  void butAfterTheEndAHomeServerTellsItsClientsThoughItIsAlone() {
+    Story story = joined();
+    story.servers.forEach(story.lines::cutOff);
+    story.north.publish(story.venue.end());
+    story.venue.pass(5 * MINUTE);
+
+    story.lines.restart(story.north, story.north::restart);
+
+    story.venue.within(
+        MINUTE, () -> story.north.replica().siblings().state() == Siblings.State.SERVING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norTheOnlyOneUntilItHasMetAGatewayOrAllAreRevoked(boolean isRevoked) {
+    Conference venue = new Conference(1);
+    Peer home = venue.home();
+    Peer gateway = venue.gateway("gateway");
+    Peer ana = venue.member("ana");
+    venue.meet(home, gateway, ana);
+    MemoryStore old = home.disk.copy();
+    gateway.publish(venue.organisersMessage("Lost with the disk", venue.wallMillis(), 0));
+    venue.meet(home, gateway);
+    home.restartWith(old);
+    venue.internet.connect(ana);
+    venue.pass(20 * MINUTE);
+    assertThat(home.replica().status().catchingUp()).isTrue();
+
+    if (isRevoked)
+      home.publish(venue.revoke(gateway.device.user(), Revocation.Reason.ENDED, Cut.KEEPS_NOTHING));
+    else venue.internet.connect(gateway);
+
+    venue.within(MINUTE, () -> !home.replica().status().catchingUp());
+    assertThat(home.held().containsAll(gateway.held())).isNotEqualTo(isRevoked);
+  }
+
+  @Test
+  void aGuestOfARestoredGatewayWaitsForHerOwnChainHoweverLongAndNobodyElseDoes() {
+    Story story = joined();
+    Device sam = story.guest(story.east, story.sam);
+    story.act(story.east, sam, story.room, new Action.Join());
+    story.settle();
+    MemoryStore old = story.east.disk.copy();
+    Device rita = story.guest(story.north, story.venue.print("chatter", Role.ORGANISER));
+    story.act(story.north, rita, story.room, new Action.Join());
+    for (int i = 0; i < 1_500; i++) {
+      Action post = new Action.Post(new BigInteger(30_000, story.venue.random).toString(36), null);
+      story.act(story.north, rita, story.room, post);
+      if (i != 750) continue;
+      story.settle();
+      story.made.add(story.act(story.east, sam, story.room, TALK));
+    }
+    story.settle();
+    story.venue.pass(20 * MINUTE);
+    story.lines.bitsPerSecond = THIN_LINE;
+    story.lines.restart(story.east, () -> story.east.restartWith(old));
+    story.venue.pass(160_000);
+    RoomEvent last = story.made.get(0);
+
+    story.act(story.east, story.olgaAt(story.east), story.room, TALK);
+    assertThat(Story.accepts(story.east, last)).as("when another guest could speak").isFalse();
+
+    List<RoomEvent> next = new ArrayList<>();
+    story.venue.within(
+        20 * MINUTE, () -> next.addAll(story.ask(story.east, sam, story.room, TALK).confirmations));
+    assertThat(next.get(0).link()).isEqualTo(last.id().asLink());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aModeratorsTalkPassesHerWaitingActUnlessThatIsToShutReadersOut(Act act) {
+    Story story = joined();
+    story.lines.cutOff(story.east);
+    story.liven(story.east, 300);
+    story.lines.bitsPerSecond = THIN_LINE;
+    story.lines.mend();
+    story.venue.within(MINUTE, () -> story.north.replica().status().eventsMissing() > 0);
+    story.lines.cutOff(story.east);
+    Device olga = story.olgaAt(story.north);
+    EventId where = act.spansVenue() ? EventId.VENUE : story.room;
+    Request request = new Request(olga, where, act.against(story.sam.badge().user()), null);
+    Reply waiting = new Reply();
+    story.north.tell(each -> each.submit(request, waiting));
+
+    story.ask(story.north, olga, story.room, TALK).event();
+
+    assertThat(waiting.hasCome()).isEqualTo(act == Act.CLOSING);
   }
 
   @Test
@@ -396,6 +515,26 @@ class CutGuardTest {
     story.lines.mend();
 
     story.venue.within(MINUTE, () -> Lag.of(story.east.replica()) == Lag.LEVEL);
+  }
+
+  @Test
+  void norDoesAGatewayThatIsBehind() {
+    Story story = joined();
+    story.venue.air.hall(story.east, story.west);
+    story.lines.cutOff(story.east);
+    story.venue.pass(MINUTE);
+    story.venue.within(MINUTE, () -> Lag.of(story.east.replica()) == Lag.LEVEL);
+
+    story.west.disk.setFull(true);
+    story.liven(story.north, 20);
+
+    story.venue.pass(31_000);
+    for (int second = 0; second < 120; second++) {
+      story.venue.pass(1_000);
+      assertThat(Lag.of(story.east.replica())).isNotEqualTo(Lag.LEVEL);
+    }
+    story.west.disk.setFull(false);
+    story.venue.within(5 * MINUTE, () -> Lag.of(story.east.replica()) == Lag.LEVEL);
   }
 
   @Test
