@@ -89,6 +89,36 @@ class RestoreTest {
   }
 
   @Test
+  void nobodyGetsAVoiceThroughTheReasonOfARestoredDeletion() {
+    String regretted = ben.says(room, "regretted");
+    ben.tells(phone);
+    olga.hears(phone, room);
+    olga.does(room, new Action.Ban(ben.user()));
+    ben.setClock(start + 180_000);
+    String deletion = ben.does(room, new Action.Redact(Ids.parseEvent(regretted), "Hear me"));
+    olga.tells(phone);
+    ben.tells(phone);
+    Follower app = new Follower(ana, 10);
+    String before = offered() + "" + ana.history(room, "f", 100);
+    assertThat(before).contains("regretted").doesNotContain("Hear me");
+
+    restore(deletion).ok();
+
+    assertThat(
+            List.of(
+                app.sync(),
+                ana.get("/sync"),
+                ana.history(room, "f", 100),
+                ana.event(room, regretted),
+                ana.event(room, deletion)))
+        .allSatisfy(
+            each ->
+                assertThat(each.toString())
+                    .contains(deletion)
+                    .doesNotContain("regretted", "Hear me"));
+  }
+
+  @Test
   void anyoneElseIsToldOnlyOfTheirOwnAndCanRestoreNothing() {
     String own = ana.say(room, "hers");
     String bens = ben.says(room, "his");
@@ -113,7 +143,12 @@ class RestoreTest {
   }
 
   private JsonNode offered() {
-    return ana.get(path + "/restorable").path("chunk");
+    JsonNode chunk = ana.get(path + "/restorable").path("chunk");
+    assertThat(ana.get(Client.HARBOR + "/restorable").path("rooms").path(room))
+        .as("without opening the room")
+        .extracting(JsonNode::asText)
+        .isEqualTo(chunk.findValuesAsText("event_id"));
+    return chunk;
   }
 
   private Client.Reply restore(String... ids) {

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Signs a server's {@code KEEP}s, and sees that no one person uses up its allowance.
  *
- * <p>A person has four accounts, so that what can be spent at will takes nothing from the rest.
+ * <p>A person has five accounts, so that what can be spent at will takes nothing from the rest.
  * Whoever makes a room can withdraw its members' talk again and again, and a moderator who is about
  * to overdraw can have her own talk kept first.
  */
@@ -39,7 +39,11 @@ final class KeepSigner {
   private static final Logger LOG = LoggerFactory.getLogger(KeepSigner.class);
   private static final String IN_STAFF_ROOMS = "kept.";
   private static final String IN_OTHER_ROOMS = "kept.elsewhere.";
-  private static final int BANS_LISTED_MAX = 64;
+  private static final int SANCTIONS_LISTED_MAX = 128;
+  private static final String SPENT = "this server has kept as much for one person as it may";
+
+  /** For what the members of an attendee's rooms have no account left for, and for repeats. */
+  private static final String IN_OWN_ROOMS = "kept.members.";
 
   /** For talk that a second act has withdrawn after all. */
   private static final String AGAIN = "kept.again.";
@@ -57,6 +61,11 @@ final class KeepSigner {
    * @param knownActs the last acts against that author which this server holds
    */
   record Pardon(Set<EventId> talk, List<EventId> knownActs) {}
+
+  /**
+   * @param keepsBefore how many the account had paid for until then
+   */
+  private record Paid(int keepsBefore, int events) {}
 
   private record Resting(EventId room, UserId author) {}
 
@@ -80,20 +89,38 @@ final class KeepSigner {
   /**
    * Lists as much of the talk, from the start, as is left for its author.
    *
-   * @param bans the author's, if one is in force
+   * @param sanctions all against the author that this server holds
    */
-  void restore(EventId room, UserId author, List<EventId> talk, Pardon pardon, List<EventId> bans) {
-    // Under earlier rules, a server's word yields to every ban.
-    if (!bans.isEmpty()) rules.announce();
-    List<EventId> listed = bans.subList(0, Math.min(bans.size(), BANS_LISTED_MAX));
+  void restore(
+      EventId room, UserId author, List<EventId> talk, Pardon pardon, List<EventId> sanctions) {
+    announceRules();
+    List<EventId> listed = sanctions.subList(0, Math.min(sanctions.size(), SANCTIONS_LISTED_MAX));
     Function<List<EventId>, List<Action.Keep>> listing =
         ids -> restoring(room, ids, pardon, listed);
+    Set<EventId> listedBefore = listedBefore(room, author);
     Map<Boolean, List<EventId>> byIsRepeat =
-        talk.stream().collect(Collectors.partitioningBy(listedBefore(room, author)::contains));
-    sign(room, AGAIN, author, requireNonNull(byIsRepeat.get(true)), listing);
-    int keeps =
-        sign(room, accountFor(room), author, requireNonNull(byIsRepeat.get(false)), listing);
-    restsUntil.put(new Resting(room, author), clock.steadyMillis() + keeps * REST_MILLIS);
+        talk.stream().collect(Collectors.partitioningBy(listedBefore::contains));
+    List<EventId> repeats = requireNonNull(byIsRepeat.get(true));
+    List<EventId> news = requireNonNull(byIsRepeat.get(false));
+    String account = accountFor(room);
+    Paid paid = sign(room, account, author, news, listing);
+    Paid more;
+    if (account.equals(IN_STAFF_ROOMS)) {
+      more = sign(room, AGAIN, author, repeats, listing);
+    } else {
+      int due = Math.max(paid.events(), Math.min(news.size(), LISTED_MAX - listedBefore.size()));
+      List<EventId> rest = new ArrayList<>(repeats);
+      rest.addAll(news.subList(paid.events(), due));
+      more = sign(room, IN_OWN_ROOMS, room.author(), rest, listing);
+    }
+    if (paid.events() + more.events() < talk.size()) warn(author, SPENT);
+    restsUntil.put(
+        new Resting(room, author), clock.steadyMillis() + paid.keepsBefore() * REST_MILLIS);
+  }
+
+  /** Before talk comes to show that nodes with earlier rules would hide, or the other way round. */
+  void announceRules() {
+    rules.announce();
   }
 
   private Set<EventId> listedBefore(EventId room, UserId author) {
@@ -107,13 +134,13 @@ final class KeepSigner {
   }
 
   private static List<Action.Keep> restoring(
-      EventId room, List<EventId> talk, Pardon pardon, List<EventId> bans) {
+      EventId room, List<EventId> talk, Pardon pardon, List<EventId> sanctions) {
     List<EventId> inTime = new ArrayList<>();
     List<EventId> pardoned = new ArrayList<>();
     for (EventId id : talk) (pardon.talk().contains(id) ? pardoned : inTime).add(id);
     List<EventId> grounds = new ArrayList<>(pardon.knownActs());
     grounds.add(room);
-    List<Action.Keep> keeps = listing(inTime, bans);
+    List<Action.Keep> keeps = listing(inTime, sanctions);
     keeps.addAll(listing(pardoned, grounds));
     return keeps;
   }
@@ -121,9 +148,10 @@ final class KeepSigner {
   /** As many as it takes, each with all the grounds. */
   private static List<Action.Keep> listing(List<EventId> talk, List<EventId> grounds) {
     List<Action.Keep> keeps = new ArrayList<>();
-    int fitting = Body.Keep.COUNT_MAX - grounds.size();
+    int fitting = Body.Keep.COUNT_MAX - grounds.size() - 1;
     for (int from = 0; from < talk.size(); from += fitting) {
       List<EventId> listed = new ArrayList<>(grounds);
+      listed.add(Body.Keep.MARK);
       listed.addAll(talk.subList(from, Math.min(talk.size(), from + fitting)));
       keeps.add(new Action.Keep(listed, List.of()));
     }
@@ -140,7 +168,14 @@ final class KeepSigner {
   void release(EventId room, UserId waiter, List<EventId> talk) {
     List<EventId> listed = new ArrayList<>(talk);
     listed.add(0, EventId.VENUE);
-    sign(room, accountFor(room), waiter, listed, ids -> List.of(new Action.Keep(ids, List.of())));
+    Paid paid =
+        sign(
+            room,
+            accountFor(room),
+            waiter,
+            listed,
+            ids -> List.of(new Action.Keep(ids, List.of())));
+    if (paid.events() < listed.size()) warn(waiter, SPENT);
   }
 
   void retain(EventId room, UserId moderator, List<EventId> acts) {
@@ -156,11 +191,9 @@ final class KeepSigner {
   }
 
   /**
-   * Returns how many the account had paid for before.
-   *
    * @param listing makes the {@code KEEP}s for as much of the talk as the account allows
    */
-  private int sign(
+  private Paid sign(
       EventId room,
       String account,
       UserId charged,
@@ -171,8 +204,7 @@ final class KeepSigner {
     int keeps = Integer.parseInt(spent[0]);
     int listed = Integer.parseInt(spent[1]);
     int count = keeps < KEEPS_MAX ? Math.min(talk.size(), LISTED_MAX - listed) : 0;
-    if (count < talk.size()) warn(charged, "this server has kept as much for one person as it may");
-    if (keeps >= KEEPS_MAX || (count == 0 && !talk.isEmpty())) return keeps;
+    if (keeps >= KEEPS_MAX || (count == 0 && !talk.isEmpty())) return new Paid(keeps, 0);
     int signed = keeps;
     try {
       for (Action.Keep keep : listing.apply(talk.subList(0, count))) {
@@ -182,7 +214,7 @@ final class KeepSigner {
     } catch (Refused refusal) {
       warn(charged, String.valueOf(refusal.getMessage()));
     }
-    return keeps;
+    return new Paid(keeps, count);
   }
 
   private void warn(UserId charged, String reason) {

@@ -57,7 +57,7 @@ record LateTalk(
   /** Whether more may yet come for {@link #beforeALostTip}. */
   boolean mayPrecedeALostTip() {
     Placed act = storage.isHome ? withdrawn.lastAwaitingTipsOf(author) : null;
-    return act != null && storage.time.venueMillis() - cameAt(act) < TIPS_FOLLOW_MILLIS;
+    return act != null && storage.time.venueMillis() - knownSince(act) < TIPS_FOLLOW_MILLIS;
   }
 
   /** What any server has restored since the act counts, or each would add its own share. */
@@ -66,13 +66,13 @@ record LateTalk(
     List<Placed> chosen = new ArrayList<>();
     if (late.isEmpty()) return chosen;
     History history = storage.history();
-    long since = Math.min(cameAt(act), act.time());
+    long since = knownSince(act);
     long left = limit;
     for (Placed each : history.lastOfSender(room, author, WithdrawnTalk.EVENTS_READ_MAX))
       if (history.isRestored(each) && cameAt(each) >= since) left--;
     for (Placed talk : late) {
       if (chosen.size() >= left) break;
-      if (cameAt(talk) - cameAt(act) < withinMillis
+      if (cameAt(talk) - since < withinMillis
           && !rewritesOlderTalk(talk, chosen)
           && withdrawn.wasAcceptedBefore(talk, isExcused.and(each -> each.time() > talk.time())))
         chosen.add(talk);
@@ -83,6 +83,11 @@ record LateTalk(
   private static boolean rewritesOlderTalk(Placed talk, List<Placed> chosen) {
     return talk.kind() == Kind.EDIT
         && chosen.stream().noneMatch(each -> each.id().equals(talk.target()));
+  }
+
+  /** To a store that is filled anew, every act has only just come. */
+  private long knownSince(Placed act) {
+    return Math.min(cameAt(act), act.time());
   }
 
   private long cameAt(Placed placed) {

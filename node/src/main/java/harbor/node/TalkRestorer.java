@@ -7,7 +7,6 @@ import harbor.node.time.Clock;
 import harbor.node.time.Timekeeper;
 import harbor.room.History;
 import harbor.room.WithdrawnTalk;
-import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.ArrivalOrder;
@@ -109,7 +108,7 @@ final class TalkRestorer implements BackgroundWriter {
   public long dueAt() {
     if (!unexamined.isEmpty()) return clock.steadyMillis();
     if (reviews.isEmpty()) return Timers.NEVER;
-    boolean catchingUp = readiness.isCatchingUp();
+    boolean catchingUp = readiness.expectsMore();
     long dueAt = Timers.NEVER;
     for (Map<UserId, Review> inRoom : reviews.values())
       for (Review each : inRoom.values())
@@ -123,7 +122,7 @@ final class TalkRestorer implements BackgroundWriter {
     List<EventId> waiting = early.ofGroup();
     boolean hasNews = !placed.isEmpty() || !waiting.isEmpty();
     if (!hasNews && log.hasBegun() && unexamined.isEmpty() && reviews.isEmpty()) return;
-    boolean catchingUp = readiness.isCatchingUp();
+    boolean catchingUp = readiness.expectsMore();
     log.write(catchingUp, !waiting.isEmpty());
     if (!isUpgradeNoted) {
       storage.store.putNote(UPGRADE_NOTE, Long.toString(finalBansUpTo));
@@ -152,8 +151,9 @@ final class TalkRestorer implements BackgroundWriter {
       UserId guest = requireNonNull(placed.subject());
       if (!history.lastOfSender(placed.room(), guest, 1).isEmpty())
         schedule(placed.room(), guest, 0);
-    } else if (kind.governs() && kind != Kind.CREATE && history.verdict(placed).isAccepted()) {
-      unexamined.add(placed.room());
+    } else if (kind.governs() && kind != Kind.CREATE && !unexamined.contains(placed.room())) {
+      WithdrawnTalk withdrawn = history.withdrawnTalk(placed.room());
+      if (withdrawn != null && withdrawn.mayBeDueTo(placed)) unexamined.add(placed.room());
     }
   }
 
@@ -230,12 +230,7 @@ final class TalkRestorer implements BackgroundWriter {
     if (!chosen.isEmpty()) {
       KeepSigner.Pardon pardon =
           new KeepSigner.Pardon(Set.copyOf(ids(readmitted)), withdrawn.lastActsAgainst(author));
-      signer.restore(
-          room,
-          author,
-          ids(chosen),
-          pardon,
-          ban == null ? List.of() : ids(withdrawn.bansOf(author)));
+      signer.restore(room, author, ids(chosen), pardon, withdrawn.sanctionsOf(author));
     }
     review.dueAt = clock.steadyMillis();
     return !review.awaitsCatchUp
@@ -320,17 +315,15 @@ final class TalkRestorer implements BackgroundWriter {
   }
 
   /**
-   * A message must not show again after its author has deleted it, whenever that was. But a reason
-   * would give a voice to someone who has lost the right to it. And whoever finds a lost device
-   * must not be able to delete what its revocation keeps.
+   * A message must not show again after its author has deleted it, whenever that was. But whoever
+   * finds a lost device must not be able to delete what its revocation keeps.
    */
   private List<Placed> lateDeletions(List<Placed> talk, List<Placed> chosen) {
     History history = storage.history();
     List<Placed> deletions = new ArrayList<>();
     for (Placed each : talk) {
-      if (!(each.roomEvent().body() instanceof Body.Redaction deletion)
-          || !deletion.reason().isEmpty()
-          || !storage.isNearItsRoomsTime(each.room(), each.time())) continue;
+      if (each.kind() != Kind.REDACTION || !storage.isNearItsRoomsTime(each.room(), each.time()))
+        continue;
       Placed target = history.placed(requireNonNull(each.target()));
       if (target == null) continue;
       boolean isDeletable =

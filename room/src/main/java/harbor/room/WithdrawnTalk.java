@@ -97,9 +97,9 @@ public final class WithdrawnTalk {
     return state.banInForce(author);
   }
 
-  /** See {@link RoomState#bansOf}. */
-  public List<Placed> bansOf(UserId author) {
-    return state.bansOf(author);
+  /** See {@link RoomState#sanctionsOf}. */
+  public List<EventId> sanctionsOf(UserId author) {
+    return state.sanctionsOf(author);
   }
 
   /** The last accepted act of that kind on the author's membership here. */
@@ -146,6 +146,11 @@ public final class WithdrawnTalk {
         .filter(wanted.and(act -> history.verdict(act).isAccepted()))
         .max(Comparator.comparing(Placed::key))
         .orElse(null);
+  }
+
+  /** An act that falls can withdraw talk too, since what it has struck stays struck. */
+  public boolean mayBeDueTo(Placed act) {
+    return state.contends(act);
   }
 
   /** Whether that holds for any act that can withdraw talk here. */

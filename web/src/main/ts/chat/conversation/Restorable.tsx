@@ -2,6 +2,7 @@ import { signal, useSignal } from "@preact/signals";
 import { useEffect, useRef } from "preact/hooks";
 import { HARBOR } from "../../common/api";
 import { roomPath } from "../model/requests";
+import { declinedIn, hasOwnWithdrawn, mayRestore, restorable } from "../model/restorable";
 import type { Room } from "../model/Room";
 import { ActionButton } from "../ui/ActionButton";
 import { Dialog } from "../ui/Dialog";
@@ -31,15 +32,15 @@ export const awaitsRestoring = (id: string) => offered.value.some((each) => each
  * moderator can restore it here, and its author is told that it waits for that.
  */
 export function Restorable({ room }: { room: Room }) {
-  const { session, state } = room;
-  const moderates = state.may(session.user, "ban") && room.mayPost.value;
-  const hasOwn = room.messages.value.some((each) => each.withdrawn && each.sender === session.user);
-  const isWanted = (moderates || hasOwn) && session.connection.value === "live";
+  const { session } = room;
+  const moderates = mayRestore(room);
+  const isWanted = (moderates || hasOwnWithdrawn(room)) && session.connection.value === "live";
   const isOpen = useRef(false);
   const ask = async () => {
     const path = HARBOR + roomPath(room.id, "restorable");
     const { chunk } = await session.request<{ chunk: Talk[] }>("GET", path);
     if (isOpen.current) offered.value = chunk;
+    restorable.value = { ...restorable.value, [room.id]: chunk.map((each) => each.event_id) };
   };
   useEffect(() => {
     if (!isWanted) return;
@@ -76,7 +77,7 @@ function Wait({ all }: { all: Talk[] }) {
 
 function Offer({ room, all, ask }: { room: Room; all: Talk[]; ask(): Promise<void> }) {
   const reviewing = useSignal(false);
-  const declined = useSignal(room.shelf.get<string[]>("not restored") ?? []);
+  const declined = useSignal(declinedIn(room));
   const open = all.filter((each) => !declined.value.includes(each.event_id));
   if (open.length === 0) return null;
   const restore = async (some: Talk[]) => {
@@ -91,6 +92,7 @@ function Offer({ room, all, ask }: { room: Room; all: Talk[]; ask(): Promise<voi
     declined.value = [...declined.value, ...open.map((each) => each.event_id)].slice(-DECLINED_MAX);
     room.shelf.put("not restored", declined.value);
     reviewing.value = false;
+    restorable.value = { ...restorable.value };
   };
   const names = [...new Set(open.map((each) => room.state.nameOf(each.sender)))];
   return (

@@ -126,7 +126,9 @@ const erasing = (request: any): Intent => ({
 const keeping = (room: string, ids: string[]): Intent => ({
   room,
   kind: "keep",
-  checkBody: (body) => expect(`${body.list(body.id)}` === `${ids.map(hexOf).sort()}`, "list"),
+  checkBody: (body) =>
+    // The last id may be the mark of the rules' version, which no event has.
+    expect(`${body.list(body.id)}`.replace(/,f{40}$/, "") === `${ids.map(hexOf).sort()}`, "list"),
 });
 
 /** The text of a message or an edit, or the key of a reaction. */

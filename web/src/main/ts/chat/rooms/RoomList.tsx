@@ -1,4 +1,5 @@
 import { Gist } from "../conversation/Text";
+import { waitingTalkIn } from "../model/restorable";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { ProgrammeLink } from "../programme/Programme";
@@ -111,6 +112,7 @@ function Row({ room }: { room: Room }) {
               </span>
             )}
             {room.membership.value === "invite" && <span class="count">New</span>}
+            {waitingTalkIn(room) && <span class="count">!</span>}
           </span>
         </span>
       </a>
@@ -123,7 +125,7 @@ function previewOf(room: Room) {
     invite: "You are invited",
     leave: room.removal.value ? "You were removed" : "You are no longer a member",
     ban: "You are banned",
-    join: "",
+    join: waitingTalkIn(room),
   }[room.membership.value];
   const latest = room.latest.value;
   if (standing || !latest) return standing || room.state.topic.value || "No messages yet";

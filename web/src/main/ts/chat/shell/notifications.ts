@@ -3,6 +3,7 @@ import { android } from "../../common/android";
 import { removalFrom } from "../conversation/words";
 import type { Membership } from "../model/events";
 import type { Message } from "../model/messages";
+import { followRestorable } from "../model/restorable";
 import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { isQueued } from "../reports/queue";
@@ -47,10 +48,15 @@ export function notify(session: Session): () => void {
     );
   });
   const stopWatching = tellOfStandings(session);
+  const stopAsking = followRestorable(session, (room, words) => {
+    if (document.hidden || openRoomId() !== room.id)
+      tell(room.state.name.value, words, room, hrefOf("room", room.id));
+  });
   const stopTitling = effect(() => void (document.title = titleOf(session)));
   return () => {
     stopTelling();
     stopWatching();
+    stopAsking();
     stopTitling();
     document.title = "Harbor";
   };

@@ -44,7 +44,13 @@ class RestoreIT extends BrowserTest {
     giveBenTheLevel(0, gateway, room);
     ben.send("After the change");
     bensPhone.awaitText(room, "After the change");
+    for (Chat each : new Chat[] {olga, ben}) each.page().evaluate("location.hash = '#/'");
     bensPhone.enterHall();
+
+    olga.page().locator(".room-list").getByText("wait for you to restore").waitFor();
+    olga.tab().audit("restore-in-the-list");
+    olga.page().locator(".room-list").getByText("wait for you to restore").click();
+    ben.page().locator(".room-list").getByText("wait for a moderator").click();
 
     assertThat(ben.page().getByText("A message of yours waits for a moderator")).isVisible();
     assertThat(ben.message("across the split")).containsText("Waiting for a moderator");

@@ -60,6 +60,7 @@ final class RestoreApi implements Listener {
   }
 
   void addTo(Api api) {
+    api.addExtension("GET", "/restorable", this::listByRoom);
     api.addExtension("GET", "/rooms/:room/restorable", this::list);
     api.addExtension("POST", "/rooms/:room/restore", RestoreApi::restore);
   }
@@ -82,15 +83,40 @@ final class RestoreApi implements Listener {
     return exchange.read(
         replica -> {
           RoomView view = exchange.view(replica);
-          Room room = view.room();
-          List<Placed> all =
-              new ArrayList<>(
-                  restorableByRoom.computeIfAbsent(room.id(), id -> find(replica, room)));
-          if (!mayRestore(room, reader))
-            all.removeIf(each -> !each.roomEvent().sender().equals(reader));
-          return firstPage(all, view);
+          return firstPage(offeredTo(reader, view.room(), replica), view);
         },
         page -> json(page, exchange.session()));
+  }
+
+  /** So that nobody need open a room to learn that talk waits there. */
+  private CompletableFuture<JsonNode> listByRoom(Exchange exchange) {
+    UserId reader = exchange.session().user();
+    return exchange.read(
+        replica -> {
+          List<Placed> all = new ArrayList<>();
+          for (EventId id : replica.history().roomsConcerning(reader)) {
+            Room room = replica.room(id);
+            if (room != null)
+              offeredTo(reader, room, replica).stream().limit(PAGE_EVENTS).forEach(all::add);
+          }
+          return all;
+        },
+        all -> {
+          ObjectNode json = Json.object();
+          ObjectNode rooms = json.putObject("rooms");
+          for (Placed each : all)
+            rooms.withArrayProperty(Ids.room(each.room())).add(Ids.event(each.id()));
+          return json;
+        });
+  }
+
+  /** Deletions come first, so that restoring a page never shows what its author took back. */
+  private List<Placed> offeredTo(UserId reader, Room room, Replica replica) {
+    List<Placed> all =
+        new ArrayList<>(restorableByRoom.computeIfAbsent(room.id(), id -> find(replica, room)));
+    if (!mayRestore(room, reader)) all.removeIf(each -> !each.roomEvent().sender().equals(reader));
+    all.sort(Comparator.comparing(each -> each.kind() != Kind.REDACTION));
+    return all;
   }
 
   /** A banned spammer's talk is not offered, nor what was said after the right was lost. */
@@ -124,14 +150,10 @@ final class RestoreApi implements Listener {
             || room.levels().of(user) >= needed);
   }
 
-  /**
-   * Deletions come first, and the text of what they delete is left out, so that restoring a page
-   * never shows what its author took back.
-   */
+  /** The text of what its author has deleted is left out. */
   private static List<Offer> firstPage(List<Placed> all, RoomView view) {
     Set<EventId> deleted = new HashSet<>();
     for (Placed each : all) if (each.kind() == Kind.REDACTION) deleted.add(each.target());
-    all.sort(Comparator.comparing(each -> each.kind() != Kind.REDACTION));
     List<Offer> page = new ArrayList<>();
     int bytes = 0;
     for (Placed each : all) {
@@ -197,6 +219,8 @@ final class RestoreApi implements Listener {
           && !replica.history().wouldRestore(talk, false))
         throw MatrixError.forbidden(Ids.event(id) + " cannot be restored.");
     }
-    return new Action.Keep(ids, List.of());
+    List<EventId> listed = new ArrayList<>(ids);
+    if (listed.size() < Body.Keep.COUNT_MAX) listed.add(Body.Keep.MARK);
+    return new Action.Keep(listed, List.of());
   }
 }

@@ -37,9 +37,11 @@ public final class ContentJson {
   public static ObjectNode of(ClientEvent line) {
     Entry entry = line.entry();
     if (entry.redaction() != null || !entry.verdict().isAccepted()) return Json.object();
-    return line.slot() == null
-        ? ofTalk(line.placed(), line.messageType())
-        : ofState(line, line.slot());
+    if (line.slot() != null) return ofState(line, line.slot());
+    ObjectNode content = ofTalk(line.placed(), line.messageType());
+    // A deletion is restored whenever it was made, and must not give its author a voice.
+    if (line.isRestored()) content.remove("reason");
+    return content;
   }
 
   static ObjectNode ofTalk(Placed placed, MessageOptions.Type type) {

@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Attempts to make a server restore too much, or too little. Olga moderates, and is cut off. */
 class HostileKeepTest {
@@ -88,7 +87,6 @@ class HostileKeepTest {
   }
 
   @Test
-  @ExpectedToFail("All attendees' rooms share one account for each person")
   void norWhatTheyNeedInAnotherAttendeesRoom() {
     Peer cy = venue.member("cy");
     Action create = new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL);
@@ -127,7 +125,7 @@ class HostileKeepTest {
   }
 
   @Test
-  void aKickedUserGetsNoVoiceThroughTheReasonOfADeletion() {
+  void aKickedUsersDeletionCountsThoughItGivesAReason() {
     venue.meet(gateway, olga, ana);
     gateway.publish(olga.act(new Action.SetJoinRule(JoinRule.INVITE)));
     Event before = say("Before");
@@ -140,7 +138,7 @@ class HostileKeepTest {
     heal();
 
     assertThat(isAccepted(before)).isTrue();
-    assertThat(isAccepted(deletion)).isFalse();
+    assertThat(isAccepted(deletion)).isTrue();
   }
 
   @Test

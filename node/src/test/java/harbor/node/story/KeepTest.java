@@ -4,6 +4,7 @@ import static harbor.node.store.Delivery.REACHED_HOME;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.event.Body;
@@ -22,6 +23,7 @@ import harbor.room.graph.Placed;
 import harbor.room.graph.Relation;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
+import harbor.room.state.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -386,14 +388,19 @@ class KeepTest {
     assertThat(home.timeline()).containsExactly(unseen);
   }
 
-  @Test
-  void aSecondBanPublishesNothingThatWasSaidAfterTheFirst() {
+  @ParameterizedTest
+  @CsvSource({"BAN, BAN", "DEMOTION, BAN", "DEMOTION, DEMOTION", "DEMOTION, LOST_BADGE"})
+  void aSecondSanctionPublishesNothingThatWasSaidAfterTheFirst(Loss first, Loss second) {
     Peer wes = secondModerator();
     Event before = sayAt(gateway, "Before");
-    wes.act(new Action.Ban(ana.device.user()));
+    UserId user = ana.device.user();
+    wes.act(
+        first == Loss.BAN
+            ? new Action.Ban(user)
+            : new Action.SetPower(PowerLevels.USUAL.with(user, -1)));
     venue.pass(10_000);
     sayAt(gateway, "Abuse");
-    takeAnasRight(Loss.BAN);
+    takeAnasRight(second);
     heal();
 
     venue.internet.connect(wes);
@@ -467,6 +474,25 @@ class KeepTest {
   }
 
   @Test
+  void soItDoesInAStoreThatIsFilledAnewThoughATipOfTheBanIsLost() {
+    split();
+    Event abuse = ana.post("Abuse");
+    Cut cut = Cut.at(List.of(), List.of(ana.post("Lost").id()));
+    Body ban = new Body.SetMembership(Kind.BAN, ana.device.user(), null, cut);
+    venue.pass(MINUTE);
+    Event old = raw.sign(venue.organiser, (RoomEvent) venue.creation, venue.wallMillis(), 0, ban);
+    List<Placed> state = home.disk.events().stateEvents(venue.creation.id());
+    venue.pass(60 * MINUTE);
+
+    home.restartWith(new MemoryStore());
+    List.of(venue.organiser.enrolment(), ana.device.enrolment(), old, abuse).forEach(home::publish);
+    state.forEach(each -> home.publish(each.event()));
+    venue.pass(20 * MINUTE);
+
+    assertThat(home.replica().history().verdict(placedAtHome(abuse))).isEqualTo(Verdict.BANNED);
+  }
+
+  @Test
   void aMessageWhoseLinkIsLostIsReleasedOnlyOnceSomebodyWaitsOnIt() {
     Peer ben = venue.member("ben");
     venue.meet(ana, ben, home, gateway);
@@ -520,8 +546,9 @@ class KeepTest {
     assertThat(home.timeline()).containsExactly(first, second);
   }
 
-  @Test
-  void aModeratorCannotUndoHerBanAndHerDeletionByOverdrawing() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aModeratorCannotUndoHerBanAndHerDeletionByOverdrawing(boolean reachedHome) {
     Peer mod = venue.member("mod");
     Peer ben = venue.member("ben");
     venue.meet(olga, mod, ana, ben);
@@ -530,7 +557,7 @@ class KeepTest {
     venue.meet(olga, mod, ana, ben, home, gateway);
     Event deletion = mod.act(new Action.Redact(spam.id()));
     Event ban = mod.act(new Action.Ban(ben.device.user()));
-    venue.meet(mod, home);
+    venue.meet(mod, reachedHome ? home : gateway);
 
     for (long i = 0; !home.replica().history().hasOverdrafts(); i++) {
       Body heavy = new Body.Setting("", "x".repeat(8_000));

@@ -327,6 +327,9 @@ public sealed interface Body {
   record Keep(List<EventId> talk) implements Body {
     public static final int COUNT_MAX = 256;
 
+    /** No event has this id. One that lists it is <em>marked</em>, and judged by version 4. */
+    public static final EventId MARK = new EventId(-1, -1, -1);
+
     public Keep {
       talk = Limits.ascending(talk, COUNT_MAX);
     }

@@ -60,11 +60,16 @@ final class Contenders {
 
   /** By its own citations alone, for an event of any kind. */
   Verdict entitlement(Placed event) {
+    return entitlement(
+        event, event.kind().governs() ? graph.powerOf(event) : entitledPowerOf(event));
+  }
+
+  /** As if it cited that power. */
+  Verdict entitlement(Placed event, Placed power) {
     Placed membership = graph.membershipOf(event);
     if (membership == null || membership.kind() != Kind.JOIN && membership.kind() != Kind.CREATE) {
       return Verdict.NOT_JOINED;
     }
-    Placed power = event.kind().governs() ? graph.powerOf(event) : entitledPowerOf(event);
     return entitled.contains(power.id()) && meetsLevelRule(event, graph.levelsGrantedBy(power))
         ? Verdict.ACCEPTED
         : Verdict.LEVEL_TOO_LOW;

@@ -2,8 +2,9 @@ package harbor.room.state;
 
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
-import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
+import harbor.room.event.PowerLevels;
+import harbor.room.event.Right;
 import harbor.room.graph.Cuts;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,23 +29,29 @@ final class Restorations {
    *
    * @param despiteBan the time before which talk is kept even under a ban
    */
-  private record Listing(long despiteBan, long unlessBanned) {
+  private record Listing(long despiteBan, long unlessBanned, boolean isMarked) {
     Listing or(Listing other) {
       return new Listing(
-          Math.max(despiteBan, other.despiteBan), Math.max(unlessBanned, other.unlessBanned));
+          Math.max(despiteBan, other.despiteBan),
+          Math.max(unlessBanned, other.unlessBanned),
+          isMarked || other.isMarked);
     }
   }
 
-  private final StateGraph graph;
-  private final Contenders contenders;
   private final Walk walk;
   private final Cuts cuts;
   private final Map<EventId, Listing> listings = new HashMap<>();
-  private final Map<EventId, Boolean> entitledMemberships = new HashMap<>();
+  private final EntitledTalk byCitedLevels;
+
+  /** An event that cites levels which have lost is accepted under those that stand. */
+  private final EntitledTalk byEitherLevels;
 
   Restorations(StateGraph graph, Contenders contenders, Walk walk, Cuts cuts) {
-    this.graph = graph;
-    this.contenders = contenders;
+    Predicate<Placed> asCited = event -> contenders.entitlement(event).isAccepted();
+    Predicate<Placed> asStanding =
+        event -> contenders.entitlement(event, walk.standingPower(event).event()).isAccepted();
+    byCitedLevels = new EntitledTalk(graph, contenders, asCited);
+    byEitherLevels = new EntitledTalk(graph, contenders, asCited.or(asStanding));
     this.walk = walk;
     this.cuts = cuts;
   }
@@ -53,38 +61,54 @@ final class Restorations {
     Body.Keep body = (Body.Keep) keep.roomEvent().body();
     if (body.onlyReleases()) return;
     boolean isPardon = keep.isServersKeep() && body.lists(keep.room());
-    Map<UserId, Long> overrulesUntil = new HashMap<>();
+    Map<UserId, Listing> byAuthor = new HashMap<>();
     Map<UserId, Boolean> isInformed = new HashMap<>();
     Function<UserId, Boolean> knewAllActs =
         author -> lastActsAgainst(author, keep.time()).stream().allMatch(body::lists);
     for (EventId id : body.talk()) {
       if (isPardon && !isInformed.computeIfAbsent(id.author(), knewAllActs)) continue;
-      long despiteBan =
-          overrulesUntil.computeIfAbsent(id.author(), author -> overrulesBansUntil(keep, author));
-      listings.merge(id, new Listing(despiteBan, keep.time()), Listing::or);
+      Listing listing = byAuthor.computeIfAbsent(id.author(), author -> listingBy(keep, author));
+      listings.merge(id, listing, Listing::or);
     }
   }
 
-  /** A server's word on one ban says nothing of talk after another, of which it had not heard. */
-  private long overrulesBansUntil(Placed keep, UserId author) {
-    if (!keep.isServersKeep()) return keep.time();
+  private Listing listingBy(Placed keep, UserId author) {
     Body.Keep body = (Body.Keep) keep.roomEvent().body();
-    if (body.lists(keep.room()) || !walk.isBanned(author)) return 0;
-    long until = keep.time();
-    boolean listsAny = false;
-    for (Placed ban : bansOf(author)) {
-      if (body.lists(ban.id())) listsAny = true;
-      else until = Math.min(until, ban.time());
-    }
-    return listsAny ? until : 0;
+    boolean isMarked = body.lists(Body.Keep.MARK);
+    if (!keep.isServersKeep()) return new Listing(keep.time(), keep.time(), isMarked);
+    if (body.lists(keep.room())) return new Listing(0, keep.time(), isMarked);
+    List<Step> silencings = mutesAnd(walk.exclusionsOf(author), author);
+    long until = isMarked ? firstUnlisted(keep, silencings) : keep.time();
+    silencings.removeIf(each -> each.event().kind() != Kind.BAN);
+    boolean overrules =
+        walk.isBanned(author) && silencings.stream().anyMatch(ban -> body.lists(ban.event().id()));
+    return new Listing(
+        overrules ? Math.min(until, firstUnlisted(keep, silencings)) : 0, until, isMarked);
   }
 
-  /** Those that stand, whether or not they were lifted. */
-  List<Placed> bansOf(UserId user) {
-    List<Placed> bans = new ArrayList<>();
-    for (Step each : walk.removalsOf(user))
-      if (each.event().kind() == Kind.BAN) bans.add(each.event());
-    return bans;
+  /** A server's word on one act says nothing of talk after another, of which it had not heard. */
+  private static long firstUnlisted(Placed keep, List<Step> acts) {
+    Body.Keep body = (Body.Keep) keep.roomEvent().body();
+    long time = keep.time();
+    for (Step act : acts)
+      if (!body.lists(act.event().id())) time = Math.min(time, act.event().time());
+    return time;
+  }
+
+  /** The user's removals and mutes that stand, whether or not they were lifted. */
+  List<EventId> sanctionsOf(UserId user) {
+    List<EventId> ids = new ArrayList<>();
+    for (Step each : mutesAnd(walk.removalsOf(user), user)) ids.add(each.event().id());
+    return ids;
+  }
+
+  private List<Step> mutesAnd(List<Step> removals, UserId user) {
+    List<Step> steps = new ArrayList<>(removals);
+    for (Step demotion : walk.demotionsOf(user)) {
+      PowerLevels levels = StateGraph.levelsListedIn(demotion.event());
+      if (levels.of(user) < levels.neededFor(Right.POST)) steps.add(demotion);
+    }
+    return steps;
   }
 
   /**
@@ -122,46 +146,16 @@ final class Restorations {
     return walk.isBanned(user) ? walk.banOf(user) : null;
   }
 
-  /** Whether it is of a restorable kind, and would be accepted if no cut existed. */
+  /** Whether a marked {@code KEEP} could restore it. */
   boolean isEntitled(Placed talk, @Nullable Placed target) {
-    boolean deletesOwnPost =
-        talk.kind() == Kind.REDACTION
-            && target != null
-            && target.kind().isPost()
-            && target.roomEvent().sender().equals(talk.roomEvent().sender());
-    boolean hasLevel =
-        deletesOwnPost || (talk.kind().isPost() && contenders.entitlement(talk).isAccepted());
-    Placed membership = graph.membershipOf(talk);
-    return hasLevel
-        && membership != null
-        && membership.kind() != Kind.INVITE
-        && isEntitledMembership(membership);
+    return byEitherLevels.includes(talk, target);
   }
 
-  /** Without recursion, since a chain of joins and invitations can be thousands long. */
-  private boolean isEntitledMembership(Placed membership) {
-    List<EventId> path = new ArrayList<>();
-    Boolean answer = null;
-    for (Placed at = membership; answer == null && at != null; at = graph.membershipOf(at)) {
-      path.add(at.id());
-      answer = entitledMemberships.get(at.id());
-      if (answer == null) answer = decideAlone(at);
-    }
-    boolean isEntitled = answer != null && answer;
-    for (EventId id : path) entitledMemberships.put(id, isEntitled);
-    return isEntitled;
-  }
-
-  /** Null if it is as entitled as its own membership. */
-  private @Nullable Boolean decideAlone(Placed membership) {
-    if (membership.roomEvent().body() instanceof Body.Join join) {
-      Placed rule = graph.ruleOf(join);
-      boolean wasOpen = StateGraph.ruleSetBy(rule) == JoinRule.PUBLIC;
-      return wasOpen && contenders.isEntitled(rule) ? Boolean.TRUE : null;
-    }
-    if (membership.kind() == Kind.INVITE && contenders.entitlement(membership).isAccepted())
-      return null;
-    return membership.kind() == Kind.CREATE;
+  /** Whether those that list it could. */
+  boolean isEntitledAsListed(Placed talk, @Nullable Placed target) {
+    Listing listing = listings.get(talk.id());
+    return (listing != null && listing.isMarked ? byEitherLevels : byCitedLevels)
+        .includes(talk, target);
   }
 
   Set<EventId> listed() {

@@ -50,9 +50,12 @@ final class Contest {
   private boolean isEntitledAnew(Placed event) {
     if (event.kind() == CREATE) return true;
     Placed power = room.power(event);
-    if (!is(room.membership(event), JOIN, CREATE)) return false;
     while (!POWER_KINDS.contains(event.kind()) && !isEntitled(power)) power = room.power(power);
-    if (!isEntitled(power)) return false;
+    return isEntitledUnder(power, event);
+  }
+
+  boolean isEntitledUnder(Placed power, Placed event) {
+    if (!is(room.membership(event), JOIN, CREATE) || !isEntitled(power)) return false;
     PowerLevels cited = room.granted(power);
     int own = room.ownLevel(event, cited);
     if (room.unlistings(event).anyMatch(this::isEntitled))

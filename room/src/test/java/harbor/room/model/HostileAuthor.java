@@ -335,6 +335,7 @@ final class HostileAuthor {
             story.ids(e -> dice.percent(isIn(room, e) && !e.kind().isState() ? 60 : 10)));
     if (ids.size() % 8 == 7) ids.add(EventId.VENUE);
     else if (ids.size() % 4 == 2 && !ids.contains(room)) ids.add(room);
+    if (ids.size() % 3 == 0) ids.add(Body.Keep.MARK);
     return ids.stream().sorted().toList();
   }
 }

@@ -25,7 +25,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Talk that a cut left out, and whoever may vouch for it. */
 class KeepTest extends Story {
@@ -78,7 +77,6 @@ class KeepTest extends Story {
   }
 
   @Test
-  @ExpectedToFail("It is accepted under the levels that stand, and entitled only under its own")
   void soItDoesIfTheInvitationCitesLevelsThatHaveLost() throws Refused {
     hall.act(ana, new Action.SetJoinRule(JoinRule.INVITE));
     Site garden = hall.split();
@@ -92,8 +90,11 @@ class KeepTest extends Story {
     Event thanks = garden.post(stranger, "Thanks");
     hall.act(ana, new Action.Ban(admin.user()));
     hall.meet(garden);
-
     keep(gateway, thanks);
+    assertThat(hall.texts()).as("by one of an earlier release").isEmpty();
+    assertThat(hall.history.wouldRestore(hall.placed(thanks), true)).isTrue();
+
+    hall.act(gateway, new Action.Keep(List.of(thanks.id(), Body.Keep.MARK)));
 
     assertThat(hall.texts()).containsExactly("Thanks");
   }
