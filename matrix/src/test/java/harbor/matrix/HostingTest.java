@@ -85,6 +85,35 @@ class HostingTest {
   }
 
   @Test
+  void aSecondSignInWithTheBadgeCostsOneEnrolmentAndForksNoChain() {
+    int before = held();
+    Client first = ana.signIn(gateway);
+    String room = first.createRoom();
+    first.say(room, "one");
+    gateway.restart();
+    ana.signIn(gateway).say(room, "two");
+    first.say(room, "three");
+
+    List<String> places = new ArrayList<>();
+    for (Event event : gateway.eventsIn(room))
+      if (event instanceof RoomEvent e && e.isTalk()) places.add(e.device() + " " + e.sequence());
+    assertThat(places).hasSize(3).doesNotHaveDuplicates();
+    assertThat(first.history(room, "f", 100).toString())
+        .containsSubsequence("\"one", "\"two", "\"three");
+    assertThat(held() - before).as("two enrolments, and the room").isEqualTo(6);
+  }
+
+  @Test
+  void signingInWithABadgeCannotFillTheDiskEither() {
+    int before = held();
+    List<Client> clients = new ArrayList<>();
+    for (int i = 0; i <= Sessions.PER_DEVICE_MAX; i++) clients.add(ana.signIn(gateway));
+
+    assertThat(clients).filteredOn(each -> whoIs(each).equals(UNKNOWN)).hasSize(1);
+    assertThat(held() - before).isEqualTo(Sessions.PER_DEVICE_MAX);
+  }
+
+  @Test
   void aLostDiskGivesANewDeviceWhichHasNoChainToFork() {
     Client client = ana.signIn(gateway);
     DeviceId lost = deviceOf(ana);

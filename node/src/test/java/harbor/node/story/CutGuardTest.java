@@ -1,34 +1,27 @@
 package harbor.node.story;
 
-import static java.util.Objects.requireNonNull;
+import static harbor.node.story.TwoHalls.TALK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Request;
 import harbor.node.folder.LagFile.Lag;
 import harbor.node.siblings.Siblings;
 import harbor.node.store.MemoryStore;
+import harbor.node.story.TwoHalls.Act;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.event.Cut;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;
-import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
-import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
-import harbor.room.graph.Placed;
-import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
-import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
-import harbor.sync.frame.Item;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -45,166 +38,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CutGuardTest {
   private static final int MINUTE = 60_000;
   private static final int THIN_LINE = 100_000;
-  private static final Action TALK = new Action.Post("Still here", null);
-
-  enum Act {
-    BAN,
-    KICK,
-    DEMOTION,
-    CLOSING,
-    VENUE_BAN,
-    RETIREMENT;
-
-    Action against(UserId user) {
-      return switch (this) {
-        case BAN, VENUE_BAN -> new Action.Ban(user);
-        case KICK -> new Action.Kick(user);
-        case DEMOTION -> new Action.SetPower(PowerLevels.USUAL.with(user, -1));
-        case CLOSING -> new Action.SetJoinRule(JoinRule.INVITE);
-        case RETIREMENT -> new Action.Retire(user, Revocation.Reason.STOLEN);
-      };
-    }
-
-    boolean spansVenue() {
-      return this == VENUE_BAN || this == RETIREMENT;
-    }
-
-    boolean mustKeep(RoomEvent event) {
-      if (this == CLOSING) return event.kind() == Kind.JOIN;
-      return event.kind() == Kind.INVITE || (this != VENUE_BAN && event.isTalk());
-    }
-  }
-
-  /** Two home servers with a gateway each. Olga moderates, and Sam is her subject. */
-  private static final class Story {
-    final Conference venue;
-    final Peer north;
-    final Peer south;
-    final Peer east;
-    final Peer west;
-    final Peer phone;
-    final List<Peer> servers;
-    final Backbone lines;
-    final EventId room;
-    final PrintedBadge sam;
-    final List<RoomEvent> made = new ArrayList<>();
-    private final Map<Peer, Device> olgas = new HashMap<>();
-
-    /**
-     * @param isBusy so much is said elsewhere that a phone takes only its own rooms
-     */
-    Story(long seed, boolean isBusy) {
-      venue = new Conference(seed);
-      north = new Peer(venue, venue.enrol("north", Role.HOME));
-      south = new Peer(venue, venue.enrol("south", Role.HOME));
-      east = venue.gateway("east");
-      west = venue.gateway("west");
-      servers = List.of(north, south, east, west);
-      lines = new Backbone(venue, north, south);
-      lines.connect(east, north, south);
-      lines.connect(west, south, north);
-      venue.pass(MINUTE);
-      Device rita = guest(north, venue.print("rita", Role.ATTENDEE));
-      Action create = new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL);
-      room = act(north, rita, EventId.VENUE, create).id();
-      EventId other = act(north, rita, EventId.VENUE, create).id();
-      for (int i = 0; isBusy && i < Item.Appetite.EVENTS_MAX + 100; i++)
-        act(north, rita, other, new Action.Post("word " + i, null));
-      sam = venue.print("sam", Role.ATTENDEE);
-      PrintedBadge olga = venue.print("olga", Role.ORGANISER);
-      for (Peer each : servers) olgas.put(each, guest(each, olga));
-      phone = new Peer(venue, Device.enrol(olga, SigningKey.generate(venue.random)));
-      olgas.put(phone, phone.device);
-      settle();
-    }
-
-    Device guest(Peer host, PrintedBadge badge) {
-      Device device = Device.enrol(badge, SigningKey.generate(venue.random));
-      host.tell(each -> each.host(device.enrolment(), refusal -> {}));
-      return device;
-    }
-
-    /** Sam talks and invites someone, and a newcomer joins. */
-    void liven(Peer host, int messages) {
-      Device device = guest(host, sam);
-      act(host, device, room, new Action.Join());
-      for (int i = 0; i < messages; i++) {
-        String text = new BigInteger(12_000, venue.random).toString(36);
-        made.add(act(host, device, room, new Action.Post(text, null)));
-      }
-      UserId friend = venue.enrol("friend", Role.ATTENDEE).user();
-      made.add(act(host, device, room, new Action.Invite(friend)));
-      Device newcomer = guest(host, venue.print("newcomer", Role.ATTENDEE));
-      made.add(act(host, newcomer, room, new Action.Join()));
-    }
-
-    void settle() {
-      venue.awaitAgreement(servers.toArray(Peer[]::new));
-      venue.pass(MINUTE);
-    }
-
-    void olgaJoins(Peer host) {
-      act(host, olgaAt(host), room, new Action.Join());
-    }
-
-    void switchOnPhone() {
-      lines.connect(phone, north, south);
-      venue.pass(MINUTE);
-    }
-
-    Device olgaAt(Peer host) {
-      return requireNonNull(olgas.get(host));
-    }
-
-    Reply attempt(Peer host, Act act) {
-      EventId where = act.spansVenue() ? EventId.VENUE : room;
-      return ask(host, olgaAt(host), where, act.against(sam.badge().user()));
-    }
-
-    /** Tries until it is signed, or is sent to a server. */
-    Reply insist(Peer host, Act act) {
-      Set<Peer> connected = lines.connectedTo(host);
-      List<RoomEvent> owed =
-          made.stream()
-              .filter(act::mustKeep)
-              .filter(event -> connected.stream().anyMatch(each -> accepts(each, event)))
-              .toList();
-      long end = venue.steadyMillis() + 5 * MINUTE;
-      Reply reply = attempt(host, act);
-      while (reply.refusals.contains(Refused.Reason.CATCHING_UP)) {
-        assertThat(venue.steadyMillis()).as("the refusal ends").isLessThan(end);
-        venue.pass(500);
-        reply = attempt(host, act);
-      }
-      if (reply.refusals.isEmpty()) {
-        var order = host.replica().arrivals();
-        long signedAt = order.arrivalOf(reply.event().id());
-        assertThat(owed.stream().map(each -> order.arrivalOf(each.id())))
-            .as("what %s had at its %s", host, act)
-            .allMatch(arrival -> arrival > 0 && arrival < signedAt);
-      }
-      return reply;
-    }
-
-    RoomEvent act(Peer host, Device author, EventId where, Action action) {
-      List<RoomEvent> signed = new ArrayList<>();
-      venue.within(3 * MINUTE, () -> signed.addAll(ask(host, author, where, action).confirmations));
-      return signed.get(0);
-    }
-
-    Reply ask(Peer host, Device author, EventId where, Action action) {
-      Reply reply = new Reply();
-      host.tell(each -> each.submit(new Request(author, where, action, null), reply));
-      venue.within(10_000, reply::hasCome);
-      return reply;
-    }
-
-    static boolean accepts(Peer peer, RoomEvent event) {
-      History history = peer.replica().history();
-      Placed placed = history.placed(event.id());
-      return placed != null && history.verdict(placed).isAccepted();
-    }
-  }
 
   static LongStream seeds() {
     return LongStream.range(0, 54L * Integer.getInteger("fuzz.times", 1));
@@ -215,7 +48,7 @@ class CutGuardTest {
   void underRandomFaultsFromEveryRole(long seed) {
     Act act = Act.values()[(int) (seed % 6)];
     int role = (int) (seed / 6 % 3);
-    Story story = new Story(seed, role == 2 && seed / 18 % 3 == 0);
+    TwoHalls story = new TwoHalls(seed, role == 2 && seed / 18 % 3 == 0);
     Random random = story.venue.random;
     Peer signer = List.of(story.north, story.east, story.phone).get(role);
     story.liven(story.servers.get(random.nextInt(4)), random.nextInt(100));
@@ -240,7 +73,9 @@ class CutGuardTest {
     if (joinsLate) story.olgaJoins(signer);
     story.venue.after(3_000 + random.nextInt(20_000), () -> story.lines.reset(flaky));
 
-    Reply reply = story.insist(signer, act);
+    // Only a node that has just started may refuse talk, and that is against a fork.
+    Runnable talk = () -> story.ask(signer, story.olgaAt(signer), story.room, TALK).event();
+    Reply reply = story.insist(signer, act, signer == victim ? () -> {} : talk);
 
     if (!act.spansVenue() || !signer.replica().isPartial()) assertThat(reply.refusals).isEmpty();
   }
@@ -249,7 +84,7 @@ class CutGuardTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
   void acrossRandomSplitsABanKeepsWhatAServerHadBeforeItAndNothingLater(long seed) {
-    Story story = new Story(seed, false);
+    TwoHalls story = new TwoHalls(seed, false);
     Random random = story.venue.random;
     Peer signer = story.servers.get(random.nextInt(4));
     story.olgaJoins(signer);
@@ -273,13 +108,13 @@ class CutGuardTest {
 
     for (RoomEvent talk : story.made.stream().filter(RoomEvent::isTalk).toList())
       for (Peer each : story.servers)
-        assertThat(Story.accepts(each, talk)).as("at %s", each).isEqualTo(before.contains(talk));
+        assertThat(TwoHalls.accepts(each, talk)).as("at %s", each).isEqualTo(before.contains(talk));
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aHomeServerWaitsForWhatAHallOrAnotherHomeServerHasAndTakesTalkMeanwhile(boolean atSibling) {
-    Story story = joined();
+    TwoHalls story = joined();
     Peer hall = atSibling ? story.south : story.east;
     story.lines.cutOff(hall);
     story.liven(hall, 300);
@@ -296,7 +131,7 @@ class CutGuardTest {
 
   @Test
   void aHallThatIsCutOffAgainHoldsABanUpOnlyForAWhile() {
-    Story story = joined();
+    TwoHalls story = joined();
     story.lines.cutOff(story.east);
     story.liven(story.east, 300);
     story.lines.bitsPerSecond = THIN_LINE;
@@ -311,7 +146,7 @@ class CutGuardTest {
 
   @Test
   void aGatewayIsNotMadeLevelByAHomeServerThatIsBehindToo() {
-    Story story = joined();
+    TwoHalls story = joined();
     story.lines.cutOff(story.east);
     story.lines.cutOff(story.south);
     story.liven(story.north, 600);
@@ -333,7 +168,7 @@ class CutGuardTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anOfficeIsNotLevelWhileAHomeServerIsFull(boolean isItsOwn) {
-    Story story = joined();
+    TwoHalls story = joined();
     assertThat(Lag.of(story.east.replica())).isEqualTo(Lag.LEVEL);
     Peer full = isItsOwn ? story.north : story.south;
     full.disk.setFull(true);
@@ -350,7 +185,7 @@ class CutGuardTest {
 
   @Test
   void aHomeServerWithAnEmptyDiskServesOnceAGatewayHasRefilledIt() {
-    Story story = joined();
+    TwoHalls story = joined();
     story.lines.cutOff(story.north);
     story.lines.cutOff(story.east);
     story.lines.restart(story.north, () -> story.north.restartWith(new MemoryStore()));
@@ -368,7 +203,7 @@ class CutGuardTest {
   @ParameterizedTest
   @EnumSource
   void aGatewayWithAnOldDiskAndNoLineTakesTalkAndSignsNoCut(Act act) {
-    Story story = withAnOldDiskInTheEast();
+    TwoHalls story = withAnOldDiskInTheEast();
     assertThat(story.attempt(story.east, act).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
     assertThat(Lag.of(story.east.replica())).isEqualTo(Lag.BEHIND);
     story.ask(story.east, story.olgaAt(story.east), story.room, TALK).event();
@@ -386,7 +221,7 @@ class CutGuardTest {
 
   @Test
   void aPhoneDoesNotMakeOneOfSeveralHomeServersWholeAfterALostDisk() {
-    Story story = joined();
+    TwoHalls story = joined();
     story.servers.forEach(story.lines::cutOff);
     story.lines.restart(story.north, () -> story.north.restartWith(new MemoryStore()));
 
@@ -416,7 +251,7 @@ class CutGuardTest {
 
   @Test
   void butAfterTheEndAHomeServerTellsItsClientsThoughItIsAlone() {
-    Story story = joined();
+    TwoHalls story = joined();
     story.servers.forEach(story.lines::cutOff);
     story.north.publish(story.venue.end());
     story.venue.pass(5 * MINUTE);
@@ -453,7 +288,7 @@ class CutGuardTest {
 
   @Test
   void aGuestOfARestoredGatewayWaitsForHerOwnChainHoweverLongAndNobodyElseDoes() {
-    Story story = joined();
+    TwoHalls story = joined();
     Device sam = story.guest(story.east, story.sam);
     story.act(story.east, sam, story.room, new Action.Join());
     story.settle();
@@ -475,7 +310,7 @@ class CutGuardTest {
     RoomEvent last = story.made.get(0);
 
     story.act(story.east, story.olgaAt(story.east), story.room, TALK);
-    assertThat(Story.accepts(story.east, last)).as("when another guest could speak").isFalse();
+    assertThat(TwoHalls.accepts(story.east, last)).as("when another guest could speak").isFalse();
 
     List<RoomEvent> next = new ArrayList<>();
     story.venue.within(
@@ -486,7 +321,7 @@ class CutGuardTest {
   @ParameterizedTest
   @EnumSource
   void aModeratorsTalkPassesHerWaitingActUnlessThatIsToShutReadersOut(Act act) {
-    Story story = joined();
+    TwoHalls story = joined();
     story.lines.cutOff(story.east);
     story.liven(story.east, 300);
     story.lines.bitsPerSecond = THIN_LINE;
@@ -506,7 +341,7 @@ class CutGuardTest {
 
   @Test
   void aPhoneNearbyDoesNotMakeADeskWithNoLineLevel() {
-    Story story = joined();
+    TwoHalls story = joined();
     story.venue.air.hall(story.east, story.phone);
     story.lines.cutOff(story.east);
     story.venue.pass(3 * MINUTE);
@@ -519,7 +354,7 @@ class CutGuardTest {
 
   @Test
   void norDoesAGatewayThatIsBehind() {
-    Story story = joined();
+    TwoHalls story = joined();
     story.venue.air.hall(story.east, story.west);
     story.lines.cutOff(story.east);
     story.venue.pass(MINUTE);
@@ -539,7 +374,7 @@ class CutGuardTest {
 
   @Test
   void aFloodBehindAThinLineDoesNotHoldUpItsAuthorsBan() {
-    Story story = joined();
+    TwoHalls story = joined();
     Device sam = story.guest(story.east, story.sam);
     story.act(story.east, sam, story.room, new Action.Join());
     story.lines.bitsPerSecond = THIN_LINE;
@@ -555,7 +390,7 @@ class CutGuardTest {
 
   @Test
   void aGatewayLeavesAFullHomeServerForOneThatHasRoom() {
-    Story story = joined();
+    TwoHalls story = joined();
     story.lines.movesOn = true;
     story.north.disk.setFull(true);
 
@@ -567,7 +402,7 @@ class CutGuardTest {
   @ParameterizedTest
   @EnumSource(names = {"BAN", "CLOSING"})
   void aPhoneThatHasJustJoinedFetchesTheRoomFirst(Act act) {
-    Story story = withAPartialPhone();
+    TwoHalls story = withAPartialPhone();
     story.lines.bitsPerSecond = THIN_LINE;
     History atHome = story.north.replica().history();
     atHome.introductionOf(story.room.author()).forEach(story.phone::publish);
@@ -579,7 +414,7 @@ class CutGuardTest {
 
   @Test
   void aPartialPhoneSendsToAServerWhatSpansRoomsThatItLacksEvenAfterARestart() {
-    Story story = withAPartialPhone();
+    TwoHalls story = withAPartialPhone();
     assertThat(story.insist(story.phone, Act.VENUE_BAN).refusal())
         .isEqualTo(Refused.Reason.RESTRICTED);
     UserId talker = story.guest(story.east, story.venue.print("talker", Role.ATTENDEE)).user();
@@ -595,15 +430,15 @@ class CutGuardTest {
         .isEqualTo(Refused.Reason.RESTRICTED);
   }
 
-  private static Story joined() {
-    Story story = new Story(1, false);
+  private static TwoHalls joined() {
+    TwoHalls story = new TwoHalls(1, false);
     story.olgaJoins(story.north);
     story.settle();
     return story;
   }
 
-  private static Story withAnOldDiskInTheEast() {
-    Story story = joined();
+  private static TwoHalls withAnOldDiskInTheEast() {
+    TwoHalls story = joined();
     MemoryStore old = story.east.disk.copy();
     story.liven(story.east, 5);
     story.settle();
@@ -616,8 +451,8 @@ class CutGuardTest {
     return story;
   }
 
-  private static Story withAPartialPhone() {
-    Story story = new Story(1, true);
+  private static TwoHalls withAPartialPhone() {
+    TwoHalls story = new TwoHalls(1, true);
     story.liven(story.east, 200);
     story.settle();
     story.switchOnPhone();

@@ -143,17 +143,26 @@ final class Promises {
             || outcome
                 .beside(event, KEEP)
                 .filter(outcome::isAccepted)
+                .filter(keep -> keep.time() > event.time())
+                .filter(keep -> Needs.listedBy(keep.event()).contains(event.id()))
+                .filter(keep -> !Needs.listedBy(keep.event()).contains(EventId.VENUE))
                 .anyMatch(
-                    keep -> !Needs.isServersKeep(keep.event()) || namesABan(keep, event, outcome)),
+                    keep ->
+                        !Needs.isServersKeep(keep.event()) || namesTheBans(keep, event, outcome)),
         event,
         "is restored by a server, against a ban");
   }
 
-  /** A server overrules a ban only by a {@code KEEP} that lists one, and is no pardon. */
-  private static boolean namesABan(Placed keep, Placed talk, Outcome outcome) {
+  /**
+   * A server overrules a ban only by a {@code KEEP} that is no pardon, and lists a standing one and
+   * each before the talk.
+   */
+  private static boolean namesTheBans(Placed keep, Placed talk, Outcome outcome) {
     List<EventId> listed = Needs.listedBy(keep.event());
+    List<Placed> bans = outcome.aboutSender(talk, BAN).filter(outcome::isAccepted).toList();
     return !listed.contains(keep.room())
-        && outcome.aboutSender(talk, BAN).anyMatch(ban -> listed.contains(ban.id()));
+        && bans.stream().anyMatch(ban -> listed.contains(ban.id()))
+        && bans.stream().allMatch(ban -> listed.contains(ban.id()) || ban.time() > talk.time());
   }
 
   private static boolean erases(Placed sanction) {
