@@ -94,7 +94,7 @@ final class CutGuard {
       return Doubt.CATCHING_UP;
     // The rules refuse whoever it is not open to.
     if (scope == null || !scope.isOpenTo(request.author().user(), history())) return null;
-    if (loss.awaitsAServer()) return Doubt.CATCHING_UP;
+    if (scope.isFinal() && loss.awaitsAServer()) return Doubt.CATCHING_UP;
 
     CutProof proof = proofOf(scope);
     TipPoll.Round round = proof.best();

@@ -201,12 +201,14 @@ class CutGuardTest {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void aGatewayWithAnOldDiskAndNoLineTakesTalkAndSignsNoCut(Act act) {
+  @EnumSource(names = {"CLOSING", "VENUE_BAN", "RETIREMENT"})
+  void aGatewayWithAnOldDiskAndNoLineSignsNothingThatNoServerCouldMakeGood(Act act) {
     TwoHalls story = withAnOldDiskInTheEast();
     assertThat(story.attempt(story.east, act).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
     assertThat(Lag.of(story.east.replica())).isEqualTo(Lag.BEHIND);
     story.ask(story.east, story.olgaAt(story.east), story.room, TALK).event();
+    Action ban = new Action.Ban(story.venue.enrol("heckler", Role.ATTENDEE).user());
+    story.ask(story.east, story.olgaAt(story.east), story.room, ban).event();
 
     story.lines.mend();
     story.venue.within(MINUTE, () -> story.east.replica().status().online());
