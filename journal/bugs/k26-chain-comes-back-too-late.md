@@ -1,10 +1,10 @@
 # K26. A restored host forks a guest's chain that takes over 150 s to come back
 
-- **Status:** no fix exists
+- **Status:** partly fixed
 - **Found by:** a review of the faults that the documents admitted
-- **Test:** expected to fail: `HostedTest.aChainThatTakesLongerThanTheBoundToComeBackIsNotForked`
-- **Cost:** none
-- **Known issue:** A gateway or home server that was restored from an old copy waits for its guests' later messages for 150 s at most. If a guest with a stock client writes after that, and before they are back, the device's chain forks. Nothing is lost and the final order is right, but for a while the new message can be shown without earlier ones. Let a restored host catch up before guests use it.
+- **Test:** `CutGuardTest.aGuestOfARestoredGatewayWaitsForHerOwnChainHoweverLongAndNobodyElseDoes`; with phones alone, expected to fail: `HostedTest.aChainThatTakesLongerThanTheBoundToComeBackIsNotForked`
+- **Cost:** such a guest can be refused for longer than 150 s, and each other waits for one poll in each room
+- **Known issue:** a restored host with no other server in reach waits for its guests' later messages for 150 s at most. A stock client's new message can then show for a while without earlier ones.
 
 **How it showed.** It is what [P26](p26-guests-fork-in-a-steady-catch-up.md) left. The host has neighbours that hold the guest's last post, which does not get through within the wait.
 
@@ -15,3 +15,7 @@
 **Review.** The argument was read by someone who did not write it, and no gap was found.
 
 **Could guests wait for the home server?** Its word, unlike a stranger's, is true, so it was proposed to hold their writes while [its count is unmet](../behind-the-home-server.md). But the line can fail just after the count has come, and a slow one can take hours. The hall would be silent for all that time, to spare a fork that loses nothing. [P31](p31-restored-alone-after-a-jump.md) has the argument. The acts that could lose something, those with a cut, do now wait for that count.
+
+**Fix, where a server can be asked.** The host need not wait for the whole count. While it is behind another server, it [polls the servers](../../docs/cuts.md) for that guest's last events in the room before her device first writes there. She alone waits, and only until those have come, or until a minute after the server that named them has gone.
+
+The argument above still holds where only phones have her events, since their word may be false.

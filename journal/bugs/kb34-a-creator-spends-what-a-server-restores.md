@@ -1,13 +1,17 @@
 # KB34. A room's creator can use up what a server restores for its members
 
-- **Status:** open
+- **Status:** partly fixed
 - **Found by:** [an attack on `KEEP`](../attacking-keep.md)
-- **Test:** expected to fail: `HostileKeepTest.norWhatTheyNeedInAnotherAttendeesRoom`
-- **Cost:** none
-- **Known issue:** a hostile creator of a room can use up what a server restores for its members in attendees' rooms, and an act whose clock ran ahead has talk from after it restored. A moderator can restore or delete that talk.
+- **Test:** `HostileKeepTest.norWhatTheyNeedInAnotherAttendeesRoom`
+- **Cost:** a badge can cost a server one more account, about 110 kB
+- **Known issue:** an act whose clock ran ahead, with nobody left to say so, has up to 256 messages from after it restored. A moderator can delete them.
 
 **How it showed.** Ben bans Ana from his room without having seen her 256 messages, and the gateway restores them. It then restores nothing of hers in any other attendee's room.
 
 **Cause.** All attendees' rooms share one account for each person.
 
-**Fix.** None yet. An account for each pair of creator and author would let a few badges spend the server's whole allowance, which it needs for receipts too. A related case is also open: if an act's clock ran ahead, a gateway restores up to 256 messages from after it.
+**Fix.** What a member's account cannot pay for in an attendee's room, the creator's account does, up to 256 messages of that member there. So does talk that is listed again, with which a creator could spend what was needed in the staff's rooms. A hostile creator now harms only his own rooms.
+
+An account for each pair of creator and author would let a few badges spend the server's whole allowance, which it needs for receipts too.
+
+**The clock that ran ahead has no fix.** A gateway that is cut off accepts a message at 10:05, and later gets a kick that is dated 10:10, from a moderator who is gone. Either her clock was right, or it was ten minutes fast. The gateway holds the same bytes and has seen the same, so it restores in both cases or in neither. Losing delivered talk is the worse error, and a moderator can delete what came back.

@@ -2,9 +2,9 @@
 
 - **Status:** partly fixed
 - **Found by:** the outside review that made the list of bugs
-- **Test:** `KeepTest.whatAGatewayHadBeforeTheActStaysAndWhatCameAfterwardsDoesNot`, and `KicksTest`; `KeepTest.afterAKickALittleOfWhatMetNoServerComesBackHoweverManyServersThereAre`
+- **Test:** `KeepTest.whatAGatewayHadBeforeTheActStaysAndWhatCameAfterwardsDoesNot`, `afterAKickALittleOfWhatMetNoServerComesBackHoweverManyServersThereAre`, `KicksTest`, `RestoreIT`; expected to fail: `KeepTest.talkFromBeforeADemotionThatMetNoServerIsNotDropped`
 - **Cost:** a change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user. With a modified client, someone who is kicked from a closed room can have 32 backdated events restored within a day
-- **Known issue:** what someone said before a demotion, and that met no server in time, stays withdrawn until a moderator restores it. So does such talk after a kick, beyond 32 events or with no server.
+- **Known issue:** what someone said before a demotion, and that met no server in time, stays withdrawn until a moderator restores it. Her app asks her to, and tells the author. So does such talk after a kick, beyond 32 events or with no server.
 
 The part about public rooms is fixed. For a closed room and for a demotion, [no fix exists](#why-the-rest-has-no-fix).
 
@@ -48,3 +48,9 @@ To say it again, the author needs the text. The app kept it only until the page 
 **After a kick, that now needs no moderator.** A server restores up to 32 events that are dated before the kick, within a day of it (`LateTalk`). They are labelled and notify nobody. It leaves out edits of older talk, and rooms in which only some may post, since a false announcement is the greater harm.
 
 The kicking device could have signed that `KEEP`, but it may be a browser that is closed by then. A count for each server would let fifty gateways restore fifty batches, so each counts what all have restored.
+
+**After a demotion, the moderator is now asked, and the author told.** Before, only an open room asked its node. The app of anyone who moderates a room, or has a withdrawn message, now asks about all rooms every 15 s. It notifies once, and the list of rooms says so until the talk is restored or declined.
+
+A field in the sync would need no polling. But a room would have to be resolved again inside the commit of each withdrawn message, which is the cost that the servers' own search avoids by gathering.
+
+What is left is the proof above: no node can tell such talk from a backdated announcement, so a person decides. Nobody is told while the app is closed.

@@ -2,8 +2,9 @@
 
 - **Status:** partly fixed
 - **Found by:** [an attack on `KEEP`](../attacking-keep.md)
-- **Test:** `KeepTest.norDoesOneThatTheCutKeepsUnlessAFinderMayHaveDeletedIt`, `HostileKeepTest.aKickedUserGetsNoVoiceThroughTheReasonOfADeletion`
+- **Test:** `KeepTest.norDoesOneThatTheCutKeepsUnlessAFinderMayHaveDeletedIt`, `HostileKeepTest.aKickedUsersDeletionCountsThoughItGivesAReason`, `RestoreTest.nobodyGetsAVoiceThroughTheReasonOfARestoredDeletion`
 - **Cost:** with a modified client, someone who was kicked can still delete up to 256 of her own messages at each server
+- **Known issue:** a message can show again if its author deleted it just after her badge was revoked.
 
 **How it showed.** Ana is kicked from a closed room, beyond a split. She deletes an earlier message, and her device confirms that. When the kick arrives, the deletion is withdrawn and the text is back.
 
@@ -13,8 +14,6 @@
 
 Since [KB4](kb4-ban-withdraws-what-its-node-lacked.md) that holds after a ban too. Organisers can read the text for the day until it is erased, and a report keeps its evidence.
 
-**What is left.** In each of these cases a moderator must delete the message.
+**A deletion that gives a reason** is now restored too. That had been the first design, and let a kicked user go on speaking through her reasons. So no client is given the reason of a restored deletion.
 
-- *The deletion gives a reason,* which the app never does. Restoring those was the first design, and let a kicked user go on speaking through her reasons.
-- *Her badge was revoked as lost.* Its finder could otherwise delete all that she had said.
-- *No server is in reach,* until one is.
+**What has no fix.** If her badge was revoked as lost, the same deletion may be its finder's, who could then delete all that she had said. A moderator must delete the message then, and also while no server is in reach.

@@ -3,8 +3,8 @@
 - **Status:** partly fixed
 - **Found by:** a developer, while working on other bugs
 - **Test:** `KeepTest.aModeratorCannotUndoHerBanAndHerDeletionByOverdrawing`; with no home server, `RetentionTest.aModeratorWhomNobodyHasRemovedCannotUndoHerOwnDeletion` and `threeFloodersCannotExceedTheBudgetOfTheModeratorWhoBannedThem` (both expected to fail)
-- **Cost:** none measured
-- **Known issue:** a hostile moderator can undo those of her own deletions and bans that had not reached the home server, by signing more than her badge may; revoke her badge with a history, which brings them back.
+- **Cost:** an overdraft can cost each disk 1 MiB more for each gateway
+- **Known issue:** a hostile moderator can undo those of her own deletions and bans that no server had, or that only a gateway had and that come after much talk of hers, by signing more than her badge may; revoke her badge with a history, which brings them back.
 
 **How it showed.** These are the two cases that [retention](k1-r5-r6-overdraft-erases-what-others-rely-on.md) leaves. Neither is open to a badge that is revoked, or banned from the venue.
 
@@ -23,3 +23,5 @@ unless someone else retains them. A finer rule could drop only a retainer's heav
 **The home server now retains them** (`ModerationRetainer`). The proof allows one trusted retainer, since it holds only one allowance of each badge. When a badge overdraws, the home server resolves each of its rooms as if it had not, and signs a `KEEP` that names the last accepted ban and deletion of each chain.
 
 Retaining each act as it comes was the other choice. It would leave no moment in which a deletion is undone, but costs 2.5 kB of the home server's allowance and an event on every phone for each honest deletion. This way honest use costs nothing. The price is that a node which learns of the overdraft first shows the deleted message until the `KEEP` comes, and that her earlier talk in that room is retained too.
+
+**Gateways now retain them too,** so it is enough that any server had the act. A gateway leaves to the home server what came from there, and retains at most 1 MiB of weight for one badge. Without that bound, a moderator who fed fifty gateways while they were apart would cost every node fifty allowances. What is left is what the proof above covers.

@@ -56,3 +56,17 @@ The reference model does not have the lists, so no random history of `Convergenc
 **Since version 4** the lasting case is mended for bans too. The rule of [KB4](kb4-ban-withdraws-what-its-node-lacked.md) was not enough, since talk that a ban overtakes reaches the home server too late. But a tip that never comes shows that the ban's author had seen more, so the home server then restores what is dated before the ban (`LateTalk`).
 
 The passing case stays, and its strict test is back as one that is expected to fail. By the argument above it excludes `severalBansOfHeavyTalkersCrossAThinUplinkOnceAndHoldUpNoTalk`, which allows 20 kB for the bans of 15,000 messages. At 11 bits a message, their author would find one that passes in some 2,000 tries.
+
+**Spans were built, and not kept** ([the patch](r83-spans.patch)). A cut gained 20 bytes for each chain that it could not name in full: the time of its end, and how many events came before. Until that end was placed, the cut kept all talk that was dated before it, up to that count.
+No honest message was then hidden by a ban, kick, demotion or retirement, with or without a server, and stored verdicts stood. `PlacingTest.aBanHidesNothingThatItKeeps` and 24 random stories passed. The hall's test was not run with it, and one of the patch's own tests has a faulty set-up.
+
+But on a node that was behind, a modified client could show backdated posts in place of its own backlog, which fails `PlacingTest.howeverLongTheFloodAndHoweverMuchOfItHasCome`. By the argument above, a rule has two of these three:
+
+| Design | Hides nothing | Binds at once | Small |
+| --- | --- | --- | --- |
+| Tips alone, as now | no | yes | yes |
+| Spans | yes | no | yes |
+| Kept lists | yes | yes, once they have come | no |
+
+Kept lists are the fix that is left to try again. Every new phone would wait for 10 bytes of each banned message before it could read the room, and sync has been rebuilt since they were last written.
+To keep only what a node held before the ban came would pass both tests of the rules, but two nodes with the same events would then differ.

@@ -13,4 +13,6 @@
 
 **Tried.** Keeping every edit and deletion that a page of history lacks. The timeline's random test failed, since at one host a missing event is a withdrawn one. So only those from another host are kept.
 
-**Open.** After a reload the page knows only a room's last 50 events. Others' reactions, and what a ban has withdrawn, still follow the present host.
+**A host's failure** was also taken for an absence, so a 500 brought back a message that the host had withdrawn. Only "not found" and "catching up" now count.
+
+After a reload the page knows only a room's last 50 events. Reactions, and what a ban has withdrawn, are [tb5b](tb5b-a-withdrawn-message-comes-back.md).

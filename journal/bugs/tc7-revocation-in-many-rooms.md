@@ -1,15 +1,16 @@
 # tc7. A revocation by a level server silently withdrew talk and bans that the server held
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** an outside test of the operator's tools
-- **Test:** `VenueCommandTest.aRevocationThatCannotListAllItsRoomsNeedsForceAndKeepsBansFirst`; expected to fail: `andWithdrawsNothingThatTheHistoryHolds`
-- **Cost:** such a revocation needs `--force`
-- **Known issue:** a revocation keeps at most 512 chains, which is one device in 256 rooms. `venue revoke` refuses beyond that without `--force`, and a desk withdraws the oldest without saying so.
+- **Test:** `WholeCutTest`, `VenueCommandTest.aRevocationOfSomeoneInManyRoomsWithdrawsNothingThatTheHistoryHolds`
+- **Cost:** such a badge cannot be retired at a desk. A node of an earlier release takes such a revocation to keep nothing, until it is upgraded
 
 **How it showed.** An organiser had greeted in 300 rooms. Her revocation kept 256 messages, and undid her ban.
 
 **Cause.** A cut has 512 tips, each device takes two in each room, and the oldest were dropped without a word.
 
-**Fix.** The command refuses, and says how many rooms would lose something. With `--force`, and at a desk, up to half of the tips go first to what the subject did to others. The revocation of one device no longer spends tips on the others.
+**Fix.** The chains that do not fit go into *parts*: revocations of a device that does not exist. The true revocation has those as its tips, so it waits for them all, and keeps what they keep. That also holds for the badges of a stolen desk.
 
-**Considered.** Several revocations with one clock could count as parts of one cut. But each revocation so far only takes away, and a node that had one part would undo bans and erase texts until the others came.
+An organiser cannot sign parts. A retirement, at a desk or in the app, is refused if it would leave a chain out, and points to `venue revoke`.
+
+**What failed.** At first the command only refused, and lost the same with `--force`. Several revocations of the badge itself could not serve as parts: each only takes away, so a node that had one would undo bans until the others came.

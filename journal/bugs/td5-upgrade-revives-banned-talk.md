@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** an attack on the guard and on version 4 of the rules
-- **Test:** `KeepTest.whatABanWithdrewBeforeAnUpgradeStaysWithdrawn`
+- **Test:** `KeepTest.whatABanWithdrewBeforeAnUpgradeStaysWithdrawn`, `soItDoesInAStoreThatIsFilledAnewThoughATipOfTheBanIsLost`
 - **Cost:** none
 
 **How it showed.** Someone else was promoted, and abuse from before the upgrade showed.
@@ -10,3 +10,5 @@
 **Cause.** Any governing act has a server look at the whole room, and it could now overrule old bans too.
 
 **Fix.** A server notes its last arrival at the upgrade, and restores nothing under a ban that it had by then.
+
+**After a salvage or a lost disk** that note is gone, and every act has only just come. So a home server restored backdated talk under any old ban with a lost tip. The 15 minutes, and a kick's day, now count from the act's own time if that is earlier.

@@ -2,9 +2,9 @@
 
 - **Status:** partly fixed
 - **Found by:** a review of the promises
-- **Test:** `CutGuardTest.aGatewayWithAnOldDiskAndNoLineSignsNothingThatNoServerCouldMakeGood`; expected to fail: `andSaysThatItIsCatchingUp`
-- **Cost:** a gateway that has lost events makes no room private, and bans nobody from the venue, until it has reached its home server
-- **Known issue:** a gateway with an old disk and no line stops saying that it is catching up once it has what its hall's phones do. A ban there can undo invitations and moderation that the disk had lost.
+- **Test:** `CutGuardTest.aGatewayWithAnOldDiskAndNoLineSignsNothingThatNoServerCouldMakeGood`, `andSaysThatItIsCatchingUp`, `norTheOnlyOneUntilItHasMetAGatewayOrAllAreRevoked`
+- **Cost:** a server that has lost events makes no room private, and bans nobody from the venue, until it has been level with another. A gateway fails `/health/ready` meanwhile
+- **Known issue:** a ban in a room, at a server that has lost its disk and reaches no other, can undo its subject's invitations and moderation that the disk had lost.
 
 **How it showed.** A gateway with an old disk and no line waited for a minute, and would then make a room private without its members.
 
@@ -12,4 +12,6 @@
 
 **Fix.** Until it has been level with the home server, such a gateway signs no closing and no act on the whole venue, and the commands refuse its folder. That outlasts a restart. It still bans, kicks and demotes in a room, since its hall must be able to moderate, and [the other servers restore the talk](kb4-ban-withdraws-what-its-node-lacked.md).
 
-**What is left.** Such a ban still undoes those of its subject's invitations and moderation that the disk had lost. The gateway stops saying that it is catching up once it is level with its hall, since that also makes it fail its health check. The only home server of a venue still waits for a bounded time.
+**The mark.** Such a server now says that it is catching up for all that time, while it goes on taking talk, restoring and releasing. The same holds for a home server, which phones could make "whole" too. It waits for any other server, unless it knows of no gateway that is still valid.
+
+**What failed.** Refusing every cut was built, and taken out. In the fuzzer's seed 116 a home server is restored and both gateways are destroyed, so it could never ban again. A node cannot tell that from a long split, so a refusal either has no end or lets a ban through. Such a ban still undoes those of its subject's invitations and moderation that the disk had lost.
