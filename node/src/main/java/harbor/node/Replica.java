@@ -123,6 +123,7 @@ public final class Replica {
     readiness = guards(random);
     requests = new RequestQueue(readiness, clock);
     deliveries = new Deliveries(storage, isHome(device), marks);
+    deliveries.countFilesBy(readers::withFileOnlyHere);
     heldAtHome = new HeldAtHome(storage, device.enrolment().badge().role(), sync, clock);
     rulesVersion = new RulesVersion(storage, device, readiness, clock);
     eraser = new Eraser(storage, device.id(), missingTexts, clock);
