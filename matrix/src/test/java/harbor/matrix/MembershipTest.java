@@ -85,18 +85,18 @@ class MembershipTest {
     assertThat(ana.get("/joined_rooms").toString()).contains(room);
   }
 
-  @Test
-  void soDoesOneAtAGatewayThatIsCutOff() {
+  @ParameterizedTest
+  @EnumSource(names = {"GATEWAY", "HOME"})
+  void soDoesOneAtAServerWhetherOrNotItIsOnline(Role role) {
     Attendee elsewhere =
         new Attendee(
-            Device.enrol(
-                Badges.printed(30, Role.GATEWAY, "Gateway"), SigningKey.generate(new Random(1))));
+            Device.enrol(Badges.printed(30, role, "Gateway"), SigningKey.generate(new Random(1))));
     ben.setClock(System.currentTimeMillis() - 600_000);
     elsewhere.setClock(System.currentTimeMillis() - 300_000);
     String room = ben.creates(JoinRule.PUBLIC);
     elsewhere.hears(ben);
     elsewhere.does(room, new Action.Join());
-    try (Phone gateway = Phone.gateway(30)) {
+    try (Phone gateway = new Phone(Badges.device(30, role, "Gateway"))) {
       Client bot = gateway.owner();
       elsewhere.tells(gateway);
       elsewhere.does(room, new Action.Leave());

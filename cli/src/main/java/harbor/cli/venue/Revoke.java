@@ -229,6 +229,7 @@ final class Revoke extends Chore {
     }
   }
 
+  @SuppressWarnings("SystemConsoleNull") // Where a script has a console, no answer revokes nothing.
   private String choiceAmong(Sanctions sanctions, PrintWriter out) {
     out.printf("These acts of %s fall with it, unless they are upheld:%n", target);
     for (Placed each : sanctions.all()) out.println("  " + sanctions.describe(each));
@@ -236,8 +237,10 @@ final class Revoke extends Chore {
     if (upheld != null) return upheld;
     Console terminal = System.console();
     if (terminal == null) return "none";
-    String question = "Which were not a thief's, and stay? [all, none, or numbers such as 1,2] ";
-    return Objects.toString(terminal.readLine(question), "").strip();
+    String answer =
+        terminal.readLine(
+            "Which were not a thief's, and stay? [all, none, or numbers such as 1,2] ");
+    return Objects.toString(answer, "").strip();
   }
 
   private static Predicate<DeviceId> devicesOf(UserId user, @Nullable DeviceId device) {
