@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harbor.node.Listener;
+import harbor.node.UndeliveredCounts;
 import harbor.node.media.BlobStore;
 import harbor.node.media.BlobStore.Reservation;
 import harbor.node.media.RestoredFiles;
@@ -99,6 +100,26 @@ class FileCustodyTest extends FileStory {
 
     assertThat(told).containsExactly(Delivery.REACHED_HOME);
     assertThat(ana.deliveryOf(message)).isEqualTo(Delivery.REACHED_HOME);
+  }
+
+  @Test
+  void aMessageCountsAsUnsentOnceAndUntilItsFileHasLeftOrIsDeleted() {
+    Peer home = home("home");
+    Peer ana = dialling(open(conference.member("ana")), home);
+    diskBytes.put(home, 0L);
+    send(ana, draw(1_000));
+    RoomEvent mistake = send(ana, draw(1_000));
+    assertThat(ana.replica().messagesOnlyHere()).isEqualTo(2);
+    ana.act(new Action.Redact(mistake.id()));
+    conference.pass(60_000);
+    kill(ana);
+
+    assertThat(ana.replica().messagesOnlyHere()).isEqualTo(1);
+    assertThat(ana.replica().underway()).isEqualTo(new UndeliveredCounts(1, 1));
+
+    diskBytes.clear();
+    conference.within(120_000, () -> ana.replica().messagesOnlyHere() == 0);
+    assertThat(ana.replica().underway()).isEqualTo(new UndeliveredCounts(0, 0));
   }
 
   @ParameterizedTest
