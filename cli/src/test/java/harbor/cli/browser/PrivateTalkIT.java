@@ -18,10 +18,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -220,13 +218,15 @@ class PrivateTalkIT extends BrowserTest {
     ana.send("Welcome walrus");
 
     cy.awaitText(room, "Welcome walrus");
-    Set<String> shares = new HashSet<>();
+    // Requests are recorded only during calls to Playwright.
+    assertThat(ana.message("Welcome walrus")).isVisible();
+    List<String> shares = new ArrayList<>();
     for (Request each : ana.tab().requests())
       if (each.method().equals("PUT")
           && each.url().contains(room)
           && each.url().contains("/m.room.message/"))
         shares.add(JSON.readTree(each.postData()).path("chat.harbor.share").asText());
-    assertThat(shares).hasSize(1);
+    assertThat(shares).hasSizeGreaterThan(1).containsOnly(shares.get(0));
   }
 
   @Test
