@@ -110,8 +110,11 @@ public final class Devices {
   }
 
   private static boolean hasLoggedOutHeir(Replica replica, DeviceId id) {
-    return idsOf(replica, id.user()).stream()
-        .anyMatch(heir -> isLoggedOut(replica, heir) && withForebears(replica, heir).contains(id));
+    List<HostedDevice> all = hosted(replica, id.user());
+    return all.stream()
+        .filter(each -> each.id().equals(id))
+        .flatMap(device -> heirsOf(device, all).stream())
+        .anyMatch(heir -> isLoggedOut(replica, heir.id()));
   }
 
   /** It may have been revoked. */
@@ -234,11 +237,19 @@ public final class Devices {
   /** Whether it has not signed out, and no heir is left that reads with its key. */
   private static boolean isUnclaimed(
       Replica replica, HostedDevice device, Collection<HostedDevice> all) {
+    return !device.isSignedOut()
+        && heirsOf(device, all).stream()
+            .allMatch(heir -> heir.isSignedOut() || replica.history().isRevoked(heir.id()));
+  }
+
+  /** Its heir, the heir of that, and so on. */
+  private static List<HostedDevice> heirsOf(HostedDevice device, Collection<HostedDevice> all) {
     Map<String, HostedDevice> unseen = new HashMap<>();
     for (HostedDevice each : all) unseen.put(each.id().toString(), each);
+    List<HostedDevice> heirs = new ArrayList<>();
     for (HostedDevice at = unseen.remove(device.heir()); at != null; at = unseen.remove(at.heir()))
-      if (!at.isSignedOut() && !replica.history().isRevoked(at.id())) return false;
-    return !device.isSignedOut();
+      heirs.add(at);
+    return heirs;
   }
 
   /**

@@ -1,7 +1,5 @@
 package harbor.room.seal;
 
-import static java.util.Objects.requireNonNull;
-
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;
@@ -92,8 +90,11 @@ public final class Sealer {
     List<KeyGrants.Due> grants =
         grantsToExtend(author.id(), share, room, audience, Audience.Exclusions.NONE);
     if (grants == null) return false;
-    for (KeyGrants.Due each : grants)
-      publisher.publish(requireNonNull(keyGrants.actionFor(author, each)));
+    for (KeyGrants.Due each : grants) {
+      // A share may list another key under the author's name.
+      Action grant = keyGrants.actionFor(author, each);
+      if (grant != null) publisher.publish(grant);
+    }
     return true;
   }
 
