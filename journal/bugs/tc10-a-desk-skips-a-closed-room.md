@@ -1,8 +1,8 @@
 # tc10. A desk handed on no ban from a room that was closed at the time
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Found by:** an outside test of the operator's tools
-- **Test:** `DeskHandoverTest.aBanIsHandedOnInARoomThatSheHasClosed`, `TwoDesksTest.aBanInAClosedRoomWaitsAtTheDeskUntilItIsHandedOn`
+- **Test:** `DeskHandoverTest.aBanIsHandedOnInARoomThatSheHasClosed`, `TwoDesksTest.aBanInAClosedRoomWaitsAtTheDeskUntilItIsHandedOn`; expected to fail: `aBanInAClosedRoomBindsTheReplacementFromItsOpening`
 - **Cost:** none
 
 **How it showed.** Olga banned Ana from a room, closed it for a while, and replaced Ana's badge. The new badge could join once it was open.

@@ -92,6 +92,7 @@ function Results({ term, mayRetire }: { term: string; mayRetire: boolean }) {
 function Row({ person, mayRetire }: { person: Person; mayRetire: boolean }) {
   const { badge, name, email, organiser, sheet, standing, replaced_by } = person;
   const works = standing === "unused" || standing === "in_use";
+  const mayBeAnImpostors = standing === "banned" && person.badges.length > 1;
   const facts = [
     `u${badge}`,
     organiser && "Organiser",
@@ -115,7 +116,7 @@ function Row({ person, mayRetire }: { person: Person; mayRetire: boolean }) {
           {!replaced_by && standing !== "banned" && (
             <button onClick={() => (dialog.value = <Replace person={person} />)}>Replace</button>
           )}
-          {mayRetire && works && !replaced_by && (
+          {mayRetire && (works || mayBeAnImpostors) && !replaced_by && (
             <button onClick={() => (dialog.value = <Retire holder={person} />)}>Revoke</button>
           )}
           {mayRetire && (

@@ -3,6 +3,7 @@ package harbor.room;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.event.Revocation;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Badge;
 import harbor.room.identity.Issuance;
@@ -44,7 +45,35 @@ public final class Issuances {
           .filter(issuance -> counts(issuance, event, history))
           .ifPresent(issuance -> claims.add(issuance.claims()));
     }
+    if (!claims.isEmpty()) cutOffTakenBack(claims, history);
     return new Lineages(claims);
+  }
+
+  /**
+   * To retire a replacement while the older badge still works is an organiser's word that the wrong
+   * person got it. It then counts as a newcomer's.
+   */
+  private static void cutOffTakenBack(List<Issuance.Claims> claims, History history) {
+    Map<UserId, Long> retiredAt = new HashMap<>();
+    Map<UserId, Long> endedAt = new HashMap<>();
+    for (Placed each : history.venueSanctions()) {
+      long at = Math.max(each.time(), each.event().clock());
+      if (each.event() instanceof Revocation revocation) {
+        if (revocation.device() == null)
+          revocation.users().forEach(user -> endedAt.merge(user, at, Math::min));
+      } else if (history.verdict(each).isAccepted()) {
+        endedAt.merge(each.subject(), at, Math::min);
+        if (each.roomEvent().body() instanceof Body.Retire retire
+            && retire.why() != Revocation.Reason.ERASED)
+          retiredAt.merge(each.subject(), at, Math::min);
+      }
+    }
+    claims.replaceAll(
+        each ->
+            retiredAt.getOrDefault(each.badge(), Long.MAX_VALUE)
+                    < endedAt.getOrDefault(each.replaces(), Long.MAX_VALUE)
+                ? new Issuance.Claims(each.badge(), null, each.holderTag())
+                : each);
   }
 
   private List<Placed> opaqueEventsOfIssuers(History history) {

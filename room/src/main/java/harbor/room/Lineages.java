@@ -74,11 +74,15 @@ public final class Lineages {
         .collect(Collectors.toList());
   }
 
-  /** The one badge that its holder is to keep: the latest that works, or else the latest. */
+  /**
+   * The one badge that its holder is to keep: the latest that works, or else the latest. No ban
+   * from the venue is escaped by going back to an older one.
+   */
   public UserId currentOf(UserId badge, History history) {
+    List<UserId> badges = of(badge);
+    UserId latest = badges.get(badges.size() - 1);
     List<UserId> working = workingOf(badge, history);
-    List<UserId> badges = working.isEmpty() ? of(badge) : working;
-    return badges.get(badges.size() - 1);
+    return working.isEmpty() || history.isBanned(latest) ? latest : working.get(working.size() - 1);
   }
 
   /** Its holder's badges that are older than it, the latest first. */

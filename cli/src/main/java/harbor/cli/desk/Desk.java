@@ -191,13 +191,6 @@ final class Desk {
     return lineages.before(current).contains(badge) ? current : null;
   }
 
-  /** A replacement that was revoked, while the badge before it works, went to somebody else. */
-  List<UserId> badgesOfHolder(UserId badge, History history) {
-    List<UserId> all = lineages.of(badge);
-    List<UserId> own = all.subList(0, all.indexOf(lineages.currentOf(badge, history)) + 1);
-    return own.contains(badge) ? own : List.of(badge);
-  }
-
   String nameOn(UserId badge) {
     Person person = guests.get(badge.number());
     return person == null ? "" : person.name();
@@ -319,7 +312,7 @@ final class Desk {
     UserId user = new UserId(lost);
     if (ask(replica -> replica.history().erasures().isErased(user)))
       throw MatrixError.forbidden("This person has been erased.");
-    requireCurrent(lost);
+    if (!byOrganiser) requireCurrent(lost);
     Standing standing = ask(replica -> Standing.of(user, replica.history()));
     if (standing == Standing.BANNED)
       throw MatrixError.forbidden("This person is banned from the venue.");

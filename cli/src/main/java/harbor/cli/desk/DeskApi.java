@@ -184,9 +184,7 @@ public final class DeskApi {
     UserId user = new UserId(person.badge());
     UserId replacement = desk.replacementOf(user, history);
     ObjectNode json = Json.object();
-    desk.badgesOfHolder(user, history).stream()
-        .map(UserId::number)
-        .forEach(json.putArray("badges")::add);
+    desk.lineages().of(user).stream().map(UserId::number).forEach(json.putArray("badges")::add);
     return json.put("badge", person.badge())
         .put("name", person.name())
         .put("email", person.email())
@@ -220,16 +218,10 @@ public final class DeskApi {
     return desk.admit(name, email);
   }
 
-  /** With an organiser, the old badge ends first. */
   private PrintedBadge replace(Fields body) throws IOException {
     int lost = body.number("replaces", Ledger.NONE);
     if (!body.has("reason")) return desk.replace(lost, false);
-    Supervisor organiser = organiserIn(body);
-    Revocation.Reason reason = reasonIn(body);
-    desk.requireNoObstacle();
-    desk.requireCurrent(lost);
-    organiser.retire(lost, reason);
-    return desk.replace(lost, true);
+    return organiserIn(body).replace(lost, reasonIn(body));
   }
 
   private JsonNode retire(Fields body) {

@@ -26,8 +26,11 @@ record Pending(UserId badge, UserId replacedBy, boolean works, List<String> clos
     List<Pending> pending = new ArrayList<>();
     for (List<UserId> badges : lineages.all()) {
       List<UserId> working = lineages.workingOf(badges.get(0), history);
-      for (int i = 1; i < working.size(); i++)
-        pending.add(new Pending(working.get(i - 1), working.get(i), true, List.of()));
+      UserId current = lineages.currentOf(badges.get(0), history);
+      for (int i = 0; i < working.size() && !working.get(i).equals(current); i++) {
+        UserId next = i + 1 < working.size() ? working.get(i + 1) : current;
+        pending.add(new Pending(working.get(i), next, true, List.of()));
+      }
     }
     return pending;
   }

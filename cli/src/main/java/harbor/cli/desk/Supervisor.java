@@ -19,11 +19,13 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Revocation;
+import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
 import harbor.room.identity.VerifyingKey;
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -94,17 +96,24 @@ final class Supervisor {
    */
   void retire(int badge, Revocation.Reason reason) {
     UserId user = begin(badge);
-    // Otherwise it may be a replacement that the wrong person was given.
-    if (desk.ask(replica -> desk.replacementOf(user, replica.history()) != null))
-      retirePredecessorsOf(user);
-    end(user, reason);
+    UserId predecessor = desk.lineages().predecessorOf(user);
+    boolean takesItBack =
+        predecessor != null
+            && desk.ask(
+                replica ->
+                    desk.replacementOf(user, replica.history()) == null
+                        && !replica.history().isBadgeRevoked(predecessor));
+    // The wrong person got it. That is put on record even if it is banned from the venue.
+    if (takesItBack) sign(EventId.VENUE, new Action.Retire(user, reason));
+    else endWithPredecessors(user, reason);
   }
 
-  /** As {@link #retire}, of a badge that is about to be replaced. */
-  void retireToReplace(int badge, Revocation.Reason reason) {
-    UserId user = begin(badge);
-    retirePredecessorsOf(user);
-    end(user, reason);
+  /** The old badge ends first. To {@link #retire} it again hands its bans on. */
+  PrintedBadge replace(int lost, Revocation.Reason reason) throws IOException {
+    desk.requireNoObstacle();
+    desk.requireCurrent(lost);
+    endWithPredecessors(begin(lost), reason);
+    return desk.replace(lost, true);
   }
 
   private UserId begin(int badge) {
@@ -115,14 +124,9 @@ final class Supervisor {
   }
 
   /** Someone who has lost two badges gets the first one's bans by way of the second. */
-  private void retirePredecessorsOf(UserId user) {
+  private void endWithPredecessors(UserId user, Revocation.Reason reason) {
     UserId predecessor = desk.lineages().predecessorOf(user);
-    if (predecessor == null) return;
-    retirePredecessorsOf(predecessor);
-    end(predecessor, Revocation.Reason.LOST);
-  }
-
-  private void end(UserId user, Revocation.Reason reason) {
+    if (predecessor != null) endWithPredecessors(predecessor, Revocation.Reason.LOST);
     if (!desk.ask(replica -> isEndedAs(reason, user, replica.history())))
       sign(EventId.VENUE, new Action.Retire(user, reason));
     List<UserId> working = desk.ask(replica -> desk.lineages().workingOf(user, replica.history()));
@@ -138,8 +142,7 @@ final class Supervisor {
 
   /** Erases the holder of this badge, under each of their badges. */
   void erase(int badge) {
-    UserId named = begin(badge);
-    for (UserId user : desk.ask(replica -> desk.badgesOfHolder(named, replica.history()))) {
+    for (UserId user : desk.lineages().of(begin(badge))) {
       if (!desk.ask(replica -> replica.history().erasures().isErased(user)))
         sign(EventId.VENUE, new Action.Retire(user, Revocation.Reason.ERASED));
     }

@@ -42,9 +42,10 @@ record Allotment(
     Register register = venue.register();
     KnownBadges known = new KnownBadges(venue, history);
     Set<UserId> revoked = venue.revokedBadges();
-    Set<Register.Entry> unclaimed = new LinkedHashSet<>();
+    Set<UserId> unclaimed = new LinkedHashSet<>();
     for (Register.Entry each : register.entries())
-      if (!each.holder().isEmpty() && known.works(each.user())) unclaimed.add(each);
+      if (!each.holder().isEmpty()) unclaimed.add(known.inPlaceOf(each.user()));
+    unclaimed.removeIf(each -> !known.works(each));
     HolderIndex index = new HolderIndex(register, holders);
     Map<Holder, Register.Entry> holdings = new HashMap<>();
     List<Holder> toPrint = new ArrayList<>();
@@ -70,7 +71,7 @@ record Allotment(
     for (Holder holder : holders) {
       Register.Entry held = holdings.get(holder);
       Role role = held == null || plan.givesRoles() ? holder.role() : held.role();
-      unclaimed.remove(held);
+      if (held != null) unclaimed.remove(held.user());
       Register.Entry entry;
       if (held != null && !revoked.contains(held.user())) {
         compare(holder, role, held, notes);
@@ -91,7 +92,7 @@ record Allotment(
       if (!earlier.isEmpty())
         all.replacements.put(entry.user(), new Replacement(entry, earlier, !entry.equals(held)));
     }
-    if (!unclaimed.isEmpty()) notes.accept(aboutTheUnlisted(List.copyOf(unclaimed)));
+    if (!unclaimed.isEmpty()) notes.accept(aboutTheUnlisted(unclaimed, known));
     return all;
   }
 
@@ -149,9 +150,9 @@ record Allotment(
     }
   }
 
-  private static String aboutTheUnlisted(List<Register.Entry> badges) {
+  private static String aboutTheUnlisted(Set<UserId> badges, KnownBadges known) {
     List<String> names =
-        badges.stream().limit(NAMES_SHOWN).map(each -> each.user() + " " + each.name()).toList();
+        badges.stream().limit(NAMES_SHOWN).map(each -> each + " " + known.nameOf(each)).toList();
     String more =
         badges.size() > NAMES_SHOWN ? " and " + (badges.size() - NAMES_SHOWN) + " more" : "";
     return "No longer listed, but valid until revoked: " + String.join(", ", names) + more + ".";

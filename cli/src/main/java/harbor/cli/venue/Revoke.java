@@ -128,7 +128,7 @@ final class Revoke extends Chore {
       venue.requireIssued(user);
       BadgeRange deskRange = device == null ? venue.desks().of(user) : null;
       require(
-          deskRange == null || givenReason != null,
+          deskRange == null || givenReason == Reason.STOLEN || givenReason == Reason.ENDED,
           target
               + " is a desk. Give --reason stolen to revoke all the badges that it issued too, or --reason ended to keep them");
 

@@ -15,12 +15,14 @@ import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.StdIo;
 
 /** Each desk, and the venue's folder, knows what the others did. Each story has its own people. */
@@ -32,7 +34,10 @@ class TwoDesksTest {
   void open(@TempDir Path folder) throws Exception {
     venue =
         new TwoDesks(
-            folder, List.of("Ana", "Ben", "Cy", "Dee", "Eve", "Flo", "Gus", "Hal", "Ivy", "Jo"));
+            folder,
+            List.of(
+                "Ana", "Ben", "Cy", "Dee", "Eve", "Flo", "Gus", "Hal", "Ivy", "Jo", "Kim", "Lea",
+                "Mo", "Nan"));
   }
 
   @AfterAll
@@ -97,6 +102,10 @@ class TwoDesksTest {
         .containsPattern(second + " +attendee +Dee\n");
     assertThat(venue.organiser.venue(1, "revoke", first.toString(), "--keep-nothing"))
         .contains("Dee now has " + second);
+
+    venue.rooms = venue.rooms.replace("moderators = Dee\n", "");
+    venue.rows.removeIf(row -> row.startsWith("Dee,"));
+    assertThat(venue.make()).contains("valid until revoked: " + second + " Dee");
   }
 
   @Test
@@ -257,6 +266,87 @@ class TwoDesksTest {
     venue.retire(venue.front, second);
 
     assertThat(venue.room("Stage").levels().of(third)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("TC10: somebody must hand the ban on once the room is open")
+  void aBanInAClosedRoomBindsTheReplacementFromItsOpening() throws Exception {
+    Device host = venue.signIn(venue.front.admit("Hostess", ""));
+    EventId room =
+        venue.act(host, EventId.VENUE, new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL));
+    UserId first = signIn("Kim");
+    venue.act(host, room, new Action.Configure("name", "Nook"));
+    venue.act(host, room, new Action.Ban(first));
+    venue.act(host, room, new Action.SetJoinRule(JoinRule.INVITE));
+    UserId second = venue.front.replace(first.number(), true).badge().user();
+    venue.retire(venue.front, first);
+
+    venue.act(host, room, new Action.SetJoinRule(JoinRule.PUBLIC));
+
+    assertThat(venue.room("Nook").membership(second)).isEqualTo(Membership.BANNED);
+  }
+
+  @Test
+  @ExpectedToFail("KB12: neither copy can know of the other")
+  void twoCopiesOfADeskThatNeverMeetIssueNoNumberTwice(@TempDir Path folder) throws Exception {
+    try (TwoDesks other = new TwoDesks(folder, List.of())) {
+      Path file = other.organiser.fest().resolve("setup/gateway-front/desk");
+      Desk copy = new Desk(file, folder, other.side.ask(Replica::device).venue(), other.side.node);
+      List<UserId> issued = new ArrayList<>();
+      for (int i = 0; i < 501; i++)
+        for (Desk each : List.of(other.front, copy))
+          issued.add(each.admit("Guest", "").badge().user());
+
+      assertThat(issued).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void anOrganiserWhoReplacesASecondLostBadgeEndsTheFirstToo() throws Exception {
+    UserId first = signIn("Lea");
+    UserId second = replace(venue.front, first);
+    venue.sync();
+
+    venue.olgaAt(venue.side).replace(second.number(), Revocation.Reason.LOST);
+    venue.sync();
+
+    assertThat(List.of(first, second)).allMatch(venue.office::isBadgeRevoked);
+  }
+
+  @Test
+  void aBanOfHisReplacementFromTheVenueGetsNobodyAThirdBadge() throws Exception {
+    UserId first = signIn("Mo");
+    UserId second = venue.signIn(venue.front.replace(first.number(), false)).user();
+    venue.moderate(EventId.VENUE, new Action.Ban(second));
+    venue.sync();
+
+    assertThatThrownBy(() -> replace(venue.side, first)).hasMessageContaining("replaced already");
+    assertThat(venue.side.pending()).contains(new Pending(first, second, true, List.of()));
+  }
+
+  @Test
+  void aReplacementThatWasTakenBackStaysAnothersWhenHerOwnBadgeEnds() throws Exception {
+    UserId own = signIn("Nan");
+    UserId impostor = venue.signIn(venue.front.replace(own.number(), false)).user();
+    venue.moderate(EventId.VENUE, new Action.Ban(impostor));
+    venue.retire(venue.front, impostor);
+
+    UserId next =
+        venue.olgaAt(venue.side).replace(own.number(), Revocation.Reason.LOST).badge().user();
+    venue.retire(venue.side, own);
+
+    assertThat(venue.office.isBadgeRevoked(next)).isFalse();
+    assertThat(venue.front.lineages().of(own)).containsExactly(own, next);
+    assertThat(venue.front.lineages().of(impostor)).containsExactly(impostor);
+  }
+
+  @Test
+  void aDeskIsNotRevokedAsLostWhichWouldEndItsBadgesUnasked() {
+    String desk = venue.side.ask(Replica::device).user().toString();
+    String history = "--history=" + venue.organiser.fest().resolve("setup/gateway-office/data");
+
+    assertThat(venue.organiser.venue(2, "revoke", desk, "--reason=lost", history, "--force"))
+        .contains("is a desk");
   }
 
   private UserId signIn(String name) throws IOException {
