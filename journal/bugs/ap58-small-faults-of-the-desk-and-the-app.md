@@ -1,8 +1,8 @@
 # ap58. Seven small faults of the desk and the app
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** an outside test of the app
-- **Test:** `DeskIT.noReloadNorLostAnswerNorListedNameMakesASecondBadge`, `aVolunteerWithNoNetworkFindsPeopleAndPrintsBadgesThatWorkAnywhere`; `ReplacementBadgeTest.aTalkThatMovesLeavesTheTopicThatTheAppGaveItsRoom`
+- **Test:** `DeskIT.noReloadNorLostAnswerNorListedNameMakesASecondBadge`, `aVolunteerWithNoNetworkFindsPeopleAndPrintsBadgesThatWorkAnywhere`; `ReplacementBadgeTest.aTalkThatMovesLeavesTheTopicThatTheAppGaveItsRoom`; `UrgentIT.aLongOneAmongThreeHasAShadowWhereItIsCutOff`, `RoomsIT`, `RestoreIT`
 - **Cost:** none
 
 | How it showed | Fix |
@@ -11,5 +11,6 @@
 | It cut a long name without asking | It refuses, and says how much fits |
 | A lone desk offered Retire, and then said to try again | It offers none, and says to connect it |
 | Moving a room's only talk overwrote the topic that was set in the app | A topic that is made from the programme gives way to the app's, if a history is at hand |
-
-**What is open.** After "Leave them withdrawn", the author still reads "Waiting for a moderator". An unban has no line in the timeline. With three banners, a long one is cut off with no sign.
+| After "Leave them withdrawn", the author still read "Waiting for a moderator" | That choice is only in one moderator's browser, and another may differ. So it says that a moderator can restore it |
+| An unban had no line in the timeline | It has one |
+| With three banners, a long one was cut off with no sign | A shadow shows while there is more to scroll to |

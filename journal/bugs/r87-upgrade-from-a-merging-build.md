@@ -2,9 +2,8 @@
 
 - **Status:** no fix exists
 - **Found by:** a reviewer, while attacking fixes that others had written
-- **Test:** `ConcurrentLevelsTest.whatALaterBuildHadMergedInTheOlderFormStaysMerged` (expected to fail)
+- **Test:** none, since no release is affected
 - **Cost:** none
-- **Known issue:** If a store was written by a build of schema 6 to 8, and two people changed a room's levels unseen by each other, only one change holds after the upgrade. Rarely, a ban or a message that rested on the other is withdrawn, on every node alike. Upgrade between events, or check each room's levels afterwards.
 
 **How it showed.** `b74c21f4` wrote 6,000 random histories of honest users, full of splits and changes of levels, and today's rules judged them. 29 accepted messages were withdrawn, 80 came back, and 625 changes of levels were overruled.
 Without the fixes of [R82](r82-level-lost-without-a-demotion.md) and R84, it is 25 messages. Of 6,000 histories that `6803a93` wrote, no accepted event was rejected.
@@ -21,3 +20,5 @@ It is the one that all earlier builds showed.
 - *Let each node remember which build wrote its store.* A new node has no such store, and would then differ from it for good.
 - *Let the organiser sign which build the venue ran.* That is no longer the same set of events, so the argument does not exclude it. But it is right only if no node of the venue ran the other build, and the organiser must do it before any node is upgraded.
   Every node would have to carry the rules of those builds as well, with the faults that R82 and R84 mended. It was not built.
+
+**No release is affected.** `6803a93` wrote schema 5, and `97b06091` schema 9. So the test that was expected to fail, and the known issue, are removed. No code served this case alone.

@@ -44,6 +44,18 @@ class HostileWorkbookTest {
     assertThat(new Organiser(folder).make(1, "name = Fest", file)).contains("over 200 MB");
   }
 
+  @Test
+  void orRepeatsALongTextTooOften() throws IOException {
+    Path file = workbook(rows(3_200, "<c r=\"B%d\" t=\"s\"><v>0</v></c>"));
+    try (FileSystem zip = FileSystems.newFileSystem(file)) {
+      Files.writeString(
+          zip.getPath("xl/sharedStrings.xml"),
+          "<sst><si><t>" + "x".repeat(32_000) + "</t></si></sst>");
+    }
+
+    assertThat(new Organiser(folder).make(1, "name = Fest", file)).contains("million characters");
+  }
+
   private static String rows(int people, String lastCell) {
     StringBuilder rows = new StringBuilder();
     for (int row = 1; row <= people + 1; row++) {

@@ -252,6 +252,22 @@ class TicketExportsTest {
   }
 
   @Test
+  void whatComesWithPastedTextIsLeftOutOrNoted() throws IOException {
+    String venue = "name =\u00a0Fest\nwifi = Net # ask Bo\n[room C#]\ntopic = \"Hello\"";
+    List<String> notes = new ArrayList<>();
+
+    Plan plan =
+        Plan.read(organiser.write("venue.conf", venue), list("```csv/name/Mara/```"), notes::add);
+
+    assertThat(plan.name()).isEqualTo("Fest");
+    assertThat(plan.holders())
+        .filteredOn(Holder::isPerson)
+        .map(Holder::name)
+        .containsExactly("Mara");
+    assertThat(notes).filteredOn(each -> each.contains("part of that value")).hasSize(2);
+  }
+
+  @Test
   void aNameThatGainsAStrokeKeepsItsBadge() throws IOException {
     organiser.make(0, VENUE, list("name,email/Michal Soren Duc,m@a.example"));
     var before = organiser.badges().get(0).badge().user();

@@ -144,7 +144,7 @@ function Content({ room, message }: { room: Room; message: Message }) {
       <p class="text">
         {words && <s dir="auto">{words}</s>}
         {withdrawn === UNEXPLAINED ? `It is ${NOT_HERE}` : `Withdrawn: ${whyWithdrawn(withdrawn)}`}.
-        {awaitsRestoring(id) && " Waiting for a moderator to restore it."}
+        {awaitsRestoring(id) && " A moderator can restore it."}
       </p>
     );
   }

@@ -55,7 +55,9 @@ export function Notice({ room, event }: { room: Room; event: RoomEvent }) {
     <article class="notice" tabIndex={-1}>
       {nameOf(event.sender)}{" "}
       {event.type === "m.room.member" ? (
-        <>banned {nameOf(event.state_key!)}</>
+        <>
+          {event.content.membership === "ban" ? "banned" : "unbanned"} {nameOf(event.state_key!)}
+        </>
       ) : topic ? (
         <>
           set the topic: <bdi>{topic}</bdi>

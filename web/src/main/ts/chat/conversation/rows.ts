@@ -17,7 +17,10 @@ const GROUP_GAP_MILLIS = 5 * 60_000;
 
 // Among thousands of members, joins and leaves would drown the talk.
 const isNotable = (event: RoomEvent) =>
-  (event.type === "m.room.topic" || event.content.membership === "ban") && !verdictOf(event);
+  (event.type === "m.room.topic" ||
+    event.content.membership === "ban" ||
+    (event.content.membership === "leave" && event.unsigned.prev_content?.membership === "ban")) &&
+  !verdictOf(event);
 
 export function rowsOf(
   user: string,

@@ -28,7 +28,7 @@ export function ErasePerson({ session, user, name, onClose }: Props) {
     <AskToErase
       key={badge}
       badge={badge}
-      name={user_id === user ? name : `${displayname ?? badge} too, who may be the same person`}
+      name={user_id === user ? name : `${displayname ?? badge} (perhaps the same person) too`}
       erase={erase}
       onClose={() => next.value.user_id !== user_id || onClose()}
     />

@@ -280,8 +280,7 @@ class DeskIT extends BrowserTest {
     olga.tab().button("Erase this person").click();
     for (UserId each : List.of(second.badge().user(), first)) {
       if (each.equals(first)) {
-        assertThat(olga.tab().find(AriaRole.HEADING, "u5 too, who may be the same person"))
-            .isVisible();
+        assertThat(olga.tab().find(AriaRole.HEADING, "u5 .perhaps the same person")).isVisible();
         olga.tab().audit("erasure-other-badge");
       }
       olga.tab().button("Continue").click();

@@ -53,7 +53,7 @@ class RestoreIT extends BrowserTest {
     ben.page().locator(".room-list").getByText("wait for a moderator").click();
 
     assertThat(ben.page().getByText("A message of yours waits for a moderator")).isVisible();
-    assertThat(ben.message("across the split")).containsText("Waiting for a moderator");
+    assertThat(ben.message("across the split")).containsText("A moderator can restore it");
     assertThat(ben.message("After the change")).containsText("Withdrawn");
     ben.tab().audit("restore-author");
     assertThat(olga.tab().button("A message from Ben")).isVisible();

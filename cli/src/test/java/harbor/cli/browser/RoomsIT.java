@@ -176,6 +176,8 @@ class RoomsIT extends BrowserTest {
     ana.button("Ben Banned").click();
     ana.button("Unban").click();
     confirm(ana, "Unban");
+    ana.page().setViewportSize(1280, 800);
+    assertThat(ana.find(LOG, "Messages")).containsText("Ana unbanned Ben");
     assertThat(ben.page().getByText("Only members can post here")).isVisible();
   }
 

@@ -102,6 +102,25 @@ class UrgentIT extends BrowserTest {
     phone.audit("urgent-replaced");
   }
 
+  @Test
+  void aLongOneAmongThreeHasAShadowWhereItIsCutOff() throws Exception {
+    venue.addOrganiser("Olga");
+    venue.addAnnouncements();
+    Tab olga = browsers.open(linkOf(start(SmallVenue.GATEWAY), "u6"));
+    olga.button("Start chatting").click();
+    for (String text :
+        List.of("Lunch is late", "Hall B is full", "Use the north exit. ".repeat(12))) {
+      olga.button("Send an urgent announcement").click();
+      announce(olga, text);
+      assertThat(olga.find(DIALOG, "Urgent")).hasCount(0);
+    }
+
+    Locator lines = olga.page().locator(".urgent-banner > .lines");
+    assertThat(lines).hasCount(3);
+    assertThat(lines.first()).hasCSS("background-attachment", "local, scroll");
+    olga.audit("urgent-three");
+  }
+
   private static void announce(Tab organiser, String text) {
     organiser.find(TEXTBOX, "^Announcement$").fill(text);
     organiser.button("Send to everyone").click();

@@ -96,8 +96,13 @@ class MonitoringIT {
     spare.kill();
     Shell.await("it is missed", () -> findings(home).contains("“Spare” is out of reach"));
 
-    venue.start(second);
+    spare = venue.start(second);
     Shell.await("it is back", () -> !findings(home).contains("Spare"));
+
+    spare.kill();
+    Shell.await("it is missed again", () -> findings(home).contains("Spare"));
+    venue.shell.runHarbor("venue revoke v u6 --keep-nothing --force");
+    Shell.await("none is missed", () -> !findings(home).contains("between the home servers"));
   }
 
   @Test

@@ -202,7 +202,8 @@ public final class Monitor {
       if (!connected.contains(each.user()) && !each.user().equals(replica.device().user()))
         names.add(each.name());
     }
-    return new Reading.MissingHomes(count, names);
+    return new Reading.MissingHomes(
+        Math.max(names.size(), count - serverRoster.revokedHomes(replica.history())), names);
   }
 
   /** By name if it is enrolled here. One that is not may be made up by anyone in range. */

@@ -5,6 +5,7 @@ import harbor.node.time.Clock;
 import harbor.room.History;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
+import harbor.room.identity.Badge;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
@@ -105,6 +106,15 @@ final class ServerRoster {
     Entry entry = entries.get(gateway);
     if (entry == null || entry.connected() == connected) return;
     entries.put(gateway, new Entry(entry.device(), connected, clock.wallMillis()));
+  }
+
+  int revokedHomes(History history) {
+    int count = 0;
+    for (UserId each : entries.keySet()) {
+      Badge badge = history.badgeOf(each);
+      if (badge != null && badge.role() == Role.HOME && history.isBadgeRevoked(each)) count++;
+    }
+    return count;
   }
 
   /** A revoked server is not missed. */

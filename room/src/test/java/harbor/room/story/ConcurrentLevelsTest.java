@@ -311,15 +311,6 @@ class ConcurrentLevelsTest extends Story {
     assertThat(hall.room.levels()).isEqualTo(levels.with(ben.user(), 50));
   }
 
-  /** The builds of schemas 6 to 8 signed the same two changes, and showed both in force. */
-  @Test
-  @ExpectedToFail("The same bytes must keep what the first builds showed, as in the test above")
-  void whatALaterBuildHadMergedInTheOlderFormStaysMerged() {
-    undoModsDemotionInTheOlderForm();
-
-    assertThat(hall.room.levels()).isEqualTo(levels.with(ben.user(), 50).with(mod.user(), 0));
-  }
-
   @Test
   @ExpectedToFail("N119: a build that knows only the older form takes the new one for malformed")
   void aBuildThatDoesNotMergeCanReadANewChange() throws Refused {

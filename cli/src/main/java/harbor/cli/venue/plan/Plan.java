@@ -53,7 +53,7 @@ public record Plan(
   private static final String USUAL_HOME_PORT = ":8428";
 
   public static Plan read(Path venueFile, Path csv, Consumer<String> notes) throws IOException {
-    List<Section> sections = Section.read(venueFile);
+    List<Section> sections = Section.read(venueFile, notes);
     Section top = sections.get(0);
     top.allowOnly(
         "name",

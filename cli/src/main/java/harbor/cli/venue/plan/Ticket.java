@@ -67,7 +67,8 @@ record Ticket(Heading heading, Row row) {
     String name = name();
     if (name.isEmpty()) return "the name is empty";
     if (row.cells().equals(heading.row().cells())) return "it repeats the heading";
-    if (!email().contains("@") && isNobody(name)) return "'" + name + "' is no person";
+    if (!email().contains("@") && (isNobody(name) || name.startsWith("```")))
+      return "'" + name + "' is no person";
     for (int at : heading.placesOf(Column.STATUS)) {
       // As in "canceled (paid fee)".
       String status = Vocabulary.letters(row.cell(at).replaceFirst(" \\(.*", ""));

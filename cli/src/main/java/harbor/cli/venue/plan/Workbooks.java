@@ -22,6 +22,7 @@ final class Workbooks {
   private static final long KEPT_CELLS_MAX = 10_000_000;
 
   private static final long READ_CELLS_MAX = 1_000_000_000;
+  private static final long CHARACTERS_MAX = 100_000_000;
 
   /**
    * The last column is XFD, and the reader makes room for all the cells before any that it meets.
@@ -38,6 +39,7 @@ final class Workbooks {
 
   private long keptCells;
   private long readCells;
+  private long characters;
 
   private Workbooks() {}
 
@@ -87,7 +89,11 @@ final class Workbooks {
             rows,
             new Place(file, row.getRowNum()),
             row.stream().map(cell -> cell == null ? "" : cell.getText()));
-        if (rows.size() > before) keptCells += rows.get(before).cells().size();
+        List<String> kept = rows.size() > before ? rows.get(before).cells() : List.of();
+        keptCells += kept.size();
+        // Any number of cells can name one long text.
+        for (String each : kept) characters += each.length();
+        if (characters > CHARACTERS_MAX) throw new TooLarge("over 100 million characters");
         readCells += row.getCellCount();
         if (keptCells > KEPT_CELLS_MAX || readCells > READ_CELLS_MAX)
           throw new TooLarge("over ten million cells");
