@@ -80,7 +80,8 @@ final class FileMarks implements MarkLimit {
       OwnEvent own = replica.own(pin.message());
       if (own == null || own.delivery() != Delivery.ONLY_ON_THIS_DEVICE) continue;
       Placed message = replica.history().placed(pin.message());
-      if (message != null) messages.add(message);
+      // No server takes a withdrawn message's file, so that would count for ever.
+      if (message != null && replica.history().verdict(message).isAccepted()) messages.add(message);
     }
     return messages;
   }

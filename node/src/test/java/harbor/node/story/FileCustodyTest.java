@@ -11,7 +11,9 @@ import harbor.node.media.RestoredFiles;
 import harbor.node.store.Delivery;
 import harbor.room.Action;
 import harbor.room.event.BlobId;
+import harbor.room.event.Cut;
 import harbor.room.event.EventId;
+import harbor.room.event.Revocation.Reason;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
@@ -120,6 +122,20 @@ class FileCustodyTest extends FileStory {
     diskBytes.clear();
     conference.within(120_000, () -> ana.replica().messagesOnlyHere() == 0);
     assertThat(ana.replica().underway()).isEqualTo(new UndeliveredCounts(0, 0));
+  }
+
+  @Test
+  void aWithdrawnMessagesFileDoesNotCountAsUnsent() {
+    Peer home = home("home");
+    Peer ana = dialling(open(conference.member("ana")), home);
+    diskBytes.put(home, 0L);
+    send(ana, draw(1_000));
+    conference.pass(60_000);
+    assertThat(ana.replica().messagesOnlyHere()).isEqualTo(1);
+
+    ana.publish(conference.revoke(ana.device.user(), Reason.STOLEN, Cut.KEEPS_NOTHING));
+
+    assertThat(ana.replica().messagesOnlyHere()).isZero();
   }
 
   @ParameterizedTest
