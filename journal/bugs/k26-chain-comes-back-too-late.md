@@ -19,3 +19,5 @@
 **Fix, where a server can be asked.** The host need not wait for the whole count. While it is behind another server, it [polls the servers](../../docs/cuts.md) for that guest's last events in the room before her device first writes there. She alone waits, and only until those have come, or until a minute after the server that named them has gone.
 
 The argument above still holds where only phones have her events, since their word may be false.
+
+At first that held after every start, and a guest who had said one thing on another device waited for minutes (ug2). It now takes a store that is known to be old (`CutGuardTest.afterAPlainRestartNoGuestWaitsBeyondTheBound`).

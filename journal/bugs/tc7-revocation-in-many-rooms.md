@@ -14,3 +14,5 @@
 An organiser cannot sign parts. A retirement, at a desk or in the app, is refused if it would leave a chain out, and points to `venue revoke`.
 
 **What failed.** At first the command only refused, and lost the same with `--force`. Several revocations of the badge itself could not serve as parts: each only takes away, so a node that had one would undo bans until the others came.
+
+A node of an earlier release then hid all that was kept, and asked for no upgrade (ug3). A server now announces version 4 of the rules when it holds a part (`KeepTest.aPartOfARevocationComesWithWordOfTheNewRulesToo`).

@@ -61,6 +61,11 @@ final class ArrivalLog {
     return begun;
   }
 
+  /** The time of its first entry, which must have been written. */
+  long beganAt() {
+    return page(0).get(0).atMillis();
+  }
+
   /** Covers all that has been placed so far. With talk that waits, it always adds an entry. */
   void write(boolean catchingUp, boolean hasWaitingTalk) {
     correctOnceConfirmed();

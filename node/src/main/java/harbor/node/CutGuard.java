@@ -123,7 +123,7 @@ final class CutGuard {
   }
 
   private boolean isBehindAServer() {
-    return (state.doubtsHostedChains() || loss.awaitsAServer())
+    return (state.knowsOfLoss() || loss.awaitsAServer())
         && (state.awaitsHome() || !state.serversAhead().isEmpty());
   }
 
@@ -160,7 +160,7 @@ final class CutGuard {
     boolean hasGateway = storage.isHome && sync.outlook().hasGateway();
     if (!hasGateway) withGateway.reset();
     withGateway.runIf(hasGateway);
-    loss.write(siblings, withGateway.millis() >= GREETING_MILLIS);
+    loss.write(siblings, withGateway.millis() >= GREETING_MILLIS, clock.steadyMillis());
     if (!storage.isHost) storage.backfill.blindCuts.write(storage);
   }
 

@@ -8,6 +8,7 @@ import harbor.room.identity.Badge;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.sync.reconcile.HomeLag;
+import harbor.sync.time.Timers;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +25,14 @@ final class LossNote {
   /** One of several home servers cannot tell its first start from the loss of its whole folder. */
   private static final String NEW = "new";
 
+  /** How long the only home server waits, in one run. Its gateways may have been packed away. */
+  private static final long GATEWAY_WAIT_MILLIS = 900_000;
+
   private final StoredHistory storage;
   private final CatchUpState state;
   private final HomeLag homeLag;
   private boolean isNoted;
+  private long openSince = Timers.NEVER;
   private boolean isNew;
   private boolean wasCounted;
   private boolean isMadeGood;
@@ -64,7 +69,7 @@ final class LossNote {
   /**
    * @param hasMetAGateway one has been in reach for long enough to show what it holds
    */
-  void write(Siblings siblings, boolean hasMetAGateway) {
+  void write(Siblings siblings, boolean hasMetAGateway, long now) {
     isNew |= siblings.areExpected() && state.storeAge() == StoreAge.NEW;
     if (storage.history().end() != null) {
       isMadeGood = true;
@@ -76,7 +81,9 @@ final class LossNote {
       expectsAnother = siblings.areExpected() || knowsOfAGateway();
       boolean hasJoined = siblings.areServing() && !siblings.isBehind();
       boolean isLevel = hasMetAGateway && state.serversAhead().isEmpty();
-      isMadeGood = !state.knowsOfLoss() && (hasJoined || isLevel);
+      openSince = Math.min(openSince, now);
+      boolean givesUp = !siblings.areExpected() && now - openSince >= GATEWAY_WAIT_MILLIS;
+      isMadeGood = givesUp || (!state.knowsOfLoss() && (hasJoined || isLevel));
     }
     boolean isDue = isOpen();
     if (isDue == isNoted || !expectsAnother) return;

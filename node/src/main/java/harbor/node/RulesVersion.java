@@ -10,7 +10,9 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.event.Revocation;
 import harbor.room.graph.Placed;
+import harbor.room.graph.WholeCut;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.sync.time.Timers;
@@ -87,8 +89,8 @@ final class RulesVersion implements BackgroundWriter {
       changed |= placed.kind() == Kind.RULES || placed.kind().revokes();
       mayOweAnnouncement |=
           storage.isHost
-              && placed.kind() == Kind.CREATE
-              && placed.event().version() < Event.VERSION;
+              && (isPart(placed)
+                  || (placed.kind() == Kind.CREATE && placed.event().version() < Event.VERSION));
     }
     if (!changed) return;
     Set<EventId> ids = new TreeSet<>();
@@ -128,6 +130,7 @@ final class RulesVersion implements BackgroundWriter {
   /** It is no news in a venue that began with these rules, when they were the first. */
   private void announceIfNews() {
     mayOweAnnouncement = false;
+    if (storage.store.events().revocations().stream().anyMatch(RulesVersion::isPart)) announce();
     if (announced() >= Event.VERSION) return;
     int oldest = FIRST_ANNOUNCED;
     for (Placed room : storage.store.events().creations())
@@ -147,6 +150,11 @@ final class RulesVersion implements BackgroundWriter {
     } catch (Refused refusal) {
       LOG.warn("Cannot announce the version of the rules: {}", refusal.getMessage());
     }
+  }
+
+  /** Earlier rules take a revocation that has parts to keep nothing. */
+  private static boolean isPart(Placed placed) {
+    return placed.event() instanceof Revocation revocation && WholeCut.isPart(revocation);
   }
 
   private boolean counts(Placed announcement) {

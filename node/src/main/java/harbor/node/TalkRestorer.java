@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,9 +212,16 @@ final class TalkRestorer implements BackgroundWriter {
     Map<EventId, ArrivalLog.Entry> firstSigns = firstSignsOf(author, talk);
     for (Placed each : talk) {
       ArrivalLog.Entry came = firstSigns.get(each.id());
-      if (came != null && cameInTime(each, came, withdrawn, arrivals)) chosen.add(each);
-      else if (!mayPostAgain(each)) late.add(each);
-      else if (!wasSaidUnderABan(each, came, withdrawn)) readmitted.add(each);
+      Predicate<Placed> isLater = came == null ? act -> false : actsAfter(came, arrivals);
+      if (withdrawn.wasAcceptedBefore(each, isLater)) {
+        chosen.add(each);
+      } else if (mayPostAgain(each)) {
+        if (!wasSaidUnderABan(each, came, withdrawn)) readmitted.add(each);
+      } else {
+        boolean wasDueAPardon =
+            withdrawn.wasAllowedBefore(each, isLater) && !wasSaidUnderABan(each, came, withdrawn);
+        (wasDueAPardon ? chosen : late).add(each);
+      }
     }
     chosen.addAll(lateTalk.afterAKick(late));
     List<Placed> stranded = lateTalk.beforeALostTip(late);
@@ -223,6 +231,13 @@ final class TalkRestorer implements BackgroundWriter {
     // What it lacks may be the act that takes the right away again, or another server's KEEP.
     review.awaitsCatchUp = catchingUp && !readmitted.isEmpty();
     if (!review.awaitsCatchUp) chosen.addAll(readmitted);
+    // A ban that is older than this store may be a final one, which only the older servers know.
+    Set<EventId> restoring = new HashSet<>(ids(chosen));
+    if (ban != null)
+      talk.removeIf(
+          each ->
+              Math.max(madeAt(ban), madeAt(each)) < log.beganAt()
+                  && !restoring.contains(each.target()));
     chosen.addAll(lateDeletions(talk, chosen));
     // If not all fit, a deleted text must not be what shows.
     chosen.sort(Comparator.comparing(each -> each.kind() != Kind.REDACTION));
@@ -291,21 +306,17 @@ final class TalkRestorer implements BackgroundWriter {
     return storage.history().couldPost(talk.room(), talk.roomEvent().device());
   }
 
-  private boolean cameInTime(
-      Placed talk,
-      ArrivalLog.Entry came,
-      WithdrawnTalk withdrawn,
-      Map<EventId, ArrivalLog.@Nullable Entry> arrivals) {
-    return withdrawn.wasAcceptedBefore(
-        talk,
-        act -> {
-          ArrivalLog.Entry actCame = arrivals.computeIfAbsent(act.id(), log::of);
-          if (actCame == null || actCame.upTo() <= came.upTo()) return false;
-          long madeAt = madeAt(act);
-          // In a catch-up all talk would seem earlier than an act that is dated in the future.
-          boolean isFromTheFuture = madeAt > actCame.atMillis() + Timekeeper.CLOCK_ERROR_MILLIS;
-          return madeAt > came.atMillis() && !(came.catchingUp() && isFromTheFuture);
-        });
+  /** The acts that were made, and came, after some talk had come. */
+  private Predicate<Placed> actsAfter(
+      ArrivalLog.Entry came, Map<EventId, ArrivalLog.@Nullable Entry> arrivals) {
+    return act -> {
+      ArrivalLog.Entry actCame = arrivals.computeIfAbsent(act.id(), log::of);
+      if (actCame == null || actCame.upTo() <= came.upTo()) return false;
+      long madeAt = madeAt(act);
+      // In a catch-up all talk would seem earlier than an act that is dated in the future.
+      boolean isFromTheFuture = madeAt > actCame.atMillis() + Timekeeper.CLOCK_ERROR_MILLIS;
+      return madeAt > came.atMillis() && !(came.catchingUp() && isFromTheFuture);
+    };
   }
 
   /** Its time in the order is free of its author's known error, but has its room's lead. */

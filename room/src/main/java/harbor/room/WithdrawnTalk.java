@@ -43,7 +43,18 @@ public final class WithdrawnTalk {
   /** The acts that can withdraw talk here, and the revocations. */
   private final List<Placed> acts = new ArrayList<>();
 
-  private final Map<Set<EventId>, Predicate<Placed>> verdictsWithout = new HashMap<>();
+  /** The room without some acts, and all that rests on those. */
+  private record Earlier(RoomState state, Set<EventId> leftOut) {
+    boolean accepts(Placed talk) {
+      return !needsAny(talk, leftOut) && state.verdict(talk).isAccepted();
+    }
+
+    boolean wouldPardon(Placed talk) {
+      return !state.revocations().revokes(talk) && state.couldPost(talk.id().author());
+    }
+  }
+
+  private final Map<Set<EventId>, Earlier> roomsWithout = new HashMap<>();
 
   WithdrawnTalk(History history, EventStore store, Rooms rooms, RoomState state) {
     this.history = history;
@@ -160,9 +171,20 @@ public final class WithdrawnTalk {
 
   /** Whether the talk was accepted, with no {@code KEEP}, before the later acts were made. */
   public boolean wasAcceptedBefore(Placed talk, Predicate<Placed> isLater) {
+    Earlier then = before(isLater);
+    return then != null && then.accepts(talk);
+  }
+
+  /** The same, or its author could post then, and had only missed a sanction that was lifted. */
+  public boolean wasAllowedBefore(Placed talk, Predicate<Placed> isLater) {
+    Earlier then = before(isLater);
+    return then != null && (then.accepts(talk) || then.wouldPardon(talk));
+  }
+
+  private @Nullable Earlier before(Predicate<Placed> isLater) {
     Set<EventId> later = new HashSet<>();
     for (Placed act : acts) if (isLater.test(act)) later.add(act.id());
-    return !later.isEmpty() && verdictsWithout.computeIfAbsent(later, this::without).test(talk);
+    return later.isEmpty() ? null : roomsWithout.computeIfAbsent(later, this::without);
   }
 
   /**
@@ -184,7 +206,7 @@ public final class WithdrawnTalk {
     return last.stream().map(RoomEvent::id).collect(Collectors.toList());
   }
 
-  private Predicate<Placed> without(Set<EventId> later) {
+  private Earlier without(Set<EventId> later) {
     Set<EventId> leftOut = new HashSet<>(later);
     List<Placed> rest = new ArrayList<>(state.stateEvents());
     for (int size = -1; size != leftOut.size(); ) {
@@ -194,7 +216,7 @@ public final class WithdrawnTalk {
     rest.removeIf(each -> leftOut.contains(each.id()));
     RoomState then =
         rooms.resolve(state.creation(), rest, each -> !leftOut.contains(each.id()), true);
-    return talk -> !needsAny(talk, leftOut) && then.verdict(talk).isAccepted();
+    return new Earlier(then, leftOut);
   }
 
   private static boolean needsAny(Placed placed, Set<EventId> ids) {

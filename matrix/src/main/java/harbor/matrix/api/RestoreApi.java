@@ -132,7 +132,7 @@ final class RestoreApi implements Listener {
         if (KeyShare.is(talk)) continue;
         // A message must not come back without its deletion, whenever that was made.
         boolean deletesOffered = talk.kind() == Kind.REDACTION && offered.contains(talk.target());
-        if (!deletesOffered && !withdrawn.wasAcceptedBefore(talk, act -> act.time() > talk.time()))
+        if (!deletesOffered && !withdrawn.wasAllowedBefore(talk, act -> act.time() > talk.time()))
           continue;
         offered.add(talk.id());
         found.add(talk);

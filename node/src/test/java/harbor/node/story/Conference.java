@@ -35,7 +35,7 @@ final class Conference implements Clock {
   final Device organiser;
   final Event creation;
 
-  private final SigningKey venueKey;
+  final SigningKey venueKey;
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::atMillis).thenComparingLong(Task::serial));
   private long nowMillis;

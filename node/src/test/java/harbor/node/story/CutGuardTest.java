@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An act with a cut is refused, or its signer has all that a connected server held before it was
@@ -265,27 +266,66 @@ class CutGuardTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norTheOnlyOneUntilItHasMetAGatewayOrAllAreRevoked(boolean isRevoked) {
+  @ValueSource(strings = {"back", "revoked", "packed away"})
+  void norTheOnlyOneUntilItsGatewayIsBackOrGone(String fate) {
     Conference venue = new Conference(1);
     Peer home = venue.home();
     Peer gateway = venue.gateway("gateway");
     Peer ana = venue.member("ana");
     venue.meet(home, gateway, ana);
+    loseAMessage(venue, home, gateway);
+    venue.internet.connect(ana);
+    venue.pass(10 * MINUTE);
+    assertThat(home.replica().status().catchingUp()).isTrue();
+
+    if (fate.equals("revoked"))
+      home.publish(venue.revoke(gateway.device.user(), Revocation.Reason.ENDED, Cut.KEEPS_NOTHING));
+    else if (fate.equals("back")) venue.internet.connect(gateway);
+    else venue.pass(5 * MINUTE);
+
+    venue.within(MINUTE, () -> !home.replica().status().catchingUp());
+    assertThat(home.held().containsAll(gateway.held())).isEqualTo(fate.equals("back"));
+  }
+
+  @Test
+  @ExpectedToFail("It does not wait for every gateway that it knows of")
+  void norDoesAGatewayThatHasNothing() {
+    Conference venue = new Conference(1);
+    Peer home = venue.home();
+    Peer gateway = venue.gateway("gateway");
+    venue.meet(home, gateway);
+    loseAMessage(venue, home, gateway);
+
+    venue.internet.connect(venue.gateway("spare"));
+    venue.pass(5 * MINUTE);
+
+    assertThat(home.replica().status().catchingUp()).isTrue();
+  }
+
+  private static void loseAMessage(Conference venue, Peer home, Peer gateway) {
     MemoryStore old = home.disk.copy();
     gateway.publish(venue.organisersMessage("Lost with the disk", venue.wallMillis(), 0));
     venue.meet(home, gateway);
     home.restartWith(old);
-    venue.internet.connect(ana);
-    venue.pass(20 * MINUTE);
-    assertThat(home.replica().status().catchingUp()).isTrue();
+  }
 
-    if (isRevoked)
-      home.publish(venue.revoke(gateway.device.user(), Revocation.Reason.ENDED, Cut.KEEPS_NOTHING));
-    else venue.internet.connect(gateway);
+  @Test
+  void afterAPlainRestartNoGuestWaitsBeyondTheBound() {
+    TwoHalls story = joined();
+    Device here = story.guest(story.east, story.sam);
+    story.act(story.east, here, story.room, new Action.Join());
+    story.settle();
+    story.lines.cutOff(story.east);
+    story.liven(story.north, 1_800);
+    story.venue.pass(20 * MINUTE);
+    story.lines.bitsPerSecond = THIN_LINE;
+    story.lines.restart(story.east, story.east::restart);
+    story.lines.mend();
 
-    venue.within(MINUTE, () -> !home.replica().status().catchingUp());
-    assertThat(home.held().containsAll(gateway.held())).isNotEqualTo(isRevoked);
+    story.venue.pass(151_000);
+
+    assertThat(story.east.replica().status().catchingUp()).isTrue();
+    story.ask(story.east, here, story.room, TALK).event();
   }
 
   @Test

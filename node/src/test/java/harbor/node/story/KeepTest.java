@@ -21,6 +21,7 @@ import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.graph.Relation;
+import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.room.state.Verdict;
@@ -423,6 +424,53 @@ class KeepTest {
     venue.pass(3 * MINUTE);
 
     assertThat(home.timeline()).hasSize(200);
+  }
+
+  @Test
+  void norDoesAMuteThatWasLiftedBeforeTheTalk() {
+    Peer wes = secondModerator();
+    wes.act(new Action.SetPower(PowerLevels.USUAL.with(ana.device.user(), -1)));
+    wes.act(new Action.SetPower(PowerLevels.USUAL));
+    venue.pass(MINUTE);
+    Event said = sayAt(gateway, "While she may post");
+    takeAnasRight(Loss.BAN);
+    heal();
+
+    venue.internet.connect(wes);
+    venue.pass(3 * MINUTE);
+
+    assertThat(home.timeline()).containsExactly(said);
+  }
+
+  @Test
+  void aNewServerRestoresNoDeletionThatTheOthersLeftUnderABan() {
+    Event evidence = ana.post("Abuse");
+    venue.meet(olga, ana);
+    olga.act(new Action.Ban(ana.device.user()));
+    Event deletion = ana.act(new Action.Redact(evidence.id()));
+    olga.publish(deletion);
+    venue.pass(60 * MINUTE);
+    Peer fresh = venue.gateway("fresh");
+
+    venue.meet(fresh, olga);
+    venue.pass(3 * MINUTE);
+
+    History history = fresh.replica().history();
+    assertThat(history.verdict(requireNonNull(history.placed(deletion.id()))))
+        .isEqualTo(Verdict.BANNED);
+  }
+
+  @Test
+  void aPartOfARevocationComesWithWordOfTheNewRulesToo() {
+    DeviceId nobody = new DeviceId(new UserId(EventId.BADGE_NUMBER_MAX), 0);
+    home.publish(
+        Revocation.ofDevice(venue.venueKey, nobody, Revocation.Reason.ENDED, Cut.KEEPS_NOTHING, 0));
+    venue.pass(MINUTE);
+
+    assertThat(home.disk.events().pageAfter(EventId.VENUE, null, 99))
+        .filteredOn(each -> each.kind() == Kind.RULES)
+        .extracting(each -> each.roomEvent().body())
+        .containsExactly(new Body.Rules(4));
   }
 
   /** He is offline. */
