@@ -1,12 +1,16 @@
 package harbor.lab.mesh;
 
 import static harbor.lab.mesh.Plan.all;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import harbor.lab.record.Line;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The venue says far more than spare air carries, and only strangers walk to the field. */
 @Execution(CONCURRENT)
@@ -15,6 +19,29 @@ class FerryTest {
   @CsvSource({"40, 1", "40, 2", "8, 1", "8, 2"})
   void twoStrangersFerryTalkBothWaysBetweenAFieldAndABusyVenue(int campers, int seed) {
     Plan plan = new Plan(1_200, seed);
+    List<String> walkers = layOut(plan, campers);
+    for (int leg = 0; leg < 10; leg++)
+      plan.walk(100 + 100 * leg, walkers.subList(leg % 2, leg % 2 + 1), leg % 4 < 2 ? 300 : 8);
+    plan.expectCaughtUp(505, 500);
+    plan.assertHolds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nobody knew that she would go, or for which rooms",
+      withExceptions = AssertionError.class)
+  void aStrangerBringsTheTalkInOnHerFirstVisit() {
+    Plan plan = new Plan(1_200);
+    List<String> walkers = layOut(plan, 8);
+    for (int leg = 0; leg < 3; leg++) plan.walk(520 + 200 * leg, walkers, leg == 1 ? 8 : 300);
+    plan.assertHolds();
+
+    assertThat(plan.lines(Line.Shown.class).filter(shown -> shown.node().startsWith("f")))
+        .allMatch(shown -> shown.t() < 720);
+  }
+
+  /** Returns the walkers. */
+  private static List<String> layOut(Plan plan, int campers) {
     plan.nodes("home", "home", 1);
     List<String> online = plan.nodes("o", "phone", 8);
     List<String> gateway = plan.nodes("g", "gateway", 1, -10, 0);
@@ -29,9 +56,6 @@ class FerryTest {
       plan.room("chat" + i, pair);
       plan.talk("chat" + i, pair, 5, 505, 0.8 / campers);
     }
-    for (int leg = 0; leg < 10; leg++)
-      plan.walk(100 + 100 * leg, walkers.subList(leg % 2, leg % 2 + 1), leg % 4 < 2 ? 300 : 8);
-    plan.expectCaughtUp(505, 500);
-    plan.assertHolds();
+    return walkers;
   }
 }
