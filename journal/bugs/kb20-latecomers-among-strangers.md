@@ -19,5 +19,8 @@
 | And the first | 18.6 |
 | And both | 9.7 |
 
+On seed 1 that still left 10.3 s. Each hop of a tree lacked the author's enrolment, and waited a round trip for it. A node that has just had to get one now sends it on ahead of the talk, which gave 6.0 s.
+
 **What is left.** In `overnight`, nearly all that is stored after the start is of the phones' own rooms. Every page and all backfill now cross several hops from one gateway, and fill its air for minutes. No fix was tried.
 Backfill takes about twice as many events as the pages do while others still wait for theirs, so holding it back is the first thing to try.
+But the floor is full for 210 s, and the scenario allows only 200 s after the last start to catch up, so the copies would have to become fewer too.

@@ -2,9 +2,8 @@
 
 - **Status:** partly fixed
 - **Found by:** an outside diagnosis of rushes, in the simulator
-- **Test:** `AcceptanceTest` (`keynote`, `keynote-narrow`, `keynote-hall`), `CrowdOfStrangersTest`
-- **Cost:** a crowd of strangers is sent about 250 bytes for each of its members, again every two minutes while it grows, and each phone stores that. In a crowd of 500 a query can wait 12 s for its turn, more while many ask, and 45 s more in a heavy rush
-- **Known issue:** When 500 strangers join and post at once in a hall that needs several relays, the last phone can take 100 s to be level, and traffic can be six times the message bytes. A crowd that has switched on over ten minutes on a channel of 100 kbit/s takes over five times. Nothing is lost.
+- **Test:** `AcceptanceTest` (`keynote`, `keynote-narrow`, `keynote-hall`), `CrowdOfStrangersTest`; expected to fail: `CrowdOfStrangersTest.thoseWhoArriveOneByOneLeaveHalfOfANarrowChannelFree`- **Cost:** a crowd of strangers is sent about 250 bytes for each of its members, again every two minutes while it grows, and each phone stores that. In a crowd of 500 a query can wait 12 s for its turn, more while many ask, and 45 s more in a heavy rush
+- **Known issue:** When 500 strangers join and post at once in a hall that needs several relays, the last phone can take 100 s to be level, and traffic can be six times the message bytes. A crowd that has switched on over ten minutes on a channel of 100 kbit/s takes nearly nine times, and some phones are still behind two minutes later.
 
 **How it showed.** `keynote-narrow` ended with 383 messages undelivered, and 35 times the air. With 6,000 old messages in another room it was 140 times, and `keynote` took 45 s and 16 times.
 
@@ -39,9 +38,18 @@ What the failures taught:
 | No store sweep on any Bluetooth lane in a phone's first minute among 32 radios, and no catch-up as cargo then | `keynote-hall` took 5.2 times the air for 6.4, and still 96 s. `small-rooms` had a p90 of 14 s, and 9.7 s without them |
 | Hubs parcel each enrolment on to their neighbours | `keynote-hall`: 119 s, 5.2 times |
 | A hub names its window at most once a round trip in a rush | 25 s for 32, with the same air. Not needed in the end |
-| In a phone's first two minutes, nine neighbours count as a crowd ([patch](rs1-newcomers.patch)) | A crowd that arrives over ten minutes kept one hub, where it had 3 to 25. But a kept scenario of the fuzzer then ended with unequal views |
 | Every name that is heard counts towards a crowd | Made-up names turned the rules on among twelve phones, and three attacks of `StrangerTest` broke their limits. Now a name must be heard twice, which a forger who repeats names can still arrange |
 | The rules for the election and for stores hold among acquaintances too | `RushTest` caught up in 55 s, for a limit of 45, and a kept scenario of the fuzzer took too much air |
 
-**What is left.** The table's figures are from before the last two of those trials narrowed the rules. `keynote-narrow` with a past, whose phones switch on over ten minutes, took 53 s and 5.6 times the air: each newcomer acts before it has heard that it is in a crowd. No test shows that yet.
+**A crowd that arrives over ten minutes** was worse than one that starts together, since each newcomer acts before it has heard that it is in a crowd. [A patch](rg13-air-and-time.patch) has two rules bind from nine neighbours on. It is not applied, since it has not been through the largest scenarios. Each row is one run of `keynote-narrow`.
+
+| Change | Hubs in the first minutes | Caught up, s | Air |
+| --- | --- | --- | --- |
+| None | 12 to 23 | Not by the end: 18 views differ | 8.8 |
+| An orphan's first beacon is ignored | 1 or 2 | Not by the end: 1 view differs | 11.1 |
+| And a newcomer sweeps no other leaf | 1 or 2 | 36 | 3.6 |
+
+With it and other changes to sync, the test of this still took 8.2 kB/s, for a limit of 6.25.
+
+**What is left.** The table's figures are from before the last two of those trials narrowed the rules.
 `keynote-hall` holds on the build's seed, but missed there in two earlier forms of the fix, and on seed 2027010901 it took 95 s. There the enrolments cross the floor by name, hub by hub and over connections, and are not all there when the rush begins. That traffic also spoils the measuring of links, so five to eight hubs stay and each parcels the rush.

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Phones that do not know each other, beside a gateway that holds 6,000 old messages. */
 class CrowdOfStrangersTest {
@@ -37,6 +38,22 @@ class CrowdOfStrangersTest {
             .mapToLong(air -> air.kinds().getOrDefault(TrafficClass.REQUESTS, 0L))
             .sum();
     assertThat(requestBytes).isBetween(1L, 100_000L);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Newcomers make ever more hubs", withExceptions = AssertionError.class)
+  void thoseWhoArriveOneByOneLeaveHalfOfANarrowChannelFree() {
+    Plan morning = new Plan(150);
+    List<String> host = morning.nodes("g", "gateway", 1);
+    List<String> phones = morning.phonesThatAreOff("p", 124);
+    String radio = Plan.BROADCASTS.replace("'channel_kbit': 1000", "'channel_kbit': 100");
+    morning.cell("hall", radio, all(host, phones));
+    morning.room("keynote", host);
+    for (int i = 0; i < phones.size(); i++)
+      morning.befall(1 + 1.2 * i, "start", phones.subList(i, i + 1));
+    morning.assertHolds();
+
+    assertThat(morning.airBytes("hall", 60, 150) / 90).isLessThan(12_500 / 2);
   }
 
   @ParameterizedTest(name = "{0} kbit/s")

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -51,6 +52,8 @@ class BasinTest {
   private final List<Timed> steps = new ArrayList<>();
 
   private int seed = 1;
+  private int joinSeconds = 30;
+  private int passingSeconds = 10;
   private boolean wholeSetUp = true;
 
   private final Map<String, Double> talkedAt = new HashMap<>();
@@ -74,6 +77,14 @@ class BasinTest {
     expectNineInTenInTime(2, 4, 5);
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @CsvSource({"2, 0.9, 45", "4, 0.85, 30", "5, 0.85, 30"})
+  void thoseKeepEveryOtherPromise(int seed, double share, int joinSeconds) {
+    this.seed = seed;
+    this.joinSeconds = joinSeconds;
+    expectInTime(share);
+  }
+
   private static void expectNineInTenInTime(int... seeds) {
     for (int each : seeds) {
       BasinTest halls = new BasinTest();
@@ -91,7 +102,7 @@ class BasinTest {
     expect(
         "{'check': 'latency', 'to': 70, 'share': %s}".formatted(share),
         "{'check': 'caught_up', 'since': 70, 'within_s': 20}",
-        "{'check': 'caught_up', 'since': 250, 'within_s': 30}");
+        "{'check': 'caught_up', 'since': 250, 'within_s': %d}".formatted(joinSeconds));
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -101,7 +112,7 @@ class BasinTest {
     for (int i = 0; i < 240; i++) say(20 + i / 40.0, phones.get(i % phones.size()), "all");
     expect("{'check': 'caught_up', 'since': 70, 'within_s': 100}");
     // Behind the rush they would wait for a minute.
-    assertThat(waits.get(waits.size() * 9 / 10)).isLessThan(10);
+    assertThat(waits.get(waits.size() * 9 / 10)).isLessThan(passingSeconds);
   }
 
   @Test
@@ -116,6 +127,12 @@ class BasinTest {
       value = "A tenth of their talk waits over 10 s",
       withExceptions = AssertionError.class)
   void andOnTheLastOne() {
+    aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass(SEED_WITH_LATE_ROOMS);
+  }
+
+  @Test
+  void thatOneKeepsEveryOtherPromise() {
+    passingSeconds = 15;
     aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass(SEED_WITH_LATE_ROOMS);
   }
 

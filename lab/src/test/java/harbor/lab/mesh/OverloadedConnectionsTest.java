@@ -53,6 +53,11 @@ class OverloadedConnectionsTest {
     atTwiceTheCapacityDeliveryKeepsHalfItsBestRate(Radio.GUEST_WIFI);
   }
 
+  @Test
+  void thatGuestWifiDeliversAllALittleLaterAndFallsQuiet() {
+    drainedAndQuiet(Radio.GUEST_WIFI, 2, 100);
+  }
+
   @ParameterizedTest
   @EnumSource
   void atTenTimesTheCapacityAllArrivesAndTheAirFallsQuiet(Radio radio) {
@@ -66,6 +71,10 @@ class OverloadedConnectionsTest {
   }
 
   private static Plan drainedAndQuiet(Radio radio, int times) {
+    return drainedAndQuiet(radio, times, 60 * times - (TO - FROM));
+  }
+
+  private static Plan drainedAndQuiet(Radio radio, int times, int withinSeconds) {
     Plan plan = new Plan(TO + 60 * times + 100);
     List<String> phones =
         radio == Radio.POCKETS
@@ -77,7 +86,7 @@ class OverloadedConnectionsTest {
     plan.room("session", phones);
     if (radio == Radio.POCKETS) plan.befall(0, "pocket", phones);
     plan.talk("session", phones, FROM, TO, CAPACITY * times);
-    plan.expectCaughtUp(TO, 60 * times - (TO - FROM));
+    plan.expectCaughtUp(TO, withinSeconds);
     plan.assertHolds();
     int end = lastShownAt(plan);
     assertThat(plan.airBytes("hall", end + 60, end + 90) / 30)

@@ -72,6 +72,11 @@ public final class Plan {
     return add(prefix, count, () -> "'role': 'phone', 'fresh': true");
   }
 
+  /** They hold their part of the set-up, and wait to be started. */
+  public List<String> phonesThatAreOff(String prefix, int count) {
+    return add(prefix, count, () -> "'role': 'phone', 'off_since': -1");
+  }
+
   /** Nodes that stand in a square of this side, about a point on a floor's x axis. */
   public List<String> nodes(String prefix, String role, int count, double x, double side) {
     return add(prefix, count, () -> "'role': '%s', 'xy': %s".formatted(role, near(x, side)));
