@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** a review of the known issues
-- **Test:** `worker.test.ts`: a page that was opened from an older release's copy reloads
+- **Test:** `worker.test.ts`: a page that was opened from an older release's copy reloads; expected to fail: a page that stays open learns of a new release
 - **Cost:** one reload after an upgrade
 
 **How it showed.** Over plain HTTP a browser opens its cached copy of the app, and only then fetches the new one.

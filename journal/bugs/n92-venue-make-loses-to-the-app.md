@@ -1,6 +1,6 @@
 # N92. `venue make` fails to change a topic that was set in the app after a promotion
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Found by:** a tester of the operator's tools
 - **Test:** `VenueMakeTest.aTopicFromTheFileReplacesOneFromTheAppButARerunDoesNot`, `soItDoesWithNoNodeAtHand`; `SettingsTest`
 - **Cost:** None: the repeated settings are gone
@@ -22,4 +22,4 @@
 
 **What stays after that.** With no history at hand, a changed topic still loses to an earlier one from the app while the room's order runs ahead of the laptop's clock. The folder cannot know of that lead. A time far enough ahead to win in any case would put the whole room's order ahead, and would beat topics that really are later.
 
-**A replacement with no history at hand.** It got no bans, with only a note. The command now refuses without `--force` if the old badge was revoked by a history (`ReplacementBadgeTest.andABadgeThatWasUsedIsNotReplaced`). One that was revoked with `--keep-nothing` is still replaced, with the note: the manual has that option for a badge that was never used or was stolen, and a badge must be correctable before any server exists.
+**A replacement with no history at hand.** It got no bans, with only a note. The command now refuses without `--force` if the old badge was revoked by a history (`ReplacementBadgeTest.andABadgeThatWasUsedIsNotReplaced`). One that was revoked with `--keep-nothing` is still replaced, with the note: the manual has that option for a badge that was never used or was stolen, and a badge must be correctable before any server exists. `noBanIsLostWithABadgeThatWasRevokedWithoutAHistory` shows that, and is expected to fail.

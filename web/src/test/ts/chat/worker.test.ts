@@ -122,3 +122,16 @@ test("a page that was opened from an older release's copy reloads, and only once
   assert.equal(await reloadsAfterOpening("old"), 1);
   assert.equal(await reloadsAfterOpening("old"), 1);
 });
+
+test("expected to fail: a page that stays open learns of a new release", async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval"] });
+  const fetched = t.mock.method(globalThis, "fetch", async () => new Response(VERSIONS));
+  keepAppOffline();
+  await settle();
+  const asked = () =>
+    fetched.mock.calls.filter((call) => String(call.arguments[0]).endsWith("versions"));
+
+  t.mock.timers.tick(3_600_000);
+
+  assert.throws(() => assert.ok(asked().length > 1, "KB13"), assert.AssertionError);
+});

@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.StdIo;
 
 /** Ben moderates the lobby by the venue's file, and one gateway of two is on this machine. */
@@ -315,6 +316,17 @@ class ReplacementBadgeTest {
     make(0, "--history=" + data);
 
     assertThat(userOf("Eve")).isNotEqualTo(eve);
+    assertThat(lobby.membership(userOf("Eve"))).isEqualTo(Membership.BANNED);
+  }
+
+  @Test
+  @ExpectedToFail("N92: with no history, the folder cannot tell that the badge was used")
+  void noBanIsLostWithABadgeThatWasRevokedWithoutAHistory() throws Exception {
+    act(olga, lobby.id(), new Action.Ban(userOf("Eve")));
+    Files.move(fest.resolve("nodes"), desk.resolve("forgotten"));
+
+    replace("Eve");
+
     assertThat(lobby.membership(userOf("Eve"))).isEqualTo(Membership.BANNED);
   }
 
