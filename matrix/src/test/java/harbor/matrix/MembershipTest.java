@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import harbor.room.Action;
 import harbor.room.event.Device;
 import harbor.room.event.JoinRule;
-import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
 import harbor.room.identity.Role;
@@ -86,18 +85,18 @@ class MembershipTest {
     assertThat(ana.get("/joined_rooms").toString()).contains(room);
   }
 
-  @Test
-  void soDoesOneAtAGatewayThatIsCutOff() {
+  @ParameterizedTest
+  @EnumSource(names = {"GATEWAY", "HOME"})
+  void soDoesOneAtAServerWhetherOrNotItIsOnline(Role role) {
     Attendee elsewhere =
         new Attendee(
-            Device.enrol(
-                Badges.printed(30, Role.GATEWAY, "Gateway"), SigningKey.generate(new Random(1))));
+            Device.enrol(Badges.printed(30, role, "Gateway"), SigningKey.generate(new Random(1))));
     ben.setClock(System.currentTimeMillis() - 600_000);
     elsewhere.setClock(System.currentTimeMillis() - 300_000);
     String room = ben.creates(JoinRule.PUBLIC);
     elsewhere.hears(ben);
     elsewhere.does(room, new Action.Join());
-    try (Phone gateway = Phone.gateway(30)) {
+    try (Phone gateway = new Phone(Badges.device(30, role, "Gateway"))) {
       Client bot = gateway.owner();
       elsewhere.tells(gateway);
       elsewhere.does(room, new Action.Leave());
@@ -106,36 +105,6 @@ class MembershipTest {
       elsewhere.tells(gateway);
 
       assertThat(bot.get("/joined_rooms").toString()).contains(room);
-    }
-  }
-
-  @Test
-  void andOneAtAServerThatIsOnlineIfTheSameDeviceHadJoined() {
-    Device device = Badges.device(30, Role.HOME, "Home");
-    Attendee here = new Attendee(device);
-    Attendee elsewhere =
-        new Attendee(
-            Device.enrol(
-                Badges.printed(30, Role.HOME, "Home"), SigningKey.generate(new Random(1))));
-    ben.setClock(System.currentTimeMillis() - 600_000);
-    String own = ben.creates(JoinRule.PUBLIC);
-    String others = ben.creates(JoinRule.PUBLIC);
-    for (Attendee each : List.of(here, elsewhere)) {
-      each.setClock(System.currentTimeMillis() - 300_000);
-      each.hears(ben);
-    }
-    here.does(own, new Action.Join());
-    elsewhere.hears(here);
-    elsewhere.does(others, new Action.Join());
-    try (Phone home = new Phone(device)) {
-      elsewhere.tells(home);
-      elsewhere.does(own, new Action.Leave());
-
-      for (String room : List.of(own, others)) home.owner().post("/join/" + room, "");
-      elsewhere.tells(home);
-
-      assertThat(home.owner().get("/joined_rooms").toString()).contains(own);
-      assertThat(home.eventsIn(others)).filteredOn(each -> each.kind() == Kind.JOIN).hasSize(1);
     }
   }
 

@@ -16,7 +16,6 @@ import harbor.room.History;
 import harbor.room.Room;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
-import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.room.limit.Allowance;
@@ -91,10 +90,7 @@ final class StateChanges {
         && replica.history().lacksOfficialJoin(exchange.session().device(), room.id())) return null;
     ClientEvent current = equivalent(action, view, user);
     if (current == null || !current.placed().roomEvent().sender().equals(user)) return null;
-    return action instanceof Action.Join
-            && mayBeUndone(current, exchange.session().device().id(), replica)
-        ? null
-        : current;
+    return action instanceof Action.Join && mayBeUndone(current, replica) ? null : current;
   }
 
   /**
@@ -102,10 +98,8 @@ final class StateChanges {
    * all their rooms at each start. So such joins may spend only a quarter of a badge's share where
    * the node is online, and half at a gateway that is not.
    */
-  private static boolean mayBeUndone(ClientEvent join, DeviceId asker, Replica replica) {
+  private static boolean mayBeUndone(ClientEvent join, Replica replica) {
     Status status = replica.status();
-    // Her later talk on every device rests on the new join, and would fall with this device.
-    if (status.online() && !join.placed().roomEvent().device().equals(asker)) return false;
     long left = replica.history().honestShareLeft(join.placed().id().author());
     long share = Allowance.USUAL.honestShare();
     boolean isAffordable =
