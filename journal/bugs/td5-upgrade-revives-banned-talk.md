@@ -11,6 +11,6 @@
 
 **Fix.** A server notes its last arrival at the upgrade, and restores nothing under a ban that it had by then.
 
-**After a salvage or a lost disk** that note is gone, and every act has only just come. So a home server restored backdated talk under any old ban with a lost tip. The 15 minutes, and a kick's day, now count from the act's own time if that is earlier.
+**After a salvage or a lost disk** that note is gone, and every act has only just come. So a home server restored backdated talk under any old ban with a lost tip. The 15 minutes, and a kick's day, now count from the act's own time if it is older than the store. To do so for every act would give up the talk behind a ban that was long on its way.
 
 A new server also restored an author's deletion under an old ban (ug4). It now leaves that alone if both are older than its store (`KeepTest.aNewServerRestoresNoDeletionThatTheOthersLeftUnderABan`).

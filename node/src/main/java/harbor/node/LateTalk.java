@@ -66,13 +66,13 @@ record LateTalk(
     List<Placed> chosen = new ArrayList<>();
     if (late.isEmpty()) return chosen;
     History history = storage.history();
-    long since = knownSince(act);
+    long since = Math.min(cameAt(act), act.time());
     long left = limit;
     for (Placed each : history.lastOfSender(room, author, WithdrawnTalk.EVENTS_READ_MAX))
       if (history.isRestored(each) && cameAt(each) >= since) left--;
     for (Placed talk : late) {
       if (chosen.size() >= left) break;
-      if (cameAt(talk) - since < withinMillis
+      if (cameAt(talk) - knownSince(act) < withinMillis
           && !rewritesOlderTalk(talk, chosen)
           && withdrawn.wasAcceptedBefore(talk, isExcused.and(each -> each.time() > talk.time())))
         chosen.add(talk);
@@ -87,7 +87,7 @@ record LateTalk(
 
   /** To a store that is filled anew, every act has only just come. */
   private long knownSince(Placed act) {
-    return Math.min(cameAt(act), act.time());
+    return act.time() < log.beganAt() ? act.time() : cameAt(act);
   }
 
   private long cameAt(Placed placed) {

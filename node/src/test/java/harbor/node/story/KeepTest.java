@@ -308,14 +308,16 @@ class KeepTest {
     assertThat(gateway.timeline()).containsExactly(first);
   }
 
-  @Test
-  void soIsABanThatOvertookTheTalkOfAGatewayWhichThenLostItsDisk() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void soIsABanThatOvertookTheTalkOfAGatewayWhichThenLostItsDisk(int minutesOnItsWay) {
     split();
     List<Event> said = new ArrayList<>();
     for (int i = 0; i < 600; i++) said.add(sayAt(gateway, "Said " + i));
     Reply ban = new Reply();
     gateway.tell(each -> each.submit(olga.request(new Action.Ban(ana.device.user()), null), ban));
     venue.within(10_000, ban::hasCome);
+    venue.pass((long) minutesOnItsWay * MINUTE);
     home.publish(ban.event());
     int crossed = 300;
     while (ban.event().cut().all().contains(said.get(crossed - 1).id())) crossed++;
