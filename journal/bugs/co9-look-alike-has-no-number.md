@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Found by:** an outside test of partial phones, on real processes
-- **Test:** `PartialPhoneTest.aLatePhoneKnowsTheOrganisers`; `andWhoElseBearsTheNameOfSomeoneInItsRooms` is expected to fail
-- **Cost:** every phone fetches each organiser's enrolments, about 250 bytes each
+- **Test:** `PartialPhoneTest.aLatePhoneKnowsTheOrganisers`, `andWhoElseBearsTheNameOfSomeoneInItsRooms`
+- **Cost:** every phone fetches each organiser's enrolments, about 250 bytes each, and the name of one namesake for each person of its rooms who has any
 
 **How it showed.** In a busy venue an attendee took the name of an organiser who was in none of a phone's rooms. The phone showed that name with no number.
 
@@ -11,4 +11,7 @@
 
 **Fix.** Organisers' enrolments are in the venue's topic, which every phone sweeps. So the name on an organiser's badge is known everywhere.
 
-**What is left.** A phone does not know the name that an organiser has chosen since, nor that of an attendee with whom it shares no room. Servers would have to add namesakes to a room's topic of names, and phones could then no longer compare that topic with each other. It was not built.
+**The other half** (tf4) was someone who took an attendee's name. A node now names one namesake of each author among the needs of a page or a listing, and a server names both to each other's rooms when one joins or is renamed.
+They stay out of the room's topic of names, so phones still compare that with each other. To number every chosen name on a partial phone would have needed no sync, but phones and servers would then have shown most renamed people differently.
+
+**What is left.** No comparison finds a namesake. So a phone that was offline when an outsider took a member's name, or that got the member's name from a phone that knew no better, shows it plain until it next fetches a page with that member's talk.

@@ -21,8 +21,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +90,7 @@ public final class Searches implements Catalogue {
   private final Map<Integer, Integer> toldCounts = new BoundedMap<>(COUNTS_MAX);
 
   private BiFunction<String, Integer, List<UserId>> people = (term, limit) -> List.of();
+  private Function<UserId, Optional<UserId>> namesakes = user -> Optional.empty();
 
   Searches(StoredHistory storage, Clock clock) {
     this.storage = storage;
@@ -97,6 +100,15 @@ public final class Searches implements Catalogue {
   /** Sets how this node finds so many of the people whom it holds, the best first. */
   public void findPeopleBy(BiFunction<String, Integer, List<UserId>> people) {
     this.people = people;
+  }
+
+  public void findNamesakesBy(Function<UserId, Optional<UserId>> namesakes) {
+    this.namesakes = namesakes;
+  }
+
+  @Override
+  public Optional<UserId> namesakeOf(UserId user) {
+    return namesakes.apply(user);
   }
 
   /** A user wants the first so many rooms that fit. Call it again for as long as that is so. */

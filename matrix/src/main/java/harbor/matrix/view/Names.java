@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -96,6 +97,17 @@ public final class Names implements Listener {
         .filter(this::isReachablePerson)
         .limit(limit)
         .collect(Collectors.toList());
+  }
+
+  /** One other whose name looks like the user's, even if that has changed in this very commit. */
+  public Optional<UserId> namesakeOf(UserId user) {
+    load();
+    String name = replica.history().displayName(user);
+    if (name == null || Confusables.tidy(name).isEmpty()) return Optional.empty();
+    return bySkeleton.getOrDefault(Confusables.skeleton(name), List.of()).stream()
+        .map(Bearer::user)
+        .filter(other -> !other.equals(user))
+        .findFirst();
   }
 
   private boolean isReachablePerson(UserId user) {

@@ -1,8 +1,10 @@
 package harbor.sync.held;
 
+import harbor.room.identity.UserId;
 import harbor.sync.frame.Question;
 import harbor.sync.frame.SearchHit;
 import java.util.List;
+import java.util.Optional;
 
 /** What sync needs of its node to find rooms and people, for the node's users and for others. */
 public interface Catalogue {
@@ -11,6 +13,11 @@ public interface Catalogue {
 
   /** Among what this node holds, in order: at most {@link SearchHit#PER_ANSWER_MAX}. */
   List<SearchHit> find(Question.Search search);
+
+  /** One other, of those whom this node holds, whose name looks like the user's. */
+  default Optional<UserId> namesakeOf(UserId user) {
+    return Optional.empty();
+  }
 
   /** What users are waiting for, the latest first. */
   default List<Question.Search> wanted() {

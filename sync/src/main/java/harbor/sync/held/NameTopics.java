@@ -11,9 +11,11 @@ import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.sync.frame.Range;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +70,26 @@ public final class NameTopics {
         && first.event() instanceof RoomEvent event
         && event.body() instanceof Body.Create creation
         && creation.isSealed();
+  }
+
+  /**
+   * The hints of the events that name a namesake of the user. A phone needs them to number the
+   * user's name, though the two may share no room. They are in no topic, so phones still compare.
+   */
+  public List<Integer> ofNamesake(UserId user) {
+    return holdings.catalogue().namesakeOf(user).map(this::ofPerson).orElse(List.of());
+  }
+
+  /** The hints of the user's last change of name, if any, and of an enrolment that goes with it. */
+  public List<Integer> ofPerson(UserId user) {
+    List<Event> events = new ArrayList<>();
+    if (holdings.lastProfileOf(user) instanceof RoomEvent profile) {
+      events.addAll(holdings.trustedEnrolments(profile.device()));
+      events.add(profile);
+    } else {
+      holdings.enrolmentsOf(user).stream().limit(1).forEach(events::add);
+    }
+    return events.stream().map(each -> each.id().hint()).collect(Collectors.toList());
   }
 
   public void placed(Placed placed) {

@@ -7,7 +7,9 @@ import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import harbor.sync.frame.Item;
 import harbor.sync.frame.Question;
+import harbor.sync.held.HeldRooms;
 import harbor.sync.held.NameTopics;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Arrival;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -148,11 +151,33 @@ final class MemberSync {
     if (placed == null || subject == null) return;
     if (event.kind() == Kind.JOIN || event.kind() == Kind.INVITE) {
       pass(placed.room().hint(), introductionOf(subject, placed), arrival.from());
+      introduce(context.rooms.names.ofNamesake(subject), List.of(placed.room()), arrival.from());
     } else if (event.kind() == Kind.PROFILE || event.kind() == Kind.ENROLMENT) {
       for (EventId room : context.holdings.membershipsOf(subject))
         if (event.kind() == Kind.PROFILE || context.rooms.names.isSealed(room))
           pass(room.hint(), withItsSigner(event), arrival.from());
+      introduceNamesakes(subject, arrival.from());
     }
+  }
+
+  /** Each of the two is made known in the other's rooms. */
+  private void introduceNamesakes(UserId user, @Nullable Neighbour from) {
+    UserId other = context.holdings.catalogue().namesakeOf(user).orElse(null);
+    if (other == null) return;
+    introduce(context.rooms.names.ofPerson(other), context.holdings.membershipsOf(user), from);
+    introduce(context.rooms.names.ofPerson(user), context.holdings.membershipsOf(other), from);
+  }
+
+  /** The events may be old, so those who subscribe to nothing and get all news lack them too. */
+  private void introduce(List<Integer> hints, List<EventId> rooms, @Nullable Neighbour from) {
+    if (hints.isEmpty() || rooms.isEmpty()) return;
+    for (EventId room : rooms) pass(room.hint(), hints, from);
+    if (!context.isServer) return;
+    Set<Neighbour> others = new LinkedHashSet<>(means.routes().peers());
+    means.routes().subscribers(HeldRooms.VENUE).forEach(others::remove);
+    for (Neighbour peer : others)
+      for (int hint : hints)
+        peer.lane.mentionWithin(peer.lane.lingerMillis(), Item.Tone.LIVE, hint);
   }
 
   private List<Integer> introductionOf(UserId newcomer, Placed act) {

@@ -7,6 +7,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.DeviceId;
+import harbor.room.identity.UserId;
 import harbor.room.window.Page;
 import harbor.room.window.PageQuery;
 import harbor.sync.frame.Answer;
@@ -24,6 +25,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -189,7 +192,7 @@ final class QueryEvaluator {
         Answer.Form.PAGE,
         whole,
         count,
-        List.of(),
+        bounded(namesakesOf(page.events().stream().map(Event::author))),
         hintsOf(page.events()),
         List.of(),
         0,
@@ -231,7 +234,18 @@ final class QueryEvaluator {
           if (context.held.hasHint(hint) && seen.add(hint)) needs.add(hint);
     }
     Collections.reverse(needs);
+    for (int hint : namesakesOf(devices.stream().map(DeviceId::user)))
+      if (seen.add(hint)) needs.add(hint);
     return bounded(needs);
+  }
+
+  private List<Integer> namesakesOf(Stream<UserId> authors) {
+    return authors
+        .distinct()
+        .flatMap(author -> context.rooms.names.ofNamesake(author).stream())
+        .filter(context.held::hasHint)
+        .distinct()
+        .collect(Collectors.toList());
   }
 
   /** A room by invitation comes with its name. */
