@@ -216,6 +216,11 @@ public final class Sync {
         || ports.all().stream().anyMatch(port -> port.mesh.wantedRooms().contains(room));
   }
 
+  /** What a partial phone takes only to keep it safe for another shows no lack of its own. */
+  private boolean isOwnCatchUp(Event old) {
+    return !reconciliationPolicy.isPartial() || pull.wasPulled(old) || wants(old);
+  }
+
   /** The events that have come since the last call. Their signatures are unchecked. */
   public List<Arrival> takeArrivals() {
     return eventReceiver.arrivalQueue.take();
@@ -244,7 +249,8 @@ public final class Sync {
     List<Arrival> arrivals = new ArrayList<>();
     for (Arrival each : asTheyCame) {
       context.eventAges.note(each.event());
-      if (each.bulk() && each.from() != null) progress.homeLag().fedBy(each.from());
+      if (each.bulk() && each.from() != null && isOwnCatchUp(each.event()))
+        progress.homeLag().fedBy(each.from());
       boolean isNoNews =
           !each.bulk()
               && (each.event().isStub()

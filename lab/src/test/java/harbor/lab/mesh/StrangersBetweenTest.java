@@ -9,14 +9,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A message must reach b through strangers, in a venue too large for them to copy whole stores. */
 class StrangersBetweenTest {
   private static final String FLOOR =
       "'id': 'hall', 'kind': 'bluetooth', 'mode': 'both', 'channel_kbit': 1000, 'link_kbit': 100,"
           + " 'broadcast_kbit': 18, 'rtt_ms': 300, 'loss': 0, 'mtu': 244, 'range_m': 15";
+  private static final String WIFI =
+      "'id': 'hall', 'kind': 'wifi', 'mode': 'broadcast', 'channel_kbit': 6000, 'link_kbit': 1000,"
+          + " 'rtt_ms': 20, 'loss': 0, 'mtu': 1400";
+  private static final String BROADCASTS =
+      "'id': 'hall', 'kind': 'bluetooth', 'mode': 'broadcast', 'channel_kbit': 1000,"
+          + " 'link_kbit': 100, 'rtt_ms': 2000, 'loss': 0, 'mtu': 244";
   private static final String NET =
       "'id': 'net', 'kind': 'internet', 'link_kbit': 10000, 'rtt_ms': 80, 'loss': 0";
 
@@ -67,6 +76,70 @@ class StrangersBetweenTest {
             .formatted(seed, FLOOR, NET, pastBy("home"));
 
     assertThat(whenShownToB(scenario)).isLessThan(1850 + 60);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"gateway, home", "home, gateway"})
+  void aGatewayWithNoLineIsLevelledThroughAStrangersPhone(String roleOfA, String roleOfB) {
+    String gateway = roleOfA.equals("gateway") ? "a" : "b";
+    String scenario =
+        """
+        {'name': 'bridge', 'seed': 1, 'duration_s': 400,
+         'nodes': [{'id': 'a', 'role': '%s'}, {'id': 'b', 'role': '%s'},
+                   {'id': 'x', 'role': 'phone'}, {'id': 'copy', 'role': 'gateway'}],
+         'cells': [{%s, 'nodes': ['%s']}, {%s, 'nodes': ['x', 'copy']}],
+         'rooms': [{'id': 'other', 'creator': 'a', 'members': []},
+                   {'id': 'chat', 'creator': 'a', 'members': ['b']}],
+         'steps': [%s,
+           {'at': 30, 'do': 'send', 'node': 'a', 'room': 'chat', 'id': 'last', 'text': 'at six'},
+           {'at': 200, 'do': 'enter', 'cell': 'hall', 'nodes': ['x']}]}"""
+            .formatted(roleOfA, roleOfB, WIFI, gateway, NET, pastBy("a"));
+
+    assertThat(whenShownToB(scenario)).isLessThan(200 + 60);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The hub answers itself, though it is a stranger",
+      withExceptions = AssertionError.class)
+  void aQueryCrossesACrowdsHubToAGatewayThatFewHear() {
+    for (int seed = 1; seed <= 8; seed++) enterAHallWithAGatewayAtItsDoor(seed);
+  }
+
+  private static void enterAHallWithAGatewayAtItsDoor(int seed) {
+    List<String> crowd = IntStream.range(0, 20).mapToObj(i -> "'p" + i + "'").toList();
+    List<String> pairs = new ArrayList<>();
+    for (int i = 0; i < crowd.size(); i++) {
+      List<String> heard = new ArrayList<>(crowd.subList(0, i));
+      heard.addAll(i < 17 ? List.of("'b'") : List.of("'b'", "'g'"));
+      for (String other : heard) pairs.add(List.of(crowd.get(i), other).toString());
+    }
+    String scenario =
+        """
+        {'name': 'door', 'seed': %d, 'duration_s': 300,
+         'nodes': [%s, {'id': 'b', 'role': 'phone', 'off_since': -800},
+                   {'id': 'g', 'role': 'gateway'}, {'id': 'home', 'role': 'home'}],
+         'cells': [{%s, 'nodes': [%s, 'b', 'g'], 'pairs': %s}, {%s, 'nodes': ['g']}],
+         'rooms': [{'id': 'other', 'creator': 'home', 'members': []},
+                   {'id': 'chat', 'creator': 'home', 'members': ['b']}],
+         'steps': [%s,
+           {'at': -700, 'do': 'send', 'node': 'home', 'room': 'chat', 'id': 'last', 'text': 'six'},
+           {'at': 0, 'do': 'exit', 'cell': 'hall', 'nodes': ['g', 'p17', 'p18', 'p19']},
+           {'at': 80, 'do': 'enter', 'cell': 'hall', 'nodes': ['p17', 'p18', 'p19']},
+           {'at': 120, 'do': 'enter', 'cell': 'hall', 'nodes': ['g']},
+           {'at': 160, 'do': 'start', 'nodes': ['b']}]}"""
+            .formatted(
+                seed,
+                crowd.stream()
+                    .map("{'id': %s, 'role': 'phone'}"::formatted)
+                    .collect(Collectors.joining(",")),
+                BROADCASTS,
+                String.join(",", crowd),
+                pairs,
+                NET,
+                pastBy("home"));
+
+    assertThat(whenShownToB(scenario)).isLessThan(160 + 60);
   }
 
   private static String pastBy(String author) {

@@ -13,6 +13,7 @@ import harbor.room.identity.Role;
 import harbor.sync.frame.Item;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -170,6 +171,86 @@ class PartialPhoneTest {
   }
 
   @Test
+  @ExpectedToFail("A match with a phone that holds as little passes for proof")
+  void anotherPhoneThatLacksTheRoomDoesNotVouchForIt() {
+    joinOfflineBesideAnother(true, false);
+  }
+
+  @Test
+  @ExpectedToFail("A member that has searched in vain counts as a keeper")
+  void norDoesOneThatHasJoinedItToo() {
+    joinOfflineBesideAnother(false, true);
+  }
+
+  private void joinOfflineBesideAnother(boolean restarts, boolean joinsToo) {
+    EventId lunch = newRoom(home);
+    Event said = say(home, lunch);
+    venue.pass(600_000);
+    List<Peer> phones = new ArrayList<>();
+    for (Peer each : List.of(ana, venue.member("sam"))) {
+      goOnline(each);
+      assertThat(listedBy(each)).contains(lunch);
+      phones.add(withoutItsLine(each));
+    }
+    Peer joiner = phones.get(0);
+    venue.pass(60_000);
+    joiner.actIn(lunch, new Action.Join());
+    if (restarts) joiner.restart();
+
+    venue.air.hall(joiner, phones.get(1));
+    venue.pass(60_000);
+    if (joinsToo) phones.get(1).actIn(lunch, new Action.Join());
+    venue.pass(900_000);
+    assertThat(joiner.replica().followers().isKeptHere(lunch)).isFalse();
+
+    goOnline(joiner);
+    assertThat(joiner.holds(said)).isTrue();
+    assertThat(joiner.replica().followers().isKeptHere(lunch)).isTrue();
+  }
+
+  @Test
+  void aPhoneIsNotCatchingUpWhileItTakesALoneServersDeposits() {
+    EventId lunch = newRoom(home);
+    for (int i = 0; i < 1_500; i++) say(home, lunch);
+    venue.pass(600_000);
+    venue.internet.connect(ana);
+    venue.within(120_000, () -> ana.replica().status().eventsHeld() > 700);
+
+    venue.within(
+        120_000,
+        () -> {
+          assertThat(ana.replica().status().catchingUp()).isFalse();
+          return ana.replica().status().eventsHeld() > 1_400;
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyALevelGatewayEndsACatchUpThatTheLineBrokeOff(boolean isLevel) {
+    EventId lunch = newRoom(home);
+    goOnline(ana);
+    ana.actIn(lunch, new Action.Join());
+    Peer gateway = venue.gateway("hall");
+    venue.internet.connect(gateway);
+    venue.pass(120_000);
+    ana.switchOff();
+    if (!isLevel) gateway = withoutItsLine(gateway);
+    for (int i = 0; i < 400; i++) say(home, lunch);
+    venue.pass(600_000);
+    venue.internet.jam(item -> item instanceof Item.Get || item instanceof Item.Want);
+    ana.restart();
+    venue.pass(8_000);
+    venue.internet.cut();
+    venue.pass(90_000);
+    assertThat(ana.replica().status().catchingUp()).isTrue();
+
+    venue.air.hall(ana, gateway);
+    venue.pass(240_000);
+
+    assertThat(ana.replica().status().catchingUp()).isEqualTo(!isLevel);
+  }
+
+  @Test
   void aRoomThatAServerNoLongerListsLeavesThePhonesDirectory() {
     EventId lunch = newRoom(home);
     goOnline(ana);
@@ -206,20 +287,30 @@ class PartialPhoneTest {
     assertThat(ana.replica().history().displayName(olga.user())).isEqualTo("Olga Lindqvist");
   }
 
-  @Test
-  @ExpectedToFail("A phone is sent no attendee with whom it shares no room")
-  void andWhoElseBearsTheNameOfSomeoneInItsRooms() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andWhoElseBearsTheNameOfSomeoneInItsRooms(boolean isOnlineAtTheTime) {
     Device zoe = venue.enrol("Zoe Okafor", Role.ATTENDEE);
     home.publish(zoe.enrolment());
+    home.tell(
+        replica ->
+            replica
+                .searches()
+                .findNamesakesBy(
+                    user ->
+                        Optional.of(zoe.user())
+                            .filter(
+                                it -> "Zoe Okafor".equals(replica.history().displayName(user)))));
     venue.pass(600_000);
     Peer mal = venue.member("mal");
-    mal.actIn(EventId.VENUE, new Action.Rename("Zoe Okafor"));
     goOnline(mal);
-    venue.pass(600_000);
     // Spare air would bring this venue's few enrolments, and not a real one's thousands.
     venue.internet.jam(item -> item instanceof Item.Query query && query.ofStore() != null);
+    if (isOnlineAtTheTime) goOnline(ana);
+    mal.actIn(EventId.VENUE, new Action.Rename("Zoe Okafor"));
+    venue.pass(600_000);
 
-    goOnline(ana);
+    if (!isOnlineAtTheTime) goOnline(ana);
 
     assertThat(ana.holds(zoe.enrolment())).isTrue();
   }

@@ -659,9 +659,18 @@ public sealed interface Item {
       this(to, tag, hops, urgent, reach, 0, question);
     }
 
-    /** Its question, if that compares whole stores. */
+    /** With a reach, a query of the whole store is for a server, and phones pass it on. */
+    public boolean isOfAServersStore() {
+      return question.topic() == Question.STORE && reach > 0;
+    }
+
+    public boolean isOfANeighboursStore() {
+      return question.topic() == Question.STORE && reach == 0;
+    }
+
+    /** Its question, if that compares two neighbours' whole stores. */
     public Question.@Nullable Compare ofStore() {
-      return question instanceof Question.Compare compare && compare.topic() == Question.STORE
+      return question instanceof Question.Compare compare && isOfANeighboursStore()
           ? compare
           : null;
     }

@@ -92,6 +92,12 @@ final class Interest {
   /** When the last round began that left nothing missing. */
   private long settledAt = Timers.LONG_AGO;
 
+  /** The same, of those that a keeper settled while a server was in reach. */
+  private long settledNearServerAt = Timers.LONG_AGO;
+
+  /** How many events of the topic the home server last counted. */
+  private int countAtHome;
+
   /** The most events of the topic that a source has lately said it holds. */
   private int claimed;
 
@@ -204,6 +210,11 @@ final class Interest {
     return room == null || settledAt >= millis;
   }
 
+  /** A gateway may be behind too, so the home server's count has to be met as well. */
+  boolean isLevelWithServersSince(long millis) {
+    return settledNearServerAt >= millis && !exceedsOwn(countAtHome);
+  }
+
   /** Whether the last round has left neither this node nor a keeper lacking anything. */
   boolean isLevelWithKeeper() {
     return wasVouchedFor && unvouched == 0 && !hasOffered;
@@ -264,6 +275,7 @@ final class Interest {
     if (round == null && (inDoubt || hasGap()) && dueAt <= context.timers.now()) start();
     if (round == null) return;
     boolean isOver = round.advance();
+    if (round.source.lane.isStream() && round.sourceCount() > 0) countAtHome = round.sourceCount();
     RoomHints mine = hasGap() ? context.rooms.of(topic) : null;
     if (room != null && mine != null)
       context.holdings.paging().lacks(room, Math.max(0, round.sourceCount() - mine.size()));
@@ -360,6 +372,8 @@ final class Interest {
         isSettled && last.isVouchedFor() ? 0 : !isSettled && misses == 0 ? 1 : unvouched + 1;
     hasVouchedInError |= compared && last.fetchJob.gained() >= Pull.BEHIND_FROM;
     wasVouchedFor |= isSettled && last.isVouchedFor();
+    if (isSettled && last.isVouchedFor() && (last.source.saysServer() || routes.leadsToServer()))
+      settledNearServerAt = startedAt;
     hasLostOrphans = last.fetchJob.mayHaveLostOrphans() || (hasLostOrphans && !isSettled);
     boolean isFirstOffer = !hasOffered;
     hasOffered = last.hasOffered() && (last.isVouchedFor() || last.hasFailed());

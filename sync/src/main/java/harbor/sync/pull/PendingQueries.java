@@ -212,7 +212,7 @@ final class PendingQueries implements CrowdQueries.Listener {
   /** No relay has to be waited for, or the one who is asked is most likely made up. */
   private boolean isFutile(Lane lane, Open query) {
     return lane.isBroadcast()
-        && (query.query.question().topic() == Question.STORE || lane.falseIdBackoff.isRaised())
+        && (query.query.isOfANeighboursStore() || lane.falseIdBackoff.isRaised())
         && query.repeatAt <= context.timers.now()
         && query.tries >= lane.falseIdBackoff.tries(TRIES_MAX);
   }
@@ -224,8 +224,7 @@ final class PendingQueries implements CrowdQueries.Listener {
   }
 
   private static long patienceMillis(Key key, Open query) {
-    int hops =
-        query.query.question().topic() == Question.STORE ? AS_IF_RELAYED : query.query.hops();
+    int hops = query.query.isOfANeighboursStore() ? AS_IF_RELAYED : query.query.hops();
     return Math.max(PATIENCE_MIN_MILLIS, PATIENCE_MILLIS - HASTE_PER_HOP_MILLIS * hops)
         + (long) PATIENCE_ROUND_TRIPS * key.lane.roundTripMillis()
         + (key.lane.channel.wasLatelyJammed() ? JAM_PATIENCE_MILLIS : 0);

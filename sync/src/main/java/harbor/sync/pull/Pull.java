@@ -49,6 +49,7 @@ public final class Pull {
   private static final long BUSY_TICK_MILLIS = 100;
   private static final long IDLE_TICK_MILLIS = 1_000;
   private static final long TIDY_MILLIS = 120_000;
+  private static final long NEW_MILLIS = 120_000;
 
   /** A new parent recalls what a shorter break has cost. */
   private static final long CUT_OFF_MILLIS = 10_000;
@@ -65,6 +66,7 @@ public final class Pull {
   private final LossAlerts alerts;
   private final Ferry ferry;
   private final FloodedSweeps floods;
+  private final RelayedSweeps relayedSweeps;
   private final Round.Means means;
   private final Timers.Alarm tick;
   private final Timers.Alarm tidy;
@@ -116,6 +118,7 @@ public final class Pull {
     this.memberSync = new MemberSync(means, () -> tick.within(BUSY_TICK_MILLIS));
     this.sanctions = new WaitingSanctions(means);
     this.floods = new FloodedSweeps(means);
+    this.relayedSweeps = new RelayedSweeps(means);
     this.searchRelay = new SearchRelay(means);
     this.searches = new OwnSearches(means, searchRelay);
     this.mine = new Interest(means, HeldRooms.PEOPLE, null, this::askForMine);
@@ -138,7 +141,9 @@ public final class Pull {
   private void heardQuery(Item.Query query, Neighbour from) {
     if (!query.question().equals(Question.LOSS_ALERT)) {
       responder.heard(query, from);
-    } else if (!context.isServer) {
+    } else if (context.isServer) {
+      relayedSweeps.hasten(from);
+    } else {
       // A few phones that hold the same as each other may not know that they lack anything.
       if (!routes.fewPeers().isEmpty()) interests.forEach(Interest::doubt);
       hasten();
@@ -174,6 +179,8 @@ public final class Pull {
 
   /** Whatever becomes of a summary, it shows whether its sender has gained on this node. */
   public void heard(Item.Summary summary, Neighbour from) {
+    if (context.isServer && summary.appetite().hasMissed() && from.knownMillis() < NEW_MILLIS)
+      relayedSweeps.hasten(from);
     if (context.isServer || !(pullContext.isPartial() || context.startedEmpty)) return;
     long lead = 0;
     for (Item.Digest digest : summary.digests())
@@ -190,6 +197,7 @@ public final class Pull {
 
   /** For every turn of the node, which may have become partial, or have a user waiting. */
   public void look() {
+    if (relayedSweeps.isBusy()) tick.within(BUSY_TICK_MILLIS);
     if (context.isServer) return;
     if (!wantedPages().isEmpty() || searches.isBusy()) tick.within(BUSY_TICK_MILLIS);
     ferry.look();
@@ -294,6 +302,11 @@ public final class Pull {
   /** Whether each of its rooms has been compared since then, and found or made whole. */
   public boolean isSettledSince(long millis) {
     return interests.stream().allMatch(interest -> interest.isSettledSince(millis));
+  }
+
+  /** As {@link #isSettledSince}, by servers, and with as much as the home server has counted. */
+  public boolean isLevelWithServersSince(long millis) {
+    return interests.stream().allMatch(interest -> interest.isLevelWithServersSince(millis));
   }
 
   /** Whether a sweep of a room that it wants has ever been settled by a keeper. */
@@ -409,7 +422,8 @@ public final class Pull {
     responder.review();
     transfers.review();
     advanceStoreSweeps();
-    if (!context.isServer) pursue();
+    if (context.isServer) relayedSweeps.advance();
+    else pursue();
     boolean isBusy =
         pendingQueries.size() > 0
             || !transfers.isIdle()

@@ -43,6 +43,7 @@ final class Responder {
   private static final int LONG_ROUND_TRIP_MILLIS = 1_000;
   static final int SEARCHED_PEERS_MAX = 7;
   private static final int QUERIES_PER_SECOND_OPINION = 4;
+  private static final Answer NO_KEEPER = Answer.bare(Answer.Form.SAME, false, 0);
 
   /** What this node itself wants and keeps. */
   interface Keeper {
@@ -139,21 +140,41 @@ final class Responder {
     Case fresh = new Case(asker, query, context.timers.now());
     cases.put(key, fresh);
     if (keeper.spreads(query, asker, answer -> reply(fresh, answer, false))) return;
-    boolean isTaken =
-        query.question() instanceof Question.Surplus surplus && keeper.accepts(surplus, asker);
-    List<Neighbour> next =
-        isFlooded(query)
-            ? allBut(asker)
-            : isForAllMembers(query)
-                ? towardsMembers(query, asker)
-                : isTaken ? List.of() : nextFor(query, asker);
+    List<Neighbour> next = route(query, asker);
     if (next.isEmpty()) {
       answerHere(fresh);
     } else if (seen.put(new Seen(query.tag(), query.question()), true) == null) {
       forward(fresh, next);
     } else {
-      reply(fresh, Answer.bare(Answer.Form.SAME, false, 0), false);
+      reply(fresh, NO_KEEPER, false);
     }
+  }
+
+  /** Takes an offer that is for this node, and returns those to whom the query goes on. */
+  private List<Neighbour> route(Item.Query query, Neighbour asker) {
+    if (isOnlyRelayed(query)) return towardsServer(query, asker);
+    boolean isTaken =
+        query.question() instanceof Question.Surplus surplus && keeper.accepts(surplus, asker);
+    if (isFlooded(query)) return allBut(asker);
+    if (isForAllMembers(query)) return towardsMembers(query, asker);
+    return isTaken ? List.of() : nextFor(query, asker);
+  }
+
+  /** See {@link RelayedSweeps}. */
+  private boolean isOnlyRelayed(Item.Query query) {
+    return query.isOfAServersStore() && !context.isServer;
+  }
+
+  /** Upstream may lead back to the gateway that asks, so among a few every side is tried. */
+  private List<Neighbour> towardsServer(Item.Query query, Neighbour asker) {
+    if (query.hops() == Item.Query.HOPS_MAX) return List.of();
+    Neighbour up = routes.upstream();
+    if (up != null && up.lane.isStream()) return List.of(up);
+    List<Neighbour> sides = allBut(asker);
+    Neighbour holder = holders.get(Question.STORE);
+    return holder != null && sides.contains(holder) && !opensASweep(query)
+        ? List.of(holder)
+        : sides;
   }
 
   /** A newcomer's first post would otherwise wait a round trip for its enrolment. */
@@ -251,10 +272,13 @@ final class Responder {
 
   private boolean wantsSecondOpinion(Item.Query query, Neighbour holder) {
     if (transfers.reputation.isDoubted(holder)) return true;
-    boolean opens =
-        !(query.question() instanceof Question.Compare compare)
-            || compare.range().equals(Range.ALL);
-    return opens && (query.urgent() || context.random.nextInt(QUERIES_PER_SECOND_OPINION) == 0);
+    return opensASweep(query)
+        && (query.urgent() || context.random.nextInt(QUERIES_PER_SECOND_OPINION) == 0);
+  }
+
+  private static boolean opensASweep(Item.Query query) {
+    return !(query.question() instanceof Question.Compare compare)
+        || compare.range().equals(Range.ALL);
   }
 
   /** Bluetooth's broadcasts take a whole crowd's air, so they are the last resort. */
@@ -268,7 +292,8 @@ final class Responder {
     Item.Query query = first.query;
     if (query.question() instanceof Question.Surplus surplus)
       transfers.noteSource(surplus.hints(), first.asker);
-    boolean narrows = next.size() > 1 && !isForAllMembers(query) && !isFlooded(query);
+    boolean narrows =
+        next.size() > 1 && !isForAllMembers(query) && !isFlooded(query) && !isOnlyRelayed(query);
     int reach = Math.max(0, query.reach() - (narrows ? 1 : 0));
     Passage passage = new Passage(next, query.question(), query.urgent(), reach);
     ForwardedQuery<Case> search =
@@ -361,6 +386,10 @@ final class Responder {
   }
 
   private void answerHere(Case open) {
+    if (isOnlyRelayed(open.query)) {
+      reply(open, NO_KEEPER, false);
+      return;
+    }
     Question question = open.query.question();
     boolean isTooSoon = question instanceof Question.PageOf && keeper.isCatchingUp();
     boolean whole = keeper.keepsWhole(question.topic()) && !isTooSoon;

@@ -59,15 +59,25 @@ public final class StoreSweep extends Sweep {
   private boolean isFarAhead;
 
   StoreSweep(Means means, Neighbour source, Plan plan, Owner owner) {
+    this(means, source, 0, plan, owner);
+  }
+
+  private StoreSweep(Means means, Neighbour source, int reach, Plan plan, Owner owner) {
     super(
         means,
         source,
-        0,
+        reach,
         Question.STORE,
         new Stretch(plan.range, plan.lead, expected(plan, source.lane)));
     this.owner = owner;
     this.plan = plan;
     this.beganAt = context.timers.now();
+  }
+
+  /** One of the store of whichever server the neighbour leads to. */
+  static StoreSweep through(Means means, Neighbour relay, Owner owner) {
+    Plan all = new Plan(Range.ALL, 0, 0);
+    return new StoreSweep(means, relay, 1, all, owner);
   }
 
   private static int expected(Plan plan, Lane lane) {
@@ -168,7 +178,7 @@ public final class StoreSweep extends Sweep {
   void offerLater(int count, List<Integer> hints) {
     surplus += count;
     boolean isSweeping = source.standing().sweptAt > beganAt - source.lane.bulkRoundTripMillis();
-    if (!isSweeping && !isFarAhead) super.offerLater(count, hints);
+    if (reach > 0 || (!isSweeping && !isFarAhead)) super.offerLater(count, hints);
   }
 
   /** Repairs of other rooms are in no hurry. */

@@ -185,7 +185,9 @@ public final class HomeLag {
   private boolean awaitsPull() {
     if (!isLeftToPull || home == null || !home.isApart()) return false;
     behind |= hearsHome() && pull.isBehind();
-    return pull.isBehind() || !hearsHome() || !pull.isSettledSince(streamAt);
+    if (pull.isBehind()) return true;
+    if (hearsHome()) return !pull.isSettledSince(streamAt);
+    return !pull.isLevelWithServersSince(context.timers.now() - home.silentMillis());
   }
 
   private void fallBehind() {
