@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cy is a leaf of Ana's in a brisk crowd, and has just heard three names of talk that he lacks. */
 class UnnoticedLossTest {
@@ -46,6 +47,21 @@ class UnnoticedLossTest {
   @Test
   void oneThatDiffersOnlyBySomeOfThoseDoesNot() {
     assertThat(sweepsIfTheHubAlsoHolds(List.of(named.get(0), named.get(2)))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A digest that was put off is forgotten",
+      withExceptions = AssertionError.class)
+  void butOneDoesOnceThoseAreGivenUpThoughNoOtherDigestComes() {
+    assertThat(sweepsIfTheHubAlsoHolds(List.of(named.get(0)))).isFalse();
+
+    for (int second = 0; second < 120; second++) {
+      rig.hear(air, Samples.ANA, Samples.hubsBeacon());
+      rig.pass(1_000);
+    }
+
+    assertThat(air.storeQueries()).isNotEmpty();
   }
 
   @Test
