@@ -1,4 +1,4 @@
-# RG1. Since the fixes to sync, nine of the lab's gates miss a limit
+# RG1. Since the fixes to sync, seven of the lab's gates miss a limit
 
 - **Status:** open
 - **Found by:** the project's own tests
@@ -15,16 +15,14 @@
 | `BasinTest.andOnTheLastOne`, 1 of 32 seeds | A p90 of 11.6 s | 10 s |
 | `RushTest.theHallIsLevelWithin45Seconds` | 47.3 s | 45 s |
 | `OverloadedConnectionsTest.soItDoesOnAGuestWifi` | 94.1 s | 90 s |
-| `ExtrasTest.theFourthOfThemFallsQuiet` | 1,356 B/s | 1,240 |
-| `FuzzTest.theRestlessHallFallsQuiet`, 1 of 250 seeds | 896 B/s | 880 |
 | `StrangersReceiptsTest.norDoesItOnConnections` | 40,853 bytes | 40,000 |
 
-**Cause.** Under spliced frames, a phone gives a real event up after three tries, and starts no comparison for the last minute. Alerts of losses and flooded sweeps add to the idle traffic. The other causes were not found.
+**Cause.** Under spliced frames, a phone gives a real event up after three tries, and starts no comparison for the last minute. Alerts of losses and flooded sweeps add to the idle traffic. [PL6](pl6-nothing-asks-again.md) has the causes of the first two rows, and [RG13](rg13-heavy-talk-jams-its-own-subscriptions.md), [RG14](rg14-gateway-sweeps-phones-that-are-behind.md) and [RG15](rg15-edge-of-a-room-misses-a-rush.md) those of others, each with a patch. Two more cases, of `ExtrasTest` and `FuzzTest`, gate again ([RG11](rg11-stretched-connection-in-a-pocket.md), [RG12](rg12-silent-hall-checks-every-badge.md)).
 `RushTest` first failed with a change that touched nothing in `sync/`, and several of these came and went from one build to the next, since any change redraws a run. `BasinTest` still failed with alerts, floods and ferries all turned off.
 
 **Why the fixes stay.** The bugs that they mend kept messages from members for good, which is worse.
 
-**To try.** Compare again after giving an event up. Measure each gate over many seeds on both builds, to tell a shift from a new draw.
+**To try.** Measure each gate over many seeds on both builds, to tell a shift from a new draw.
 
 **A test that was replaced.** `HostedTest.butNotBeyondTheBound` needs a catch-up that never pauses for 152 s. After a redraw it paused for 10 s, so the host had refused for only 142 s of its 150. Each comer now brings 40 messages and not 20. The assertions and the bound are the same.
 

@@ -1,6 +1,6 @@
 # uf2. A phone whose line failed in a catch-up stayed "catching up", though a gateway had given it all
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Found by:** an outside test of sync, on real processes
 - **Test:** `PartialPhoneTest.onlyALevelGatewayEndsACatchUpThatTheLineBrokeOff`
 - **Cost:** such a phone now believes a gateway for rooms that the home server had not yet counted, as a phone that was never online does
@@ -10,3 +10,5 @@
 **Cause.** Only sweeps on an open stream could end a partial phone's lag behind the home server.
 
 **Fix.** It also ends once each of the phone's topics has been settled with a server in reach, after the home server last spoke, and holds as many events as the home server counted. Without that count, a gateway that is itself behind would end it.
+
+**What is left.** With this change alone the story passes, but the outside test still failed in its one run, and that was not traced. It passed in 32 s together with [the patch](pl5-keep-looking.patch), in which a server's first digest has every topic swept again.
