@@ -3,16 +3,21 @@ package harbor.sync.held;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
+import harbor.room.event.RoomEvent;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.sync.frame.Frame;
 import harbor.sync.link.Power;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 
 /** What every part of one node's sync shares. */
 public final class SyncContext {
+  private static final int NODES_MET_MAX = 16_384;
+
   public final Device device;
   public final int venueTag;
   public final Holdings holdings;
@@ -34,6 +39,8 @@ public final class SyncContext {
   /** A gateway or a home server, which keeps every event. */
   public final boolean isServer;
 
+  private final boolean isHome;
+  private final Map<DeviceId, Boolean> nodesMet = new BoundedMap<>(NODES_MET_MAX);
   private Power power = Power.SCREEN_ON;
 
   private boolean canStore = true;
@@ -46,6 +53,7 @@ public final class SyncContext {
     this.venueTag = Frame.tagOf(device.venue());
     Role role = device.enrolment().badge().role();
     this.isServer = role == Role.GATEWAY || role == Role.HOME;
+    this.isHome = role == Role.HOME;
     this.holdings = holdings;
     this.held = new HeldSet(holdings, timers);
     this.inDemand = new InDemand(holdings, held);
@@ -73,11 +81,22 @@ public final class SyncContext {
   }
 
   /**
-   * Whether this server may relieve a carrier of an event. A gateway is its own events' first
+   * Whether this server may relieve a carrier of an event. A server is its own events' first
    * holder, and the carrier may be the only second, until another server has it.
    */
   public boolean relievesCarriersOf(Event event) {
-    return isServer && (!holdings.isUnsignedOwn(event.id()) || held.isDelivered(event));
+    return isServer && (!isFirstHolderOf(event) || held.isDelivered(event));
+  }
+
+  /** A browser can bring what a phone has made. That phone holds it, and awaits a receipt. */
+  private boolean isFirstHolderOf(Event event) {
+    if (!isHome) return holdings.isUnsignedOwn(event.id());
+    return holdings.cameInHere(event.id())
+        && !(event instanceof RoomEvent signed && nodesMet.containsKey(signed.device()));
+  }
+
+  public void noteNeighbour(DeviceId node) {
+    if (isHome && !node.equals(self())) nodesMet.put(node, true);
   }
 
   /** A node that cannot store asks for nothing, acknowledges nothing and holds no office. */
