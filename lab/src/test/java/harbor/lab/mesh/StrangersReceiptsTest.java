@@ -119,9 +119,6 @@ class StrangersReceiptsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its own signature relieves the carrier",
-      withExceptions = AssertionError.class)
   void soDoesThatOfALoneHomeServersOwnMessage() {
     List<String> gateway = plan.nodes("gateway", "gateway", 1);
     List<String> stranger = plan.freshPhones("stranger", 1);
@@ -132,6 +129,8 @@ class StrangersReceiptsTest {
     plan.talk("lobby", home, 60, 100, 0.5);
     plan.befall(600, "destroy", home);
     move(700, "enter", "hall", all(stranger, author));
+    // Their talk would pass for lost if no member were left to show it.
+    for (int i = 0; i < 10; i++) plan.join(700, gateway, "other" + i);
     plan.assertHolds();
   }
 
