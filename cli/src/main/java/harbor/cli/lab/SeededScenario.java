@@ -17,7 +17,7 @@ final class SeededScenario {
 
   @Option(
       names = "--whole-set-up",
-      description = "Simulated phones start with all rooms, and not only with their own.")
+      description = "Phones start with all rooms, and not only with their own.")
   boolean wholeSetUp;
 
   Scenario read() throws IOException {

@@ -4,6 +4,7 @@ import harbor.lab.air.Air;
 import harbor.lab.record.Line;
 import harbor.lab.scenario.NodeSpec;
 import harbor.lab.scenario.Scenario;
+import harbor.lab.setup.OwnRooms;
 import harbor.lab.setup.Setup;
 import harbor.lab.share.Share;
 import harbor.lab.time.Chore;
@@ -49,6 +50,7 @@ public final class Fleet implements AutoCloseable {
   private final Executor threads =
       Executors.newCachedThreadPool(new DefaultThreadFactory("harbor-aside", true));
   private final Setup setup;
+  private final OwnRooms ownRooms;
   private final Air air;
   private final Map<String, Handset> handsets = new LinkedHashMap<>();
   private @Nullable Handset home;
@@ -74,13 +76,15 @@ public final class Fleet implements AutoCloseable {
     try (DataFolder data = new DataFolder(prepared);
         Store store = data.openStore(Sqlite.NO_QUOTA)) {
       this.setup = new Setup(scenario, share.zeroMillis(), store, Notary.PLAIN);
+      this.ownRooms = new OwnRooms(scenario, setup, store.events());
     }
     for (NodeSpec node : scenario.nodes()) {
       if (!share.has(node.id())) continue;
       Handset handset = new Handset(this, node, logs);
       handsets.put(node.id(), handset);
       if (node.role() == NodeSpec.Role.HOME) home = handset;
-      if (!node.startsOff() && !resumes) workshop.then(() -> handset.disk.copyFrom(prepared));
+      if (!node.startsOff() && !resumes)
+        workshop.then(() -> fillDisk(node, handset.disk, prepared));
     }
     if (!resumes) prepareThoseWhoAreOff(scenario);
   }
@@ -95,10 +99,26 @@ public final class Fleet implements AutoCloseable {
       for (NodeSpec node : scenario.nodes()) {
         Handset handset = handsets.get(node.id());
         if (handset != null && node.holdsUntil() == until)
-          workshop.then(() -> handset.disk.copyFrom(part));
+          workshop.then(() -> fillDisk(node, handset.disk, part));
       }
       from = until;
     }
+  }
+
+  private void fillDisk(NodeSpec node, Disk disk, Path whole) throws IOException {
+    if (!ownRooms.areAllFor(node)) {
+      disk.copyFrom(whole);
+      return;
+    }
+    Path own = workshop.scratch.resolve("own-rooms");
+    Disk.delete(own);
+    try (DataFolder from = new DataFolder(whole);
+        Store all = from.openStore(Sqlite.NO_QUOTA);
+        DataFolder to = new DataFolder(own);
+        Store part = to.openStore(Sqlite.NO_QUOTA)) {
+      ownRooms.copy(node, all.events(), part);
+    }
+    disk.copyFrom(own);
   }
 
   private void replay(double fromSeconds, double toSeconds, Path folder) throws IOException {
