@@ -4,11 +4,11 @@
 - **Found by:** a developer, while simulating the largest venue
 - **Test:** `StartingDisksTest`, and every simulated test that does not ask for the whole set-up
 - **Cost:** a scenario that misses a limit is run twice in each build, once with each start
-- **Known issue:** In the lab's processes mode, phones still start with the whole set-up.
+- **Known issue:** The three simulations of 3,000 phones that the build checks still start them with the whole set-up.
 
 **Cause.** Only above 50,000 events did a phone start with its own rooms alone. A switch did that for smaller set-ups, and no test used it.
 
-**Fix.** That start is the default in the simulator and the fuzzer, and the switch is gone. A phone that was off holds the same word as the others that the home server has its part of the set-up.
+**Fix.** That start is the default in the simulator, the fuzzer and the processes mode, and the switch is gone. A phone that was off holds the same word as the others that the home server has its part of the set-up.
 No limit, workload or seed changed. Where a test failed with the new start, it now asks for the whole set-up, and has a twin that is expected to fail. [The table of scenarios](../../docs/performance.md) has the present state.
 
 | Failed at first | How |
