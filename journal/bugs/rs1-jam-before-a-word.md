@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Found by:** an outside diagnosis of rushes, in the simulator
 - **Test:** `AcceptanceTest` (`keynote`, `keynote-narrow`, `keynote-hall`), `CrowdOfStrangersTest`; expected to fail: `CrowdOfStrangersTest.thoseWhoArriveOneByOneLeaveHalfOfANarrowChannelFree`- **Cost:** a crowd of strangers is sent about 250 bytes for each of its members, again every two minutes while it grows, and each phone stores that. In a crowd of 500 a query can wait 12 s for its turn, more while many ask, and 45 s more in a heavy rush
-- **Known issue:** When 500 strangers join and post at once in a hall that needs several relays, the last phone can take 100 s to be level, and traffic can be six times the message bytes. A crowd that has switched on over ten minutes on a channel of 100 kbit/s takes nearly nine times, and some phones are still behind two minutes later.
+- **Known issue:** `keynote` does not hold on every seed: one took 31 s and 3.3 times the message bytes. When 500 strangers join and post at once in a hall that needs several relays, the last phone can take 100 s to be level, and traffic can be six times the message bytes. A crowd that has switched on over ten minutes on a channel of 100 kbit/s takes nearly nine times, and some phones are still behind two minutes later.
 
 **How it showed.** `keynote-narrow` ended with 383 messages undelivered, and 35 times the air. With 6,000 old messages in another room it was 140 times, and `keynote` took 45 s and 16 times.
 
@@ -53,3 +53,33 @@ With it and other changes to sync, the test of this still took 8.2 kB/s, for a l
 
 **What is left.** The table's figures are from before the last two of those trials narrowed the rules.
 `keynote-hall` holds on the build's seed, but missed there in two earlier forms of the fix, and on seed 2027010901 it took 95 s. There the enrolments cross the floor by name, hub by hub and over connections, and are not all there when the rush begins. That traffic also spoils the measuring of links, so five to eight hubs stay and each parcels the rush.
+
+**The scenarios on a new seed.** Each was run once on seed 2027010947, with own rooms, and the worst figure of each kind is given. Nothing was lost, and all views were equal. Not run: `keynote-hall`, `packed`, `guest-wifi`, `real-phones`, `changeover` and the summits.
+
+| Scenario | p90, s | Catch-up, s | Air | Misses |
+| --- | --- | --- | --- | --- |
+| `keynote` | 3.85 | 31.0 | 3.32 | **31.0 s, not 20 s**; **hall 3.32x, not 3x** |
+| `tiny` | 4.10 | 7.4 |  |  |
+| `mule` |  | 229.8 |  |  |
+| `custody` |  | 6.8 |  |  |
+| `faults` | 3.56 |  |  |  |
+| `hostile` | 2.20 |  |  |  |
+| `wrong-clocks` | 3.59 |  |  |  |
+| `newcomers` | 2.38 | 0.5 |  |  |
+| `gateways` | 0.46 | 4.5 |  |  |
+| `forty` | 1.10 |  | 1.42 |  |
+| `corridor` | 6.38 |  | 5.15 |  |
+| `crowd` | 2.06 | 8.8 | 2.57 |  |
+| `crowd-quiet` | 2.21 | 10.6 | 2.69 |  |
+| `crowd-wifi` | 0.12 | 1.3 | 2.40 |  |
+| `crowd-links` | 5.44 | 13.0 | 1.48 |  |
+| `small-frames` | 3.36 | 6.7 | 3.27 |  |
+| `rejoin` | 2.08 | 23.3 | 3.90 |  |
+| `rejoin-bridge` | 3.81 | 53.4 |  |  |
+| `keynote-narrow` | 4.24 | 28.0 | 2.12 |  |
+| `room` | 2.09 | 7.4 | 1.63 |  |
+| `crowd-both` | 2.06 | 6.7 | 2.53 |  |
+| `pockets` | 4.18 | 6.3 | 1.83 |  |
+| `wifi-slow` | 0.08 | 3.0 | 2.55 |  |
+| `wifi-filtered` | 0.42 | 0.0 | 1.83 |  |
+| `hall` | 8.92 | 9.6 | 2.30 |  |
