@@ -118,11 +118,12 @@ class StrangersReceiptsTest {
         .hasSize(20);
   }
 
-  @Test
-  void soDoesThatOfALoneHomeServersOwnMessage() {
+  @ParameterizedTest(name = "{index}")
+  @ValueSource(strings = {Plan.BROADCASTS, Plan.CONNECTIONS, Plan.GUEST_WIFI})
+  void soDoesThatOfALoneHomeServersOwnMessage(String radio) {
     List<String> gateway = plan.nodes("gateway", "gateway", 1);
     List<String> stranger = plan.freshPhones("stranger", 1);
-    plan.cell("hall", Plan.BROADCASTS, gateway);
+    plan.cell("hall", radio, gateway);
     plan.cell("net", Plan.INTERNET, stranger);
     plan.room("lobby", all(home, gateway));
     plan.befall(1, "start", stranger);
