@@ -54,6 +54,21 @@ Asking at once where the crowd is under ten was tried on 600 seeds, with the pow
 The first broke `TrickleTest`, `OtherHubTest` and a case of `DiskTest`, which expect a new node to keep quiet, and the second gains nothing that 600 seeds can show. Neither was kept.
 The test takes its p90 from about 50 waits, so one message that is lost twice can decide it, with the three that wait behind it. Left to try: repeat a request sooner among few, or pool several runs.
 
+Traces of the worst seeds then showed a larger cause. Among a few phones, a lost frame is asked for as late as in a crowd, where others may ask first. These trials apply to live talk among under ten neighbours.
+
+| Trial | Seeds over 10 s, in 1,000 |
+| --- | --- |
+| None | 32 |
+| The first request goes twice | 27 |
+| Its answer does too | 21 |
+| Only: it waits half a round trip at most | 10 |
+| All three | 8 |
+| All three, with a quarter of a round trip ([the patch](k13-few-phones.patch)) | 5 |
+
+Turning sooner from a silent source gained nothing. The patch was not kept, since two cases of `OverloadTest` with ten phones then fail: a full channel cannot bear the copies. Left to try: apply it only while the channel is not congested.
+
+`TwoPhonesTest` failed in 2 of 26 runs on a busy machine, over advertising alone. It moved its emulated air on the thread that also asked for the directory, and that call waits for the neighbours. So the air stood still for up to 16 s at a time. The call now has a thread of its own, under the same limit, and 18 of 18 runs passed.
+
 `FailoverIT` took 12.5 s over a freeze, against 10, and that had been put down to a busy machine. The record of calls showed another cause. The standby was up after 5.7 s, and then refused its guests as "catching up" about half of the time:
 for ten minutes after a start, any known gap held up each guest's first message, and a gateway's talk opened one ten times a second. Each refusal cost the client a second at the frozen server.
 A server that has taken over an unbroken database now stops doubting once it is level. The first guess, that the wait for that proof was too long, was wrong: it takes half a second.

@@ -15,6 +15,7 @@ import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -141,7 +142,16 @@ public class TwoPhonesTest extends OnTheAir {
   }
 
   private void join(AppInstance phone, String room) {
-    await(() -> phone.api().must("GET", "publicRooms", "").toString().contains(room));
+    // The call waits for the neighbours, so the air must go on meanwhile.
+    var api = phone.api();
+    CompletableFuture<Void> listed =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!api.must("GET", "publicRooms", "").toString().contains(room))
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+            });
+    await(listed::isDone);
+    listed.join();
     phone.api().must("POST", "join/" + room, "{}");
   }
 

@@ -203,6 +203,19 @@ class SignInKeysTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The store's older word beats the ledger's",
+      withExceptions = AssertionError.class)
+  void anOlderCopyOfTheStoreDoesNotUndoASignOut() {
+    var older = gateway.backUp();
+    ana.post("/logout", "");
+
+    gateway.restore(older);
+
+    assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY);
+  }
+
+  @Test
   void aLostStoreDoesNotUndoASignOut() {
     ana.post("/logout", "");
     List<Event> elsewhere = gateway.eventsIn(room);

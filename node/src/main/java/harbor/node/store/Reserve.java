@@ -24,7 +24,7 @@ final class Reserve {
   private final File file;
   private final File store;
   private final File log;
-  private long releasedBytes;
+  private boolean isReleased;
 
   Reserve(Path store) {
     this.store = store.toFile();
@@ -36,18 +36,19 @@ final class Reserve {
   boolean topUp() {
     long lacking = neededBytes() - file.length();
     if (lacking > 0 && store.getUsableSpace() - lacking >= LEFT_FREE_BYTES) add(lacking);
-    return !file.exists() || file.length() >= neededBytes() - COMMIT_BYTES / 4;
+    return Math.min(log.length(), neededBytes() - file.length()) <= COMMIT_BYTES / 4;
   }
 
   void release() {
-    long bytes = file.length();
-    if (file.delete()) releasedBytes += bytes;
+    isReleased |= file.delete();
   }
 
-  /** Takes back what was released and is still needed, however little that leaves. */
+  /**
+   * However little that leaves. A store of some size has had one, which a kill may have cost it.
+   */
   void retake() {
-    if (releasedBytes > 0) add(Math.min(releasedBytes, neededBytes()));
-    releasedBytes = 0;
+    if (isReleased || store.length() > LEFT_FREE_BYTES) add(neededBytes());
+    isReleased = false;
   }
 
   private long neededBytes() {

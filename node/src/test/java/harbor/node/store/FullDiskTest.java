@@ -80,6 +80,8 @@ class FullDiskTest {
               for (int note = 0; ; note++) {
                 store.putNote("note " + note, "filler".repeat(KIB));
                 if (note % 16 == 0) store.commit();
+                // As a kill does while the reserve is released.
+                if (note == 1_200) Files.deleteIfExists(disk.resolve("store.db-reserve"));
               }
             });
         for (String animal : List.of("walrus", "penguin", "narwhal")) {

@@ -659,6 +659,74 @@ class KeepTest {
   }
 
   /** Olga is online, and Ana is in the hall of a gateway that is not. */
+  @Test
+  @ExpectedToFail(
+      value = "The pardon is judged without the unmute",
+      withExceptions = AssertionError.class)
+  void whatAnUnmuteHasPardonedOutlastsALaterBan() {
+    Peer wes = secondModerator();
+    wes.act(new Action.SetPower(PowerLevels.USUAL.with(ana.device.user(), -1)));
+    venue.pass(MINUTE);
+    Event said = sayAt(gateway, "While muted elsewhere");
+    venue.pass(MINUTE);
+    wes.act(new Action.SetPower(PowerLevels.USUAL));
+    venue.pass(MINUTE);
+    takeAnasRight(Loss.BAN);
+    venue.meet(gateway, wes);
+    venue.pass(3 * MINUTE);
+
+    heal();
+
+    assertThat(home.timeline()).containsExactly(said);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A new store takes every older ban for final",
+      withExceptions = AssertionError.class)
+  void aNewStoreRestoresADeletionFromBeforeABan() {
+    split();
+    Event said = sayAt(home, "A mistake");
+    venue.pass(MINUTE);
+    Event deletion = ana.act(new Action.Redact(said.id()));
+    venue.pass(MINUTE);
+    takeAnasRight(Loss.BAN);
+    venue.pass(60 * MINUTE);
+    home.restartWith(new MemoryStore());
+    venue.internet.connect(olga);
+    venue.pass(20 * MINUTE);
+
+    home.publish(deletion);
+    venue.pass(3 * MINUTE);
+
+    assertThat(home.replica().history().verdict(placedAtHome(deletion)).isAccepted()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It arrives after the upgrade, as a new ban does",
+      withExceptions = AssertionError.class)
+  void aBanFromBeforeTheUpgradeIsFinalAtAServerThatHadMissedIt() {
+    split();
+    Event evidence = sayAt(home, "Abuse");
+    gateway.publish(evidence);
+    venue.pass(MINUTE);
+    Event ban = takeAnasRight(Loss.BAN);
+    venue.pass(MINUTE);
+    Event deletion = ana.act(new Action.Redact(evidence.id()));
+    venue.pass(60 * MINUTE);
+    gateway.disk.putNote("restoring.bans.after", null);
+    gateway.disk.commit();
+    gateway.restart();
+    venue.pass(MINUTE);
+
+    List.of(ban, deletion).forEach(gateway::publish);
+    venue.pass(20 * MINUTE);
+
+    Placed placed = requireNonNull(gateway.replica().history().placed(deletion.id()));
+    assertThat(gateway.replica().history().verdict(placed)).isEqualTo(Verdict.BANNED);
+  }
+
   private void split() {
     venue.meet(home, gateway, olga, ana);
     venue.internet.connect(olga);
