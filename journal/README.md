@@ -133,6 +133,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Fuzzing a venue with a past](fuzzing-the-third-day.md)
 - [Fuzzing quiet halls of strangers](fuzzing-strangers.md)
 - [Browser tests](browser-tests.md)
+- [Holding backfill back for latecomers](holding-backfill-back.md)
 - [One holder, many badges](one-holder-many-badges.md)
 - [One audit on real processes](one-audit.md)
 - [The whole suite, side by side](test-suite.md)

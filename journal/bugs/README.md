@@ -8,13 +8,14 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [ap2](ap2-signing-out-leaves-private-text.md) | Signing out left private text in the browser | fixed | `SignOutIT.whatIsUnsentIsLockedAwayUntilHerBadgeIsBack`, `lockers.test.ts` | The app outgrew its 150 kB. It is now compressed with Zopfli, which is one more package for the build |
 | [ap3](ap3-another-badge-skips-the-sign-out.md) | Another badge skipped the sign-out | fixed | `SignOutIT.anotherBadgeEndsHerSignIn` | None |
 | [ap4](ap4-a-lost-answer-loses-a-report.md) | One lost answer dropped a report's words and evidence | fixed | `ReportsIT.aReportIsWholeThoughItsLastAnswerIsLostAndThePageIsClosed` | None |
-| [ap5](ap5-an-erased-name-stays-in-the-app.md) | An erased person's name stays in the app | open | none yet | None |
+| [ap5](ap5-an-erased-name-stays-in-the-app.md) | An erased person's name stayed in the app | fixed | `ErasureIT.anErasedPersonLeavesTheBlockedListASearchAndAPrivateRoom`, and `UpgradedBrowserIT` for a list that has names | With no host in reach, the Blocked list shows badge numbers. An open search starts again when one of its senders leaves the room |
 | [ap6](ap6-a-dead-conversation-looks-alive.md) | A direct conversation looked alive after the other had left | fixed | `PrivateTalkIT.onceTheOtherHasLeftTheNotesSayThatNobodyReads` | None |
 | [ap8](ap8-a-report-is-known-by-its-name.md) | A new name took a report out of the queue, or put a room into it | fixed | `ReportTest.noRoomBecomesAReportOrCeasesToBeOneByANewName` | A report's room cannot be renamed |
 | [ap9](ap9-a-ban-brings-a-deleted-message-back.md) | A deleted message came back on its author's screen | fixed | `absent.test.ts` | None |
 | [ap10](ap10-a-notice-names-a-removed-reader.md) | A notice went on saying that someone could read after she was removed | fixed | `PrivateTalkIT.onceTheOtherHasLeftTheNotesSayThatNobodyReads` | None |
 | [ap11](ap11-a-taken-report-shows-as-open.md) | In an organiser's new browser a taken report showed as open | fixed | `report.test.ts`: a report is not called open if an organiser's answer cannot be read | None |
 | [ap12](ap12-a-corrected-announcement-stands-unmarked.md) | A corrected announcement stayed in the room, unmarked | fixed | `UrgentIT.twoCorrectionsLeaveOneBannerAlsoOnTheProjector` | None |
+| [ap13, ap30](ap13-ap30-small-faults-of-the-app.md) | Small faults of the screens | fixed | `returning.test.ts`, `mentions.test.ts`, `SpeakersIT`, `FilesIT` | None |
 | [ap20](ap20-lost-answer-loses-the-file.md) | One lost answer made the app lose a file | fixed | `FileSendingIT.aFileArrivesWhicheverAnswerIsLostAndWhereverThePageIsReloaded`, `files.test.ts` | The file of a discarded message stays in the browser for a day, not a minute |
 | [ap21](ap21-cancel-sends-the-file.md) | Cancel still sent the file | fixed | `FileSendingIT.neitherACancelledFileNorTheOneBehindADoubleTapIsSent` | The next file's form comes 0.8 s later |
 | [ap22](ap22-a-reload-hides-what-she-read.md) | Messages that she had read vanished after a reload | fixed | `absent.test.ts` | None |
@@ -22,17 +23,18 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [ap24](ap24-a-waiting-vote-shows-nothing.md) | A vote that waited showed nothing, so a second tap took it back | fixed | `SpeakersIT.aVoteSaysHowFarItHasComeAndAnEditedQuestionSaysSo` | None |
 | [ap25](ap25-a-caption-is-no-question.md) | A question in a file's caption was left out | fixed | `SpeakersIT.aFilesCaptionIsAQuestion` | None |
 | [ap26](ap26-an-edited-question-is-unmarked.md) | An edited question kept its votes, unmarked | fixed | `SpeakersIT.aVoteSaysHowFarItHasComeAndAnEditedQuestionSaysSo` | None |
-| [ap27](ap27-a-second-device-counts-everything-unread.md) | A second device at another gateway counts everything as unread | **open** | `openBugs.test.ts`, expected to fail | None |
+| [ap27](ap27-a-second-device-counts-everything-unread.md) | A second device at another gateway counted everything as unread | fixed | `RoamingIT.aSecondDeviceAtAnotherGatewayKnowsWhatSheHasRead` | A user's further browser signs in once at each host |
 | [ap28](ap28-search-misses-a-files-name.md) | Search missed the name of a file that had a caption | fixed | `FilterTest.aFileIsFoundByItsUrlAndItsName` | None |
 | [ap29](ap29-a-word-after-a-fence-is-dropped.md) | The first word of a block of code was dropped | fixed | `text.test.ts` | None |
 | [ap40](ap40-the-end-leaves-a-signed-out-users-texts.md) | The event's end left a signed-out user's texts in the browser | fixed | `SignOutIT.afterTheEndHerBadgeShowsWhatWasUnsentAndEmptiesTheBrowser` | If someone else hears of the end in that browser first, her unsent messages are deleted unseen |
 | [ap50](ap50-unban-publishes-abuse.md) | An unban published what was written during the ban | fixed | `KeepTest.anUnbanDoesNotPublishWhatWasWrittenDuringTheBan` | What someone wrote in good faith, in a hall that had not heard of a mistaken ban, needs a moderator to restore it by its id |
 | [ap51](ap51-the-projector-hides-the-alarm.md) | The projector hid an urgent announcement | fixed | `UrgentIT.twoCorrectionsLeaveOneBannerAlsoOnTheProjector` | None |
-| [ap52](ap52-the-status-page-misses-a-dead-home.md) | The status page misses a dead home server | open | none yet | None |
-| [ap53](ap53-two-desks-replace-one-badge.md) | Two desks replace one badge with no warning | open | none yet | None |
+| [ap52](ap52-the-status-page-misses-a-dead-home.md) | The status page missed a dead home server | fixed | `MonitoringIT.aHomeServerThatDiesIsNamedByTheOther` | None |
+| [ap53](ap53-two-desks-replace-one-badge.md) | Two desks replaced one badge with no warning | fixed | `TwoDesksTest.aBadgeThatOneDeskHasReplacedIsRetiredAtTheOtherAndNotReplacedAgain`, `ofTwoReplacementsThatWereMadeApartOneIsListedToBeRetired` | That of tc4 |
 | [ap54](ap54-two-corrections-contradict-each-other.md) | Two corrections of one announcement left two banners | fixed | `UrgentIT.twoCorrectionsLeaveOneBannerAlsoOnTheProjector` | None |
-| [ap56](ap56-a-desk-issues-a-second-badge.md) | A desk drops a new badge's only copy, or issues a second | open | none yet | None |
-| [ap57](ap57-the-status-page-miscounts.md) | The status page miscounts after a replacement and a restart | open | none yet | None |
+| [ap56](ap56-a-desk-issues-a-second-badge.md) | A desk dropped a new badge's only copy, or issued a second | fixed | `DeskIT.noReloadNorLostAnswerNorListedNameMakesASecondBadge` | The tab's session storage holds a new badge until Done, and the desk's memory the last 16 |
+| [ap57](ap57-the-status-page-miscounts.md) | The status page miscounted after a replacement and a restart | fixed | `MonitoringIT.theFiguresLeaveOutARevokedBadgeAndOutlastARestart` | A server writes one note a minute, and after a start reads up to 2,048 earlier events at each reading |
+| [ap58](ap58-small-faults-of-the-desk-and-the-app.md) | Seven small faults of the desk and the app | fixed | `DeskIT.noReloadNorLostAnswerNorListedNameMakesASecondBadge`, `aVolunteerWithNoNetworkFindsPeopleAndPrintsBadgesThatWorkAnywhere`; `ReplacementBadgeTest.aTalkThatMovesLeavesTheTopicThatTheAppGaveItsRoom`; `UrgentIT.aLongOneAmongThreeHasAShadowWhereItIsCutOff`, `RoomsIT`, `RestoreIT` | None |
 | [cl2](cl2-a-copied-badge-reads-past-talk.md) | A copied badge read past private talk, unannounced | partly fixed | `SignInKeysTest`. `aCopyThatComesFirstAfterAStartReadsNothingEarlier` is expected to fail | Each sign-in with a badge is an enrolment, of which an attendee's allowance has about 160. A client that signs in again with the badge, and not with its password, no longer reads the past |
 | [cl3](cl3-a-browsers-token-finds-sealed-text.md) | A browser's token alone found out sealed text | fixed | `SignInKeysTest.aBrowsersTokenFindsNoSealedTextBySearch`, `aBrowsersTokenFindsNoSealedTextByAPushRule` | A sealed room's unread count is made anew when another sign-in of the same user asks for it |
 | [cn1](cn1-a-bot-misses-talk-after-its-join.md) | A bot missed talk right after its join | fixed | `BotTest.hearsAllThatFollowsItsJoin` | None |
@@ -41,7 +43,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [CN4](cn4-attendee-cancels-an-urgent-push.md) | Any attendee could cancel an urgent announcement's waiting push | fixed | `NotifierTest.anAttendeesPinCancelsNoAlarm` | Each attempt asks the node's thread for its words |
 | [cn5](cn5-contains-url-answers-wrongly.md) | The `contains_url` filter answered wrongly | fixed | `FilterTest.aFileIsFoundByItsUrlAndItsName` | None |
 | [cn6](cn6-home-server-sits-on-an-enrolment.md) | A home server did not pass on an enrolment or a revocation until its next digest | fixed | `HomeRelayTest` | Each enrolment is pushed on the streams that take other rooms' talk, which fetched it after a digest before |
-| [cn7](cn7-a-new-store-loses-hosted-keys.md) | A host's new store made its stock clients' private talk unreadable for good | partly fixed | `RestoredDevicesIT`. `SignInKeysTest.aGuestReadsOnAfterHerHostHasLostItsStoreWithNoBackup` is expected to fail | A restore leaves one more file, `restored-devices`, until the node has taken it in |
+| [cn7](cn7-a-new-store-loses-hosted-keys.md) | A host's new store made its stock clients' private talk unreadable for good | fixed | `RestoredDevicesIT`, `SignInKeysTest.aGuestReadsOnAfterHerHostHasLostItsStoreWithNoBackup` | A restore leaves one more file, `restored-devices`, until the node has taken it in. A server keeps one more, `hosted-devices`, and a hosted login or logout waits for it to be synced. That file and `keys/` together open what `store/` and `keys/` do |
 | [CN8 (FI1)](cn8-fi1-ended-alarm-is-pushed.md) | After a restore or an outage, an alarm that had ended was pushed | fixed | `NotifierTest.anAlarmThatComesLateWithItsEndIsNotPushed`, `norIsOneWhoseEndCameFirst`, `LateNewsTest` | What reaches the home server over 5 s late is pushed 2 s later at least. While the server is catching up, it waits for up to five times its lateness, and ten minutes at most |
 | [CN9 (FI3, ST5)](cn9-silent-push-service-holds-up-all.md) | One silent push service held up all the others | fixed | `NotifierTest.aSilentServiceHoldsUpNoOther` | Up to 256 threads for each service while it is busy, where there were 128 in all |
 | [cn10](cn10-a-bot-never-hears-what-had-a-late-key.md) | A bot never heard private messages whose key came late | fixed | `SealedRoomsTest.aStockClientHearsEveryTextWhoseKeyCameLateAndNoStandIn` | After a grant, each stock client's syncs search the room, a page at a time |
@@ -57,7 +59,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [co6](co6-a-late-phones-report-cannot-be-read.md) | A late phone's report could not be read once that phone was off | fixed | `LateKeysTest.aWriterGivesAnInviteeTheKeyOnHearingOfHerDeviceAndMayThenBeLost` | A grant to an invitee who may never join |
 | [co7](co7-directory-does-not-wait.md) | `publicRooms` on a phone never waited for other nodes | fixed | `DirectoryWaitTest` | A stock client waits for as long as the search takes, up to 15 s |
 | [co8](co8-closed-room-stays-listed.md) | An online phone went on listing a room that had been made private | fixed | `PartialPhoneTest.aRoomThatAServerNoLongerListsLeavesThePhonesDirectory` | A public room that the answering server has yet to get is left out of a stranger's list until the next search, a minute later |
-| [co9](co9-look-alike-has-no-number.md) | On a phone, someone who took another's name got no badge number | partly fixed | `PartialPhoneTest.aLatePhoneKnowsTheOrganisers`; `andWhoElseBearsTheNameOfSomeoneInItsRooms` is expected to fail | Every phone fetches each organiser's enrolments, about 250 bytes each |
+| [co9](co9-look-alike-has-no-number.md) | On a phone, someone who took another's name got no badge number | partly fixed | `PartialPhoneTest.aLatePhoneKnowsTheOrganisers`, `andWhoElseBearsTheNameOfSomeoneInItsRooms` | Every phone fetches each organiser's enrolments, about 250 bytes each, and the name of one namesake for each person of its rooms who has any |
 | [co10](co10-unfetched-room-passes-for-whole.md) | A room that was joined offline passed for an empty one | partly fixed | `PartialPhoneTest.aRoomThatIsJoinedOfflinePassesForWholeOnlyOnceItHasBeenFetched` | Two new notes in a phone's store, and one more commit for each room that a partial phone joins |
 | [D1](d1-reply-to-an-enrolment.md) | One reply stopped the node on every Android phone in the room | fixed | `MessageNoticesTest.tellsOfAMentionThatRepliesToAnOverdrawnBadgesEnrolment`, `ReadersTest` | None measured |
 | [D2](d2-phone-sleeps-before-it-notifies.md) | A pocketed phone falls asleep before it shows a notification | fixed | `PocketNoticeTest` | The processor stays awake for 2.6 s for each batch of notifications, where it was 0.6 s |
@@ -73,7 +75,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [FI7](fi7-old-wording-on-the-lock-screen.md) | An urgent announcement's old words could stay on the lock screen | fixed | `NotifierTest.aCorrectionIsPushedAndSoIsItsDeletion` | None |
 | [FI8](fi8-archive-miscounts-a-poll.md) | The archive gave a poll to the loser | fixed | `ExportTest.eachPersonsLastVoteCounts` | The shape of a poll is now known to Java as well as to the app |
 | [FI9](fi9-archive-loses-a-files-name.md) | The archive lost the name of a file with a caption | fixed | `ExportTest.theArchiveKeepsAFilesNameAsText` | None |
-| [fi10](fi10-odd-times-in-a-programme.md) | Three odd times in a programme are misread | open | `ProgrammeTest.anExhibitionOfTenDaysIsNotTakenForTenHours`, which is expected to fail | None |
+| [fi10](fi10-odd-times-in-a-programme.md) | Three odd times in a programme were misread | fixed | `ProgrammeTest.anExhibitionOfTenDaysIsNotTakenForTenHours`, and the two tests after it | None |
 | [fi11](fi11-picture-loses-its-type.md) | A stock client's picture lost its type, and a download its name | fixed | `FileServingIT.aPictureKeepsItsKindAndItsNameAndIsNotServedOnceItIsDeleted` | None measured |
 | [fi12](fi12-app-takes-every-image-for-a-photo.md) | The app took every `image/*` for a photo | fixed | `FileSendingIT.aPictureOfTooManyPixelsCanOnlyBeSavedAndOddFilesGoWhole` | A panorama or a long screenshot has more bytes |
 | [fi13](fi13-android-drops-an-urgent-notification.md) | Android could drop an urgent announcement once many notifications waited | fixed | `PocketNoticeTest.usualNotificationsMakeRoomForUrgentOnes` | Only 20 notifications wait |
@@ -113,7 +115,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K23](k23-marks-beyond-256-events.md) | A stock client's marks were wrong beyond its user's last 256 events | fixed | `StockGapTest.everyMarkComesOffInAGapHoweverMuchItsAuthorHasSaidSince`, `StockGapTest.aNewLoginIsGivenTheMarkOfEveryMessageThatHasNotLeft` | After a gap, a client that may hold a mark in a room where its user has over 256 events takes one more sync for each 1,000 events there, and gets a redaction for each of the user's messages |
 | [K24](k24-gateway-that-passes-nothing-on.md) | Phones on guest Wi-Fi do not route around a gateway that sends frames and passes nothing on | **partly fixed** | `FailingNeighbourTest.phonesOnGuestWifiTalkPastAGatewayThatSendsFramesAndNoEvents`, `BadgeCheckTest`, `NeighbourhoodTest.aGatewayThatHasFailedAChallengeIsNotReliedOnAfterARestartUntilItPassesOne`; expected to fail: `BadgeCheckTest.aPhoneThatOnlyReadsLooksBeyondAPeerThatPassesAndBringsNothingForAnHour` | In a silent venue, a question and an answer between each phone and each of its Wi-Fi peers every three minutes; on a channel that loses six tries in a row, a true gateway is taken for false for a minute; no change of format |
 | [K25](k25-unseen-invitation-falls-with-a-venue-ban.md) | A ban from the venue withdraws the talk of a guest whose invitation the organiser had not seen | fixed | `KeepTest.aGuestsTalkOutlastsTheBanOfWhoeverInvitedHer` | None |
-| [K26](k26-chain-comes-back-too-late.md) | A restored host forks a guest's chain that takes over 150 s to come back | **no fix exists** | expected to fail: `HostedTest.aChainThatTakesLongerThanTheBoundToComeBackIsNotForked` | None |
+| [K26](k26-chain-comes-back-too-late.md) | A restored host forks a guest's chain that takes over 150 s to come back | partly fixed | `CutGuardTest.aGuestOfARestoredGatewayWaitsForHerOwnChainHoweverLongAndNobodyElseDoes`; with phones alone, expected to fail: `HostedTest.aChainThatTakesLongerThanTheBoundToComeBackIsNotForked` | Such a guest can be refused for longer than 150 s, and each other waits for one poll in each room |
 | [K27](k27-new-phone-posts-late.md) | Now and then a new phone takes over 20 s to post | **partly fixed** | `NewcomerTest.ninetyNineOfAHundredHaveThreeSecondsToSpare`, `everyNewcomerHasPostedWithinTwentySeconds`; expected to fail: `everyNewcomerHasPostedInTimeThoughFramesAreLostInRunsOfEight` | For its first 20 s, a new phone that is thousands of events behind sends every frame twice, on a lossy Bluetooth link with up to four neighbours |
 | [K28](k28-access-point-races-with-the-radios.md) | `GuestWifiIT` failed now and then, because its access point did not start | fixed | `GuestWifiIT`; no test forces the race | None |
 | [K29](k29-closing-wake-locks-can-deadlock.md) | `TwoPhonesTest` could hang for ever as a phone stopped | fixed | `WakeLocksTest.closingKeepsNoRadioWaitingWhileItCallsTheContext` | None |
@@ -121,17 +123,21 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [KB2](kb2-revoke-trusts-a-phone.md) | `venue revoke --history` trusted a phone that held only its own rooms | fixed | `VenueCommandTest.norByAPhone` | A venue with no server needs `--force` |
 | [KB3](kb3-named-event-is-forgotten.md) | A phone forgot an event that had been named to it, and said that it lacked nothing | fixed | `UnmetWantsTest` | A neighbour who names events and never gives them keeps a phone saying that it is catching up, and sweeping once a minute |
 | [KB4](kb4-ban-withdraws-what-its-node-lacked.md) | A ban withdrew all of its subject's talk that the banning node lacked | fixed | `KeepTest.whatAGatewayHadBeforeTheActStaysAndWhatCameAfterwardsDoesNot`, `aServersKeepOverrulesTheBanThatItListsUnlessItIsAPardon`, `CutGuardTest.acrossRandomSplitsABanKeepsWhatAServerHadBeforeItAndNothingLater` | Version 4 of the rules. Abuse that the moderator never saw comes back, and must be deleted. A stolen gateway can give a banned user a voice until it is revoked. After a split, the talk can be hidden for a minute before it is restored |
-| [KB5](kb5-two-bans-fall-and-talk-stays-withdrawn.md) | Two bans that undo each other leave talk withdrawn | open | expected to fail: `HonestHistoriesTest.norDoTwoBansThatStrikeEachOthersGrounds` | None |
-| [KB6](kb6-invitation-beyond-restoring.md) | Someone who may change levels can invite a guest so that his talk cannot be restored | open | expected to fail: `KeepTest.soItDoesIfTheInvitationCitesLevelsThatHaveLost` | None |
-| [KB7](kb7-stranger-brings-no-answers-in.md) | A stranger who walked to a cut-off group did not bring its talk in | partly fixed | `FerryTest` | A walker fetches the recent talk of the rooms that a group wants, up to 1,000 events of each. Each end serves four walkers at a time |
+| [KB5](kb5-two-bans-fall-and-talk-stays-withdrawn.md) | Two bans that undo each other leave talk withdrawn | partly fixed | `HonestHistoriesTest.butAServerFindsWhatTheyLeaveWithdrawn`, `aServerFindsAllThatAnActInARoomWithdraws`; with no server, expected to fail: `norDoTwoBansThatStrikeEachOthersGrounds` | A server also searches a room after a moderator's act that loses |
+| [KB6](kb6-invitation-beyond-restoring.md) | Someone who may change levels can invite a guest so that his talk cannot be restored | fixed | `KeepTest.soItDoesIfTheInvitationCitesLevelsThatHaveLost` | 20 bytes for each `KEEP`. A server announces version 4 of the rules with the first talk that it restores |
+| [KB7](kb7-stranger-brings-no-answers-in.md) | A stranger who walked to a cut-off group did not bring its talk in | partly fixed | `FerryTest`; expected to fail: `FerryTest.aStrangerBringsTheTalkInOnHerFirstVisit` | A walker fetches the recent talk of the rooms that a group wants, up to 1,000 events of each. Each end serves four walkers at a time |
+| [KB12](kb12-two-copies-of-a-desk.md) | Two copies of a desk's folder print the same numbers | partly fixed | `TwoDesksTest.aCopyOfADeskStopsBeforeAnyBadgeOfTheOtherIsUsed`; expected to fail: `twoCopiesOfADeskThatNeverMeetIssueNoNumberTwice` | That of tc4 |
+| [KB13](kb13-old-app-opens-after-an-upgrade.md) | After an upgrade, the old app opens once more and does not say why it cannot send | partly fixed | `worker.test.ts`: a page that was opened from an older release's copy reloads; expected to fail: a page that stays open learns of a new release | One reload after an upgrade |
+| [KB20](kb20-latecomers-among-strangers.md) | Among phones that hold only their own rooms, latecomers wait minutes for the newest talk | partly fixed | `AcceptanceTest` (`small-rooms`); expected to fail: `AcceptanceTest.latecomersAmongStrangersSoonShowTheNewestTalk`, `AcceptanceTest.soDoPhonesThatWereOffOvernight` | In a dense crowd with a server in reach, cargo waits for one more offer, 15 s or more, before a neighbour fetches it |
 | [KB21](kb21-gateway-pauses-in-its-catch-up.md) | A gateway stored nothing for half a minute, while it lacked events | partly fixed | `DroppedOrderTest` | A request is repeated on a stream that has brought no catch-up for about 7 s |
 | [KB24](kb24-window-over-a-recent-rush.md) | With no server, a room that is opened soon after a rush shows only its last message | open | `ProvedWindowTest.withNoServerAMembersPageOfARecentRushIsShown`, expected to fail | None |
 | [KB25](kb25-phone-keeps-rooms-it-is-out-of.md) | A phone goes on fetching and keeping rooms that its user is out of | open | `PartialPhoneTest.aPhoneStopsFetchingARoomLongAfterItsUserWasKicked`, expected to fail | None |
+| [KB28](kb28-four-tests-no-longer-pass.md) | Backfill starves under jitter and does not yield to talk, and walkers split a concourse | open | expected to fail: `RateControllerTest.aDelayJustAboveTheAimDoesNotStarveBackfill`, `RateControllerTest.norDoesSuchJitter`, `RateControllerTest.whatNobodyWaitsForYieldsToWhatSomebodyDoes`, `CrowdTest.soItDoesWhereOnlyLongLinksCrossTheConcourse` | None so far |
 | [KB30](kb30-a-leaver-invites-an-accomplice.md) | Someone who has left a private room can invite an accomplice | open | `LateKeysTest.someoneWhoHasLeftCannotInviteAnAccomplice`, which is expected to fail | None |
 | [KB31](kb31-an-organiser-enters-a-closed-room.md) | An organiser can enter any room that was ever public | open | `OfficialJoinTest.aRoomThatWasClosedLongAgoStaysShut`, which is expected to fail | None |
-| [KB32](kb32-a-signed-out-device-gets-keys.md) | A device that has signed out is still given every new key | open | `SignInKeysTest.aDeviceThatHasSignedOutIsGivenNoNewKey`, which is expected to fail | None |
-| [KB33](kb33-a-browser-does-not-check-signatures.md) | A browser does not check each private post's signature | open | `sealing.test.ts`: a post whose signature is wrong is not shown, which is expected to fail | None |
-| [KB34](kb34-a-creator-spends-what-a-server-restores.md) | A room's creator can use up what a server restores for its members | open | expected to fail: `HostileKeepTest.norWhatTheyNeedInAnotherAttendeesRoom` | None |
+| [KB32](kb32-a-signed-out-device-gets-keys.md) | A device that had signed out was still given every new key | fixed | `SignInKeysTest.aDeviceThatHasSignedOutIsGivenNoNewKey`, `PrivateTalkIT.aBrowserThatSignsOutWithNoHostLeavesTheReadersOnceItReachesOne` | A sign-out is an event of 106 bytes that weighs about 7 kB, so a badge has about 135 rounds of signing in and out, and not 160. Each of the user's sealed rooms makes a new epoch. An earlier release shows the event as the name U+FFFD, unless the user has chosen a name |
+| [KB33](kb33-a-browser-does-not-check-signatures.md) | A browser did not check each private post's signature | fixed | `sealing.test.ts`: a post whose signature is wrong is not shown, even among true ones | Two hashes for each post, and about five signature checks for each writer. Loading 10,000 messages took 1.4 to 1.5 s in five runs, against 0.8 to 1.1 s before. The machine was busy, and the two were not timed in turn |
+| [KB34](kb34-a-creator-spends-what-a-server-restores.md) | A room's creator can use up what a server restores for its members | partly fixed | `HostileKeepTest.norWhatTheyNeedInAnotherAttendeesRoom` | A badge can cost a server one more account, about 110 kB |
 | [KB40](kb40-lab-gives-phones-the-whole-set-up.md) | The lab started phones with the whole set-up, so its gates passed where real phones fail | partly fixed | `StartingDisksTest`, and every simulated test that does not ask for the whole set-up | A scenario that misses a limit is run twice in each build, once with each start |
 | [KB42](kb42-allocation-bound-counts-class-loading.md) | A parser's bound on allocation failed now and then | fixed | `room.event.FuzzTest` | None |
 | [M1](m1-headers-exhaust-memory.md) | A stranger killed the home server with 42 MiB of empty headers | fixed | `HttpLimitsTest.headersAndTrailersAreBoundedInNumber`, `BoundedBodyTest` | A request may have 64 headers, and 64 of its query parameters are read; a connection is read 8 KiB at a time |
@@ -187,7 +193,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [M92](m92-sdk-misses-the-state-of-a-gap.md) | After a restart of its node, matrix-js-sdk missed the bans and topics of the gap | fixed | `StockSyncTest.stateThatAClientMayHaveJustReadIsGivenAsStateToo` | Just after a reading or a gap, a stock client is given each change of state twice in one sync, in `state` and in `timeline` |
 | [M93](m93-replay-sets-the-state-back.md) | A repeated timeline set matrix-js-sdk's state back | fixed | `StockSyncTest.whoeverIsBannedIsNotGivenTheirJoinAgainAfterARestart`, `theStateIsGivenOnceMoreAfterATimelineThatMayHaveSetItBack` | After a catch-up in which one piece of state changed twice, a stock client is given the room's state, without first joins, in one more sync; the SDK can show the older state until then |
 | [M100](m100-failed-request-is-closed-in-silence.md) | A request that failed could be closed with no answer and nothing in the log | fixed | `ConnectionTest`; no test forces the race | None measured |
-| [M101](m101-repeated-join-is-not-signed.md) | A repeated join, or levels that are put back unchanged, were confirmed and not signed | partly fixed | `MembershipTest.butALaterJoinOnAPhoneThatIsCutOffOverridesALeaveElsewhere`, `aRepeatedJoinOrUnchangedLevelsMakeNoNewEvent`, `soDoesOneAtAGatewayThatIsCutOff` | Such a join takes about a 600th of what an attendee may sign |
+| [M101](m101-repeated-join-is-not-signed.md) | A repeated join, or levels that are put back unchanged, were confirmed and not signed | partly fixed | `MembershipTest.butALaterJoinOnAPhoneThatIsCutOffOverridesALeaveElsewhere`, `aRepeatedJoinOrUnchangedLevelsMakeNoNewEvent`, `soDoesOneAtAServerWhetherOrNotItIsOnline` | Such a join takes about a 600th of what an attendee may sign, and a bot can spend a quarter on them |
 | [N1](n1-thin-line-never-catches-up.md) | On a thin internet line, a gateway that was behind never caught up | fixed | `UnevenLinksTest.aGatewayCatchesUpOverASlowLine` | A stalled stream is given up after 4.5 s and four round trips, which is 12.5 s at a round trip of 2 s, and the former 6.5 s up to 0.5 s; after 24.5 s if no pong has come yet. Frames on streams have at most 4,000 bytes, not 16,000 |
 | [N2 (T4)](n2-t4-long-round-trip-never-connects.md) | At a round trip of 2.6 s, or of 2 s with TLS 1.2, the home server was never reached | fixed | `HomeDiallerTest.aSlowAttemptSucceedsAfterTheNextHasBegunAndEndsIt`, `HomeListenerTest.aHandshakeMayTakeLongerThanTheLongestRoundTrip`, `BluetoothTest.aDialThatConnectsLateStillHasTimeForItsGreeting`, `UnevenLinksTest.aGatewayCatchesUpOverASlowLine` | Up to six attempts at once for each address, where there was one; "no answer" is logged after 30 s, not 5 s; a caller that has begun a handshake may hold it for 20 s, not 5 s, with the same bound of 500 at once |
 | [N4](n4-takeover-leaves-locks.md) | A standby could take over and then never write | fixed | `LeaseTest.norIfTheLeaseRunsOutInTheMiddleOfItsClaim` | None measured |
@@ -226,7 +232,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [N83](n83-export-from-a-standby-gives-no-warning.md) | An export from a standby's folder did not say that the home server was behind | fixed | `ExportTest.soDoesAStoreThatHasYetToGetItsHistoryBack` | An export from PostgreSQL always has a warning unless that folder's server is running and in charge |
 | [N90](n90-large-datagrams-are-dropped.md) | On Wi-Fi that drops large packets, a long message and its sender's later ones never arrive | fixed | `NeighbourhoodTest.largeFramesReachAPeerOverAPathThatDropsLargeDatagrams`, `lossIsNotTakenForALimitAndALimitThatHasGoneIsForgotten` | Protocol: two new kinds of packet, which older nodes ignore, so both ends need the fix. 40 bytes in 10 s for each peer that is sent large frames, and one padded datagram if the largest was lost. The lab does not count these, since its MTU is known. Behind a limit, a frame is lost with any of its two or three fragments |
 | [N91](n91-own-multicast-stops.md) | When one node's multicast stops being forwarded, its messages wait for minutes although unicast works | fixed | `NeighbourhoodTest.aNodeWhoseMulticastStopsBeingForwardedGetsAPeerOnceItTalks`, `whereMulticastWorksTalkersCheckItCheaplyAndMakeNoPeers` | An ask and its answer, 124 bytes, every 10 s for each gateway that keeps multicasting, and about every 5 s for all such phones together, in a venue whose gateways' addresses are configured |
-| [N92](n92-venue-make-loses-to-the-app.md) | `venue make` fails to change a topic that was set in the app after a promotion | fixed | `VenueMakeTest.aTopicFromTheFileReplacesOneFromTheAppButARerunDoesNot`, `soItDoesWithNoNodeAtHand`; `SettingsTest` | None: the repeated settings are gone |
+| [N92](n92-venue-make-loses-to-the-app.md) | `venue make` fails to change a topic that was set in the app after a promotion | partly fixed | `VenueMakeTest.aTopicFromTheFileReplacesOneFromTheAppButARerunDoesNot`, `soItDoesWithNoNodeAtHand`; `SettingsTest` | None: the repeated settings are gone |
 | [N93](n93-own-multicast-stops-without-addresses.md) | Where no address is configured, a node is slow to learn that its own multicast has stopped being forwarded | fixed | `NeighbourhoodTest.soItDoesWhereNobodyIsGivenAnAddress`, `BadgeCheckTest.theLinkIsToldOnlyWhileAReceiptFailsToCome` | An ask and its answer, 124 bytes, every 10 s at most, and only while a receipt is overdue |
 | [N100](n100-no-receipt-for-uploads.md) | A message that reached the home server by an upload or an import was never said to be there | fixed | `CustodyTest.theHomeServerSignsForAMessageHoweverItCameThere` | The home server's receipts, which are rationed as before, also cover its imports and its own guests' events |
 | [N101](n101-salvage-strands-later-messages.md) | A salvage said nothing of the intact messages behind a damaged one, and their texts were lost | fixed | `RestoreCommandTest` | None measured |
@@ -242,20 +248,23 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [N119](n119-half-upgraded-venue.md) | In a half-upgraded venue, a change of levels stops the talk from upgraded nodes to the others | fixed | `RulesVersionTest` | None |
 | [N120](n120-desk-off-the-wifi-is-level.md) | `venue revoke --history` trusted a server for two minutes after its Wi-Fi had gone | fixed | `VenueCommandTest.norByOneThatHasHeardNobodySinceTheCommandBegan`, `aRevocationSaysWhyAndNamesTheGatewaysThatAreNotHeard`, `HeardFileTest`; `RetirementTest.aKeepRestoresOnlyWhatALossAloneWithdrew` | The command takes 30 to 95 s, and keeps what the badge writes meanwhile. It can refuse a sound server whose neighbours are silent for a minute. A running node rewrites 8 bytes every 5 s |
 | [N121](n121-restore-that-waits-gives-no-warning.md) | `export` and `backup` gave no warning while a restore waited to be taken in | fixed | `ExportTest.soDoesOneThatHasYetToTakeInARestore` | None |
-| [N122](n122-window-stalls-after-a-lost-disk.md) | After a lost disk, a phone's window can stand still for a minute | **open** | none | |
+| [N122](n122-window-stalls-after-a-lost-disk.md) | After a lost disk, a phone's window can stand still for a minute | open | none | None |
 | [OP1](op1-venue-make-bans-the-victim.md) | `venue make` banned a theft's victim for good | fixed | `ReplacementBadgeTest.oneThatIsInUseIsNeverBannedFromTheVenue`, `aTheftsVictimGetsHerLevelAndNoneOfTheThiefsBans`, `whereAThiefMayHaveEarnedAVenueBanTheOrganiserIsAsked`, `DeskTest.noVenueBanFollowsATheftNorStrikesABadgeInUse` | An organiser must ban a replacement that is already in use in the app, and a false claim of theft sheds a ban if she believes it |
 | [OP2](op2-archive-leaves-out-a-room.md) | `archive` left out a public room whose creator was banned, with no word | fixed | `ExportTest.theArchiveHasARoomWhoseCreatorIsBannedFromTheVenue`, `theArchiveSaysWhatItLeavesOut` | None |
 | [OP3](op3-room-by-invitation-in-the-clear.md) | A room from `venue room --kind invite` was not encrypted | fixed | `VenueMakeTest.aRoomByInvitationIsSealedAndNoPublicRoomOfItsName` | `export` refuses such a room. One that an earlier release made stays in the clear, and says "Not private" |
-| [op4](op4-erasure-misses-an-earlier-badge.md) | Erasing a person leaves what she wrote under an earlier badge | open | none yet | None |
+| [op4](op4-erasure-misses-an-earlier-badge.md) | Erasing a person left what she wrote under an earlier badge | fixed | `TwoDesksTest.theFolderErasesHimUnderEachOfHisBadges`, `soDoesADeskAndHisMessagesThenLeaveTheFolder`; `DeskIT.theAppErasesSomeoneUnderTheBadgeThatADeskReplacedToo` | The app asks once more for each further badge |
 | [OP5](op5-moved-talk-takes-the-lobby.md) | Moving one talk renamed a listed room | fixed | `ProgrammeTest.aListedRoomStaysWhenItsOnlyTalkMovesOutOrIn` | None |
 | [OP6](op6-upgrade-gives-second-badges.md) | After an upgrade, ordinary lists gave everyone a second badge | fixed | `VenueMakeTest.aRowThatIsCorrectedKeepsItsBadgeUnlessThatCouldBeAnothers` | None |
 | [OP7](op7-corrected-accent-gives-a-second-badge.md) | A corrected accent gave a second badge, free of bans | fixed | `VenueMakeTest.aRowThatIsCorrectedKeepsItsBadgeUnlessThatCouldBeAnothers` | None |
 | [op8](op8-restored-desk-has-no-ledger.md) | A restored desk had lost its ledger | fixed | `BackupTest.aDesksLedgerComesBackAndIsMarkedAsOld`, `DeskTest.aRestoredDeskFindsItsWalkInsAndRisksNoNumber` | A restored desk issues no badges: an organiser adds a new desk for that. Backups hold walk-ins' names and emails |
 | [op9](op9-lists-are-misread.md) | Lists of attendees were misread with no note | fixed | `TicketExportsTest.aSheetOfTicketsComesBeforeOneOfOrders`, and two cases of `onlyThePersonWithAValidTicketGetsABadge` | Such a list gives other badges at its next `venue make` |
 | [op10](op10-copied-history.md) | A copy of an old data folder passed for a running server | fixed | `VenueCommandTest.norByAFreshCopyOfALevelServersFolder` | One more file in a data folder. A node of an earlier release counts as stopped |
-| [op11](op11-erased-text-stays-in-venue-events.md) | An erased person's messages stay in `venue.events` | open | none yet | None |
+| [op11](op11-erased-text-stays-in-venue-events.md) | An erased person's messages stayed in `venue.events` | fixed | `TwoDesksTest.soDoesADeskAndHisMessagesThenLeaveTheFolder` | None |
 | [OP12](op12-badges-after-the-end.md) | Dead badges were printed after the event's end | fixed | `VenueMakeTest.noBadgeIsMadeAfterTheEnd` | None |
-| [P2](p2-kick-drops-earlier-messages.md) | A kick or a demotion dropped what its target had said earlier across a split | partly fixed | `KeepTest.whatAGatewayHadBeforeTheActStaysAndWhatCameAfterwardsDoesNot`, and `KicksTest`; `KeepTest.afterAKickALittleOfWhatMetNoServerComesBackHoweverManyServersThereAre` | A change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user. With a modified client, someone who is kicked from a closed room can have 32 backdated events restored within a day |
+| [op15](op15-utf8-with-one-accent.md) | A list in UTF-8 with a single accent was read as Thai | fixed | `TicketExportsTest.utf8WithASingleAccentIsReadAsSuch` | None |
+| [op16](op16-nameless-guest-kills-its-host.md) | A guest who signed in without the name on his badge killed the server | fixed | `NamelessGuestTest` | None |
+| [op17](op17-lost-desk-ends-its-badges.md) | Revoking a desk as lost ended all its badges, unasked | fixed | `TwoDesksTest.aDeskIsNotRevokedAsLostWhichWouldEndItsBadgesUnasked` | None |
+| [P2](p2-kick-drops-earlier-messages.md) | A kick or a demotion dropped what its target had said earlier across a split | partly fixed | `KeepTest.whatAGatewayHadBeforeTheActStaysAndWhatCameAfterwardsDoesNot`, `afterAKickALittleOfWhatMetNoServerComesBackHoweverManyServersThereAre`, `KicksTest`, `RestoreIT`; expected to fail: `KeepTest.talkFromBeforeADemotionThatMetNoServerIsNotDropped` | A change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user. With a modified client, someone who is kicked from a closed room can have 32 backdated events restored within a day |
 | [P4](p4-order-across-hosts.md) | A guest who changed hosts had two messages reversed if any clock in the first hall was fast | **no fix exists** | `RoamingOrderTest`, `VenueMakeTest.theClockOfTheMachineThatMakesARoomDoesNotOrderWhatIsSaidInIt`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead`, `aSlowGatewayKeepsItsCorrectionThroughAPowerCutThatIsLongerThanItsError` | Format and protocol: an event's advance may be negative, and sync has five new items, so all nodes must be upgraded together; about 25 bytes after each start and on each new stream, 40 for each user that a gateway polls, and 40 for each room that is ahead, between hosts, every ten minutes; a host judges a room as soon as an event in it comes from the future; after a reboot, a node that nobody tells the time holds its sends for the full 9.5 s |
 | [P5 (Y7)](p5-y7-full-neighbour-is-relied-on.md) | A gateway or home server with a full disk is still relied on, so phones that could reach each other do not | fixed | `FailingNeighbourTest` | Protocol: a new item, `Storage`; one more ping on Wi-Fi when a digest is due and the peer has been silent for 30 s |
 | [P7](p7-stock-client-lacks-a-message-while-marked.md) | After a restart, a stock client lacks a message for as long as one of its own is unsent | fixed | `StockGapTest.anUnsentMessageHidesNoLateOneAfterARestart`, and the real clients' test of [H9](h9-bot-misses-a-late-message.md) | None beyond that of H9 |
@@ -285,12 +294,15 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [pl2](pl2-orphans-block-their-own-fetch.md) | Fetched events waited 90 s for an enrolment that nobody asked for any more | fixed | `RetentionTest.aNodeThatKnowsOfTheOverdraftFetchesWhatABanKeeps`, on seed 1 | One request every 10 s while a sweep waits for nothing else |
 | [pl3](pl3-one-event-over-a-faint-link.md) | One event never crossed a faint link in silence | fixed | `FuzzTest.whatOnceFailed`, with `one-faint-link` | A second copy of a request that has failed twice, while nobody talks |
 | [pl4](pl4-request-is-skipped-after-a-brief-absence.md) | A phone that had been off the Wi-Fi for seconds waited half a minute for what it had missed | fixed | `BriefAbsenceTest`, `ProcessesIT.eachStepDoesToARealProcessWhatItSays` | On an idle Wi-Fi connection, an event that really was on its way may come twice |
+| [pl5](pl5-matching-phones-all-lack-the-same.md) | A few phones whose stores matched stopped looking for what they all lacked | open | expected to fail: `StrangersTest.soItDoesFarFromTheLine` | None. With the patch: a phone that has once been partial, or has heard a loss alert among a few, sweeps each of its rooms at least every ten minutes until it restarts |
+| [pl6](pl6-nothing-asks-again.md) | An event that was given up, or whose source kept silent, was not asked for again | open | expected to fail: `UnnoticedLossTest.butOneDoesOnceThoseAreGivenUpThoughNoOtherDigestComes`, `SilentSourceTest` | None. With the patch: one more sweep of the store after a want has been given up, if a digest had counted more |
+| [pl7](pl7-join-of-a-room-out-of-reach.md) | A room whose creation nobody in reach holds cannot be joined | open | `FuzzTest.soDoTheLastTwoWithPhonesThatHoldOnlyTheirOwnRooms`, expected to fail | None |
 | [R1 (M2)](r1-m2-invitation-to-no-room.md) | An invitation to something that is no room stopped nodes, and broke the invitee's sync for good | fixed | `VoidRoomTest.anInvitationToWhatIsNoRoomCostsTheInviteeNothing`, `ReadersTest` | None measured |
 | [R3](r3-proof-of-an-overdraft-fails.md) | The proof of an overdraft could fail for ever, so that two nodes differed for good | fixed | `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughItHoldsAnEventWithTheHintOfOneInTheProof`, `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughNobodyElseHoldsItsEventWithThatHint` | Every fourth pass over a proof sends its events, up to an allowance, where the others send only their hints |
 | [R4](r4-one-badge-holds-up-talk.md) | One badge could hold up everybody's talk on Bluetooth for 20 minutes | fixed | `HeldUpTalkTest.talkIsNotHeldUpByAFloodThatEndsInTheFarFuture` and the three cases after it, `PlacingTest.aBanDoesNotWaitForWhatItsCutKeeps`, `FarTimesTest` | A change of protocol; an author who must pass a hostile far event signs one more event of about 115 bytes, and names up to 12 ids; 12 hostile badges can take a room's last time, where it took 13 and all their allowances |
 | [R7 (W5)](r7-w5-forged-urgent-announcements.md) | A room's moderator, or a revoked organiser's badge, could forge urgent announcements and the address on door signs | fixed | `AnnouncementsTest.inAnOrganisersRoomOnlyAnOrganiserSpeaksForTheVenue`, `ModerationTest.aSessionsModeratorCannotTurnItIntoTheAnnouncements`, `ModerationTest.anOrganisersRoomStaysOfficialOnlyIfTheRevocationKeepsIt` | A change of protocol: in an organiser's room, an attendee can no longer give five settings or make a pin urgent, whatever their level |
 | [R9](r9-seventeen-chains.md) | With 17 devices in a room, a kick or a ban withdrew all that its subject had said | fixed | `LimitsTest.aRemovalKeepsWhatTheModeratorHadSeenOfAHundredDevices`, `LimitsTest.aThousandForksCostTheModeratorLittleAndHideNeitherTheJoinNorAnotherDevice` | Banning a subject with over 125 chains takes a 32nd of what an attendee may still sign, where it took a 120th |
-| [R20](r20-what-an-overdraft-still-voids.md) | An overdraft still undoes those of its own badge's deletions and bans that nobody retains | **partly fixed** | `KeepTest.aModeratorCannotUndoHerBanAndHerDeletionByOverdrawing`; with no home server, `RetentionTest.aModeratorWhomNobodyHasRemovedCannotUndoHerOwnDeletion` and `threeFloodersCannotExceedTheBudgetOfTheModeratorWhoBannedThem` (both expected to fail) | None measured |
+| [R20](r20-what-an-overdraft-still-voids.md) | An overdraft still undoes those of its own badge's deletions and bans that nobody retains | partly fixed | `KeepTest.aModeratorCannotUndoHerBanAndHerDeletionByOverdrawing`; with no home server, `RetentionTest.aModeratorWhomNobodyHasRemovedCannotUndoHerOwnDeletion` and `threeFloodersCannotExceedTheBudgetOfTheModeratorWhoBannedThem` (both expected to fail) | An overdraft can cost each disk 1 MiB more for each gateway |
 | [R21](r21-limits-of-32.md) | Whoever was removed or demoted 33 times lost what they had said before the first | fixed | `LimitsTest.talkAndGuestsSurviveAnyNumberOfKicksThatHadSeenThem`, `LimitsTest.talkSurvivesAnyNumberOfDemotionsThatHadSeenIt` | None measured |
 | [R40](r40-raised-default-is-not-granted.md) | A user whose entry was removed while the default level was raised elsewhere could not use the new default | fixed | `ConcurrentLevelsTest.whoeverLosesAnEntryWhileTheDefaultIsRaisedCanUseTheNewDefault` and the five cases after it; `HonestAuthor.hasLevelFor` in every random history | A change of protocol; such a user's events name two more ids |
 | [R60](r60-two-overdrafts-void-a-kicks-cut.md) | A kicked inviter and the moderator who kicked him could erase his guest's talk by both overdrawing | fixed | `RetentionTest.aKickStillKeepsAnInvitationOnceItsAuthorAndItsSubjectHaveBothOverdrawn` | A kick or a demotion of someone who has invited, deleted or moderated has more tips, of 20 bytes each, as a ban has |
@@ -312,19 +324,25 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [R84](r84-made-up-default-in-force.md) | A hostile admin could put levels in force that nobody could use | fixed | `ConcurrentLevelsTest.theOlderFormPutsNoMadeUpDefaultInForceThatNobodyCouldCite` | A change of protocol that only a modified client can meet. Histories that `6803a93` wrote keep their verdicts |
 | [R85](r85-talk-goes-behind-a-backlog.md) | Talk that came just after a ban, or in a burst, waited for the whole of a backlog | fixed | `HeldUpTalkTest.aModeratorsTalkDoesNotGoBehindABacklogForTheSizeOfHerBan`, `norDoesTheLastOfADozenMessagesThatComeAtOnce` | Such talk ends its parcel early, which takes a few more spare shares |
 | [R86](r86-bans-tips-crowd-out-its-needs.md) | A browser's ban could wait at its next host, since its tips had crowded out its subject's join | fixed | `BrowserKeyTest.theManyTipsOfABanDoNotCrowdOutWhatItWaitsFor` | None |
-| [R87](r87-upgrade-from-a-merging-build.md) | An upgrade from a build of schema 6 to 8 can undo one of two concurrent changes of levels | **no fix exists** | `ConcurrentLevelsTest.whatALaterBuildHadMergedInTheOlderFormStaysMerged` (expected to fail) | None |
+| [R87](r87-upgrade-from-a-merging-build.md) | An upgrade from a build of schema 6 to 8 can undo one of two concurrent changes of levels | no fix exists | none, since no release is affected | None |
 | [R88](r88-moderators-talk-waits-after-several-bans.md) | After bans of heavy talkers, the moderator's next message waited for a whole backlog | fixed | `HeldUpTalkTest.norDoesAModeratorsAfterSheHasBannedSeveralHeavyTalkers`, `norIsItLeftOutBecauseTheBacklogHasFilledTheLine`, `aBanDoesNotWaitForABacklogThatEndsInItsSubjectsJoin` | A hostile badge can send 64 kB of bans at once as talk, where it could send 16 kB. Under such a flood, 90% of other talk took 5 s at most, where it took 2 to 5 s |
 | [R89](r89-revocation-waits-for-a-lost-event.md) | A revocation did nothing on a node that lacked one of the events that it keeps | fixed | `VenueCommandTest.aRevocationBringsAlongWhatOnlyThatNodeHolds`, `HostingTest.soDoesOneWhoseRevocationKeepsAnEventThatTheHostLacks` | `venue.events` also holds those events that a revocation needs and that had not reached the home server, so it can hold talk of private rooms. No rule and no format changes |
 | [R90](r90-kept-lists-hold-up-talk-on-a-stream.md) | A few bans of heavy talkers held up everybody's talk on a thin uplink | fixed | `HeldUpTalkTest.theListsOfSeveralBansCrossAThinUplinkOnceAndBehindTalk`, `aNewPhoneGetsTheListsThatTalkWaitsForOnceAndAheadOfTheBacklog` | A list that its asker has dropped is sent again only after 10 s. Once the levels have changed, a new phone waits for the lists of earlier bans for as long as its line takes to carry them |
 | [R100](r100-digest-misses-deletions-and-revocations.md) | Two nodes gave the same state digest for different states | fixed | `VenueTest.theDigestTellsWhetherARevocationHasArrived`, `theDigestTellsWhetherTheTopicHasBeenDeleted` | The digest of a room with a deleted setting or a revoked member differs from that of an older build |
 | [R101](r101-stream-serves-a-tour-behind-the-backlog.md) | On a thin uplink, a new phone that joined a room late waited over a minute for its newest talk | fixed | `HeldUpTalkTest.aNewPhoneThatJoinsLateGetsTheNewestTalkAheadOfTheBacklog` | None measured |
 | [R102](r102-second-stream-to-the-home-server.md) | A busy node could open a second stream to the home server, and keep both | fixed | `HomeDiallerTest.aCallWhileAStreamIsOpenDoesNothing` | None measured |
-| [R103](r103-late-deletion-is-withdrawn.md) | A message showed again if its author deleted it just after her kick | partly fixed | `KeepTest.norDoesOneThatTheCutKeepsUnlessAFinderMayHaveDeletedIt`, `HostileKeepTest.aKickedUserGetsNoVoiceThroughTheReasonOfADeletion` | With a modified client, someone who was kicked can still delete up to 256 of her own messages at each server |
-| [R104](r104-invitee-cannot-read-a-racing-message.md) | An invitee cannot read a private message whose writer had not seen the invitation | open | `LateKeysTest.anInviteeReadsALaterMessageWhoseWriterHadNotHeardOfTheInvitation`, which is expected to fail | None |
+| [R103](r103-late-deletion-is-withdrawn.md) | A message showed again if its author deleted it just after her kick | partly fixed | `KeepTest.norDoesOneThatTheCutKeepsUnlessAFinderMayHaveDeletedIt`, `HostileKeepTest.aKickedUsersDeletionCountsThoughItGivesAReason`, `RestoreTest.nobodyGetsAVoiceThroughTheReasonOfARestoredDeletion` | With a modified client, someone who was kicked can still delete up to 256 of her own messages at each server |
+| [R104](r104-invitee-cannot-read-a-racing-message.md) | An invitee could not read a private message whose writer had not seen the invitation | fixed | `LateKeysTest.anInviteeReadsALaterMessageWhoseWriterHadNotHeardOfTheInvitation`, `WhoReadsTest`, `PrivateTalkIT.aBrowserGivesAnInviteeTheKeyOfAPostThatRacedHerInvitation` | One key share for each post that raced an invitation. Each has the room's clients read it again |
 | [RE2](re2-purge-rests-after-a-restart.md) | After a restart, deleted text stayed far beyond `--erase-after` | fixed | `NodeStartTest` | None |
 | [re5](re5-link-is-released-unasked.md) | A message was shown before its sender's earlier ones, which were only slow | partly fixed | `SlowLinkTest` | Up to eight requests on each link before a release |
-| [RG1](rg1-gates-missed-since-the-fixes-to-sync.md) | Since the fixes to sync, nine of the lab's gates miss a limit | open | expected to fail: the tests in the table below | None |
-| [rs1](rs1-jam-before-a-word.md) | 500 phones that do not know each other jam the channel before anyone speaks | open | expected to fail: `AcceptanceTest.aKeynoteOfStrangersKeepsItsLimits`, `AcceptanceTest.soDoesOneOnANarrowChannel`, `AcceptanceTest.aKeynoteOfStrangersInAWideHallKeepsItsLimits` | None so far |
+| [RG1](rg1-gates-missed-since-the-fixes-to-sync.md) | Since the fixes to sync, seven of the lab's gates miss a limit | open | expected to fail: the tests in the table below | None |
+| [RG11](rg11-stretched-connection-in-a-pocket.md) | A connection that a walk had stretched doubled a silent floor's traffic | fixed | `BluetoothTest.soDoesAPhoneThatScansLittleButMuchLater`, `ExtrasTest.aFloorWithWalkersAndPocketsFallsQuiet`, `ExtrasTest.soItDoesIfPhonesStartWithOnlyTheirOwnRooms` | Two groups that only such connections join can be left with fewer of them. A sound spare connection to a phone that seldom advertises may be closed and dialled anew |
+| [RG12](rg12-silent-hall-checks-every-badge.md) | In a silent hall every phone challenged all its peers at once, every three minutes | fixed | `FuzzTest.randomVenuesKeepEveryPromise`, seed 62 | A phone with 20 peers asks each every ten minutes. If a stranger takes over one address among so many, it is found that much later. The first failure still has all the others asked at once |
+| [RG13](rg13-heavy-talk-jams-its-own-subscriptions.md) | When heavy talk set in, copies of other rooms held up the subscriptions that would end them | open | `BasinTest.thoseKeepEveryOtherPromise`; expected to fail: `BasinTest.soTheyDoOnTheOthers`, `BasinTest.andOnTheLastOne`, `BasinTest.allThatHoldsForPhonesThatStartWithOnlyTheirOwnRooms` | None so far. With the patch, a child that does need every room gets those of the first three round trips late, by name. A node sends each peer one more stand when heavy talk begins and when it ends. Flooded sweeps wait until five minutes after heavy talk |
+| [RG14](rg14-gateway-sweeps-phones-that-are-behind.md) | On a full channel a gateway swept every phone that was behind | open | `OverloadedConnectionsTest.thatGuestWifiDeliversAllALittleLaterAndFallsQuiet`; expected to fail: `OverloadedConnectionsTest.soItDoesOnAGuestWifi` | None so far. With the patch, while the channel is full, what only such a phone holds reaches the server by the phone's own pushes, offers and sweeps |
+| [RG15](rg15-edge-of-a-room-misses-a-rush.md) | In a crowd of under 100, phones at the edge of their hub's range fetched a rush event by event | open | `RushTest.announcementsAndQuietRoomsOvertakeIt`; expected to fail: `RushTest.theHallIsLevelWithin45Seconds` | None so far. With the patch, such a room may keep one more hub. `hall` took 2.4 to 2.7 times the message bytes on three seeds, where it took 2.2 to 2.3 |
+| [rs1](rs1-jam-before-a-word.md) | 500 phones that did not know each other jammed the channel before anyone spoke | partly fixed | `AcceptanceTest` (`keynote`, `keynote-narrow`, `keynote-hall`), `CrowdOfStrangersTest`; expected to fail: `CrowdOfStrangersTest.thoseWhoArriveOneByOneLeaveHalfOfANarrowChannelFree`- **Cost:** a crowd of strangers is sent about 250 bytes for each of its members, again every two minutes while it grows, and each phone stores that. In a crowd of 500 a query can wait 12 s for its turn, more while many ask, and 45 s more in a heavy rush |  |
+| [rs2](rs2-everyone-asks-who-is.md) | Everyone in earshot asked for the same enrolment | fixed | `CrowdOfStrangersTest.thoseWhoOverhearAStrangerDoNotAllAskWhoItIs` | In a crowd of over 45, a leaf that lacks many enrolments waits up to about three round trips before it asks |
 | [rs3](rs3-parcel-closed-too-soon.md) | On a connection, a parcel was given up while its lost share was still queued | fixed | `QueuedShareTest` | A parcel that its sender has really dropped is given up after 50 s, and not after about 14 |
 | [rs4](rs4-wide-count-hides-a-gap.md) | A wider count replaced a narrower one that still showed a gap | fixed | `FuzzTest.whatOnceFailed`, with `wider-count-hides-a-gap` | None |
 | [rtl1](rtl1-a-name-turns-a-sentence-round.md) | An English sentence that began with an Arabic name ran from right to left | fixed | `text.test.ts` | None |
@@ -338,12 +356,12 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [st2](st2-a-join-in-a-private-room-freezes-the-server.md) | Each join in a private room of 150 froze its server for 13 s | fixed | `LateKeysTest.toFindThatNoMemberOwesAKeyTakesReadsInProportionToTheRoom` | A node keeps in memory whom each share invites, and which shares each of its granters has written under |
 | [st3](st3-crowd-never-gets-the-file.md) | When 100 people tapped the slides, nobody got them | fixed | `FileServingIT.fourHundredReadersOfOneLargeFileAllGetItFromASmallHeap` | None measured |
 | [st4](st4-reports-spend-a-badge.md) | Reporting 17 messages ended the reporter's badge | fixed | `ReportTest.manyReportsToManyOrganisersLeaveTheReporterHerVoice` | Someone who has used half of her allowance reports to four organisers at first, and not to all |
-| [st6](st6-small-picture-takes-the-readers-memory.md) | A picture of 60 kB took 700 MB in each reader's browser | fixed | `FileSendingIT.aPictureOfTooManyPixelsCanOnlyBeSavedAndOddFilesGoWhole` | A stock client's photo of over 16.7 million pixels can only be saved |
+| [st6](st6-small-picture-takes-the-readers-memory.md) | A picture of 60 kB took 700 MB in each reader's browser | fixed | `FileSendingIT.aPictureOfTooManyPixelsCanOnlyBeSavedAndOddFilesGoWhole`, `ExportTest.aPictureOfTooManyPixelsIsInTheArchiveButIsNotShown` | A stock client's photo of over 16.7 million pixels can only be saved |
 | [st7](st7-one-badge-stops-all-fetching.md) | One badge stopped all fetching of files at a server | fixed | `FileTransferTest.oneReadersSearchesForMadeUpFilesStopNobodyElses` | None measured |
 | [st8](st8-upload-cut-by-the-idle-timer.md) | An upload got only what was left of its connection's idle minute | fixed | `ConnectionTest.anUploadHasAsLongAsItKeepsComingButNotIfItTrickles` | An upload at 4 kbit/s can hold its connection until the server needs that |
-| [st9](st9-a-small-workbook-takes-all-memory.md) | A small workbook takes all of `venue make`'s memory | open | none yet | None |
+| [st9](st9-a-small-workbook-takes-all-memory.md) | A small workbook took all of `venue make`'s memory | fixed | `HostileWorkbookTest` | A workbook is unpacked twice |
 | [ST10](st10-archive-decrypts-again.md) | The archive decrypted a file again for each message that named it | fixed | none of its own, since only the time differs. `ExportTest` covers the copying | None |
-| [st11](st11-welcomes-spend-a-badge.md) | 157 short messages in a private room that was filling ended their writer's badge | partly fixed | `LateKeysTest.aRoomThatFillsKeepsOneEpoch`. `inviteesWhoSignInOnlyAsTheyJoinCostSharesInProportionToTheirNumber` is expected to fail | The digest of an audience is made otherwise, so each sealed room gets one new epoch after the upgrade, and the published vectors are new. Stored shares open as before |
+| [st11](st11-welcomes-spend-a-badge.md) | 157 short messages in a private room that was filling ended their writer's badge | fixed | `LateKeysTest.aRoomThatFillsKeepsOneEpoch`, `inviteesWhoSignInOnlyAsTheyJoinCostSharesInProportionToTheirNumber`, `aLargeRoomsKeysNeverTakeTheLastOfABadge`, `PrivateTalkIT.aBrowserKeepsItsEpochWhenAnInviteeOfALargeRoomSignsIn` | The digest of an audience is made otherwise, so each sealed room gets one new epoch after the upgrade, and the published vectors are new. Stored shares open as before. Someone who has only an eighth of her badge left makes no epoch and no grant in a room of more than 16 |
 | [sv1](sv1-ban-at-a-home-that-is-behind.md) | A ban at a home server that was behind withdrew delivered talk | fixed | `CutGuardTest.underRandomFaultsFromEveryRole`, `aHomeServerWaitsForWhatAHallOrAnotherHomeServerHasAndTakesTalkMeanwhile`, `aHallThatIsCutOffAgainHoldsABanUpOnlyForAWhile` | A new extension of frames. Each act with a cut waits for a round trip to the farthest server, and up to 7 s for one that has just gone. It costs each server two small datagrams. A stolen gateway can hold up a ban in a room for a minute, and an act on the whole venue for 15, until it is revoked |
 | [sv2](sv2-backlog-of-files-never-arrives.md) | When many files waited, none arrived | fixed | `FileTransferTest.aBacklogArrivesFileByFileAndAReaderDoesNotWaitForIt`, `manyReadersOfDifferentPicturesShareAThinLineWithNoRepeats` | A new file is handed over behind the backlog, unless a reader asks for it |
 | [sv3](sv3-kill-loses-a-confirmed-file.md) | A kill lost a confirmed file | fixed | `FileCustodyTest.aKillBetweenAMessageAndItsPinLosesNoFile` | A stock client's send of a file waits for its pin. After each start a server, or a phone that has files, reads its history once in the background, 256 events every 25 ms |
@@ -356,13 +374,13 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [sv10](sv10-gateway-stays-at-a-full-home.md) | A gateway stayed at a full or revoked home server | fixed | `HomeDiallerTest.aServerThatIsLeftOnPurposeComesLastButIsNotGivenUp`, `CutGuardTest.aGatewayLeavesAFullHomeServerForOneThatHasRoom` | A node that can reach only the full server is offline for 8 s in each minute |
 | [sv11](sv11-purge-costs-the-lease.md) | A purge cost the lease, again and again | fixed | `PostgresPurgeTest.theLeaseOutlastsALockOnTheEvents` | One more statement with each renewal |
 | [sv12](sv12-backup-fails-while-files-are-sent.md) | `backup` failed while files were being sent | fixed | `FileServingIT.backupsWorkWhileFilesAreHandedOverAndBringThemToARunningNode` | Each file is hashed as it is saved |
-| [sv13](sv13-end-on-a-full-disk.md) | The event's end deletes nothing on a tight or full disk | open | `ErasureWhenFullTest.theHistoryGoesAtTheEnd`, expected to fail | None |
+| [sv13](sv13-end-on-a-full-disk.md) | The event's end deleted nothing on a tight or full disk | fixed | `ErasureWhenFullTest`, `FullDiskTest.aStoreThatHasFilledItsDiskCanStillEraseAndBeEmptied` | See [sv19](sv19-full-server-erases-nothing.md) |
 | [sv14](sv14-purge-keeps-the-text.md) | On PostgreSQL, a purge kept erased text if any transaction was open | fixed | `PostgresPurgeTest.aPurgeDoesNotCountWhileAnOlderTransactionIsOpen` | A purge waits up to 2 s for older transactions, and is repeated if they last |
 | [sv15](sv15-damaged-file-hides-the-good-copy.md) | A damaged file on one server hid the good copy | fixed | `FileCustodyTest.aDamagedCopyHidesNoGoodOneAndIsReplaced` | A blob is hashed when a neighbour begins to fetch it, once in 10 s at most |
 | [sv16](sv16-one-badge-takes-the-room-for-files.md) | One badge took a server's room for files | fixed | `FileCustodyTest.unsentUploadsAreLimitedAndGiveWayToOtherPeoplesFiles` | A badge with 100 MB of unsent uploads must send some, or wait a day |
 | [sv17](sv17-repeat-of-a-sent-file-is-refused.md) | The repeat of a confirmed send was refused if it had a file | fixed | `FileServingIT.aRepeatIsConfirmedAfterAFailoverAndTheStandbyErasesItsFiles` | None measured |
 | [sv18](sv18-tight-disk-fetches-for-ever.md) | With under 512 MB free, a node fetched a file for ever | fixed | `FileCustodyTest.aTightDiskStillShowsPicturesAndAFullOneSaysSo` | The cache may take 32 MB of the history's reserve |
-| [sv19](sv19-full-server-erases-nothing.md) | A full server erases nothing | open | `ErasureWhenFullTest.aDeletedTextGoesAfterItsDay`, expected to fail | None |
+| [sv19](sv19-full-server-erases-nothing.md) | A full server erased nothing | fixed | `ErasureWhenFullTest`, `ErasurePropertyTest`, `FullDiskTest` | Each SQLite store keeps a file of filler, 1 MiB larger than its log, so about 17 MiB in a busy one |
 | [sv20](sv20-standby-keeps-deleted-files.md) | A standby kept deleted files | fixed | `FileServingIT.aRepeatIsConfirmedAfterAFailoverAndTheStandbyErasesItsFiles` | A standby that has files looks their messages up every 20 s, and reads the history before it deletes any |
 | [sv21](sv21-gateway-trusts-a-joining-home.md) | A gateway forgot that it was behind once it dialled a home server that was behind too | fixed | `CutGuardTest.aGatewayIsNotMadeLevelByAHomeServerThatIsBehindToo` | A new extension of frames, sent only while a home server is not level. Its gateways and phones say that they are catching up for that time |
 | [sv22](sv22-revoke-trusts-a-stuck-office.md) | `venue revoke` trusted an office whose home server was full and behind | fixed | `CutGuardTest.anOfficeIsNotLevelWhileAHomeServerIsFull` | The commands and the desk refuse while any home server is full or behind a gateway. `--force` overrides that for the commands |
@@ -376,13 +394,13 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [T20](t20-listing-not-shown-as-a-gap.md) | Under heavy talk, a phone that had heard a listing of events that it lacked did not say that it was catching up | fixed | `FedPhoneTest.inAFloodAListingOfWhatItLacksIsStillAGap` | Such a phone may say that it is catching up for events of rooms that it has not joined |
 | [ta1](ta1-a-first-private-message-dies-with-its-phone.md) | A first private message that had reached the home server was lost with its writer's phone | partly fixed | `LateKeysTest.aWriterGivesAnInviteeTheKeyOnHearingOfHerDeviceAndMayThenBeLost` | A grant to an invitee who may never join |
 | [ta2](ta2-lost-server-strands-a-new-room.md) | One lost server stranded a phone's new room or direct chat | fixed | `PartialPhoneTest.aRestoredServerGetsBackARoomThatOnlyAPhoneHolds` | None of its own |
-| [ta3](ta3-gateway-releases-its-own-second-copy.md) | A gateway released the second copy of its own guests' messages, so losing that gateway lost them | partly fixed | `StrangersReceiptsTest.theSecondCopyOfAGatewaysOwnMessageOutlastsThatGateway`; expected to fail: `soDoesThatOfALoneHomeServersOwnMessage` | Where a venue has one gateway and no other server, phones keep their pledges for its guests' talk, up to their bound, and go on offering it |
+| [ta3](ta3-gateway-releases-its-own-second-copy.md) | A gateway released the second copy of its own guests' messages, so losing that gateway lost them | fixed | `StrangersReceiptsTest.theSecondCopyOfAGatewaysOwnMessageOutlastsThatGateway`, `soDoesThatOfALoneHomeServersOwnMessage` | Where a server has no other in reach, phones keep their pledges for its guests' talk, up to their bound, and go on offering it |
 | [tb1](tb1-an-ended-alarm-comes-back.md) | An ended or corrected alarm came back at a host that was behind | fixed | `urgent.test.ts` | None |
 | [tb2](tb2-a-known-device-is-left-out.md) | A private message was sealed without a device that the page had announced | fixed | `PrivateTalkIT.aMemberWhoWasShownGetsTheKeyAtAGatewayThatHasNotHeardOfHerOrHerDevice` | See tb13 |
 | [tb3](tb3-a-block-is-forgotten.md) | Blocking someone on a second device unblocked those blocked on the first | fixed | `session.test.ts`, `choices.test.ts` | Each list remembers the last 100 that were taken out |
 | [tb4](tb4-an-old-notice-hides-new-alarms.md) | One notice from another hall hid every later urgent announcement | fixed | `urgent.test.ts` | None |
 | [tb5](tb5-deleted-words-come-back.md) | A deleted text and an edited message's old words came back at a host that was behind | fixed | `absent.test.ts` | One request every 30 s for each such event that the host lacks |
-| [tb5b](tb5b-a-withdrawn-message-comes-back.md) | What a ban has withdrawn shows again at a host that lacks the ban | **open** | `openBugs.test.ts`, expected to fail | None |
+| [tb5b](tb5b-a-withdrawn-message-comes-back.md) | What a ban has withdrawn shows again at a host that lacks the ban | partly fixed | `absent.test.ts`; after a reload, `openBugs.test.ts`, expected to fail | One request every 30 s for each such act, and for up to 20 reactions |
 | [tb6](tb6-signing-out-strands-a-file.md) | Signing out stranded a file with no warning | fixed | `SignOutIT.theFormWarnsOfAFileThatIsOnlyInTheBrowser` | None |
 | [tb7](tb7-six-tabs-jam-the-app.md) | With six tabs open, each message took 40 s | fixed | `session.test.ts` | News takes up to 3 s longer in a fourth tab, until it is touched |
 | [tb8](tb8-a-banned-person-gets-the-key.md) | Someone who was banned from the venue got a key from a writer who had seen the ban | fixed | `PrivateTalkIT.someoneSeenBannedFromTheVenueGetsNoKeyAtAGatewayThatHasNotHeardOfIt` | None |
@@ -392,37 +410,80 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [tb12](tb12-a-host-ends-an-outsiders-alarm.md) | A host that was behind ended the alarm of someone who had left the announcements | fixed | `urgent.test.ts` | None |
 | [tb13](tb13-a-seen-member-is-left-out.md) | A private message was sealed without a member whom the page had shown | fixed | `PrivateTalkIT.aMemberWhoWasShownGetsTheKeyAtAGatewayThatHasNotHeardOfHerOrHerDevice` | An audience that has changed comes with up to 64 events more. If a host that is cut off cannot place an invitation, the writer's messages in that room wait until it can |
 | [tc1](tc1-desk-retires-blind.md) | A desk that reached no other server revoked a badge as soon as one phone was near | fixed | `CutGuardTest.aPhoneNearbyDoesNotMakeADeskWithNoLineLevel` | A desk that hears no other server retires and erases nobody, unless it is the venue's only one. An organiser can still ban there |
-| [tc2](tc2-restore-runs-out-of-memory.md) | `restore` of a large history ran out of memory, and so did the node at each start | partly fixed | `LargeRestoreIT`, of which `itsStoreCanBeSalvaged` is expected to fail | A file of events is read three times |
-| [tc3](tc3-keep-nothing-frees-badges.md) | Revoking an organiser's badge with `--keep-nothing` silently brought back every badge that she had revoked | partly fixed | `VenueCommandTest.keepingNothingNamesTheSanctionsThatFallAndSparesWhatAServerRestored` | For a badge of the staff, the command copies a history |
-| [tc4](tc4-the-folder-acts-on-a-retired-badge.md) | After a desk has replaced a badge, `venue make` and `venue revoke` act on the dead one | open | none yet | None |
+| [tc2](tc2-restore-runs-out-of-memory.md) | `restore` of a large history ran out of memory, and so did the node at each start | fixed | `LargeRestoreIT` | A file of events is read three times, and a salvage needs room on the disk for its events twice |
+| [tc3](tc3-keep-nothing-frees-badges.md) | Revoking an organiser's badge with `--keep-nothing` silently brought back every badge that she had revoked | partly fixed | `VenueCommandTest.keepingNothingUpholdsTheSanctionsThatWereNotAThiefs`, `keepingNothingNamesTheSanctionsThatFallAndSparesWhatAServerRestored` | For a badge of the staff, the command copies a history |
+| [tc4](tc4-the-folder-acts-on-a-retired-badge.md) | After a desk had replaced a badge, `venue make` and `venue revoke` acted on the dead one | fixed | `TwoDesksTest.theFolderActsOnTheBadgeThatADeskGaveHer`, `aWalkInWhoIsListedLaterKeepsHerBadge`; `OneBadgeEachTest` | An event of about 300 bytes for each badge from a desk and each replacement. `venue list` and `venue revoke` read one more copy of a store |
 | [tc5](tc5-no-start-on-a-full-disk.md) | A release on a plain Java runtime could not start on a full disk | fixed | `TemporaryFolderIT.sqliteIsUnpackedOnceAndForAllWithNoToolButJava` | The library is kept only if the rehearsal can start a node on loopback |
-| [tc6](tc6-two-desks-lose-a-ban.md) | A ban is lost when two desks have each replaced one of a person's badges | open | none yet | None |
-| [tc7](tc7-revocation-in-many-rooms.md) | A revocation by a level server silently withdrew talk and bans that the server held | partly fixed | `VenueCommandTest.aRevocationThatCannotListAllItsRoomsNeedsForceAndKeepsBansFirst`; expected to fail: `andWithdrawsNothingThatTheHistoryHolds` | Such a revocation needs `--force` |
+| [tc6](tc6-two-desks-lose-a-ban.md) | A ban was lost when two desks had each replaced one of a person's badges | fixed | `TwoDesksTest.aBanFollowsThroughReplacementsAtTwoDesks`; `OneBadgeEachTest` | That of tc4 |
+| [tc7](tc7-revocation-in-many-rooms.md) | A revocation by a level server silently withdrew talk and bans that the server held | fixed | `WholeCutTest`, `VenueCommandTest.aRevocationOfSomeoneInManyRoomsWithdrawsNothingThatTheHistoryHolds` | Such a badge cannot be retired at a desk. A node of an earlier release takes such a revocation to keep nothing, until it is upgraded |
 | [tc8](tc8-a-desk-ejects-the-organiser.md) | Retiring a badge at a desk threw the organiser out of the announcements | fixed | `DeskHandoverTest.sheStaysInTheAnnouncementsThatSheOnlyFollowed` | She is a member there afterwards, and no longer a follower |
 | [tc9](tc9-gateway-revocation-takes-talk.md) | Revoking a gateway with `--keep-nothing` withdrew attendees' delivered messages | fixed | `VenueCommandTest.keepingNothingNamesTheSanctionsThatFallAndSparesWhatAServerRestored` | Such a revocation needs `--history` or `--force` |
-| [tc10](tc10-a-desk-skips-a-closed-room.md) | A desk handed on no ban from a room that was closed at the time | partly fixed | `DeskHandoverTest.aBanIsHandedOnInARoomThatSheHasClosed` | None |
+| [tc10](tc10-a-desk-skips-a-closed-room.md) | A desk handed on no ban from a room that was closed at the time | partly fixed | `DeskHandoverTest.aBanIsHandedOnInARoomThatSheHasClosed`, `TwoDesksTest.aBanInAClosedRoomWaitsAtTheDeskUntilItIsHandedOn`; expected to fail: `aBanInAClosedRoomBindsTheReplacementFromItsOpening` | None |
 | [tc11](tc11-a-stroke-in-a-name-makes-a-second-badge.md) | A name that was corrected to ł, ø or đ got a second badge | fixed | `TicketExportsTest.aNameThatGainsAStrokeKeepsItsBadge` | None |
-| [td1](td1-second-ban-changes-what-is-restored.md) | A second ban published talk from after the first, or withdrew what had been restored | fixed | `KeepTest.aSecondBanPublishesNothingThatWasSaidAfterTheFirst`, `andWithdrawsNothingThatWasRestored` | A server lists up to 256 events of one person a second time |
+| [td1](td1-second-ban-changes-what-is-restored.md) | A second ban published talk from after the first, or withdrew what had been restored | fixed | `KeepTest.aSecondSanctionPublishesNothingThatWasSaidAfterTheFirst`, `andWithdrawsNothingThatWasRestored` | A server lists up to 256 events of one person a second time |
 | [td4](td4-lifted-spam-ban-stops-restoring.md) | A ban for spam that was lifted stopped all later restoring for that person | fixed | `KeepTest.aBanForSpamThatWasLiftedBarsNoLaterTalk` | None |
-| [td5](td5-upgrade-revives-banned-talk.md) | After the upgrade, an unrelated act revived what an old ban had withdrawn | fixed | `KeepTest.whatABanWithdrewBeforeAnUpgradeStaysWithdrawn` | None |
-| [TD6](td6-talk-waits-behind-a-ban.md) | A moderator's own talk waits behind her ban | open | none yet | None |
+| [td5](td5-upgrade-revives-banned-talk.md) | After the upgrade, an unrelated act revived what an old ban had withdrawn | fixed | `KeepTest.whatABanWithdrewBeforeAnUpgradeStaysWithdrawn`, `soItDoesInAStoreThatIsFilledAnewThoughATipOfTheBanIsLost` | None |
+| [TD6](td6-talk-waits-behind-a-ban.md) | A moderator's own talk waits behind her ban | fixed | `CutGuardTest.aModeratorsTalkPassesHerWaitingActUnlessThatIsToShutReadersOut` | Her message can come before the ban that she asked for first |
 | [td7](td7-flood-holds-up-its-ban.md) | A flood held up its own author's ban at the home server | fixed | `CutGuardTest.aFloodBehindAThinLineDoesNotHoldUpItsAuthorsBan` | A sanction in one room can be signed without all of its subject's backlog if he goes on writing. Servers restore 256 messages of it |
 | [te1](te1-an-heir-takes-the-keys-along.md) | An heir that signed out took another device's keys along | fixed | `SignInKeysTest.anHeirThatSignsOutDoesNotTakeHerKeysAlong` | None |
 | [te2](te2-an-heir-grants-no-key.md) | An heir granted no key | fixed | `SignInKeysTest.anHeirGrantsWhatARestoredDeviceOwes` | None |
 | [te3](te3-second-copy-is-never-made-again.md) | A reader's cached copy passed for a file's second copy | fixed | `FileCustodyTest.aSecondCopyIsMadeAgainThoughAReaderHasOneOrTheHomeServerRestarts`, `aGatewaysStartCountsThoughItsEnrolmentComesLater` | After any server's start, each second copy is hashed and signed for again |
 | [te5](te5-an-invitation-lets-sign-ins-spend-a-badge.md) | One invitation let a script's sign-ins spend its badge | fixed | `SignInKeysTest.aBotWithNoPrivateTalkCanSignInWithoutEnd` | None |
 | [te6](te6-a-stock-clients-logout-never-counts.md) | A stock client's logout never counted as a sign-out | fixed | `SignInKeysTest.aStockClientsLogoutCountsUntilItLogsInAgain` | A damaged store that still has the mark of an earlier logout gives that device's keys to nobody, though it has logged in since |
-| [te7](te7-the-ninth-sign-in-shares-a-device.md) | The ninth sign-in was given a device that had signed out | partly fixed | `SignInKeysTest.aStockClientsLogoutCountsUntilItLogsInAgain`, for the mark | A badge that signs in again and again spends a fifth of its allowance, and not a twentieth |
-| [te8](te8-restored-keys-never-reach-the-sync.md) | Restored keys never reached a client that was syncing | partly fixed | `SignInKeysTest.aRestoreHasAClientThatIsSyncingReadTheRoomAgain` | None |
+| [te7](te7-the-ninth-sign-in-shares-a-device.md) | The ninth sign-in was given a device that had signed out | fixed | `SignInKeysTest.aStockClientsLogoutCountsUntilItLogsInAgain`, `noTwoSignInsShareADeviceHoweverOftenTheBadgeHasSignedIn` | A badge that signs in again and again spends a fifth of its allowance, and not a twentieth. If some of its sign-ins log out, that can be nearly a half. Beyond 32 that are in use at one host, each ends an earlier one |
+| [te8](te8-restored-keys-never-reach-the-sync.md) | Restored keys never reached a client that was syncing | fixed | `SignInKeysTest.aRestoreHasAClientThatIsSyncingReadTheRoomAgain`, `aBotThatWasSyncingIsGivenAllThatARestoreHasOpened` | One more note for each restored guest. A bot that could read an inherited message already may be given it again after a restore |
 | [te9](te9-files-mark-stays-for-good.md) | A file held its message's mark back for good | fixed | `FileCustodyTest.aMessageThatWasSentAtTheOnlyServerWaitsForNoSecondOne` | At a home server, or a venue's only server, only the file's own mark and the app say that it has one copy |
 | [tf1](tf1-left-but-lost-with-its-phone.md) | A message that had left was lost with its phone, since only a lost gateway had its past | fixed | `StrangersReceiptsTest.itAlsoBringsWhatOnlyALostGatewayHad` | While no home server is in reach, each stranger that gives a receipt is handed all that the author has said in the room since then |
 | [tf2](tf2-directory-drops-later-pages.md) | A phone's directory dropped rooms that were on a later page | fixed | `PartialPhoneTest.butNotOneThatItWouldListOnALaterPage` | A closed room stays listed until a search has been read to its end |
-| [tf3](tf3-unfetched-room-loses-its-mark.md) | A room that was joined offline could lose its mark without being fetched | open | none. A story of two phones on Bluetooth broadcasts did not show it | None |
-| [TG1](tg1-restored-desk-without-a-ledger.md) | A desk that is restored from before its first badge issues badges again | open | none yet | None |
+| [tf3](tf3-unfetched-room-loses-its-mark.md) | A room that was joined offline could lose its mark without being fetched | open | expected to fail: `PartialPhoneTest.anotherPhoneThatLacksTheRoomDoesNotVouchForIt`, `norDoesOneThatHasJoinedItToo` | None |
+| [tf5](tf5-deposits-count-as-catching-up.md) | A new phone said "catching up" for as long as it took a server's deposits | fixed | `PartialPhoneTest.aPhoneIsNotCatchingUpWhileItTakesALoneServersDeposits` | None |
+| [TG1](tg1-restored-desk-without-a-ledger.md) | A desk that was restored from before its first badge issued numbers again | fixed | `BackupTest.soIsADeskThatHadIssuedNothingYet` | A gateway that was ever restored issues no badges if it is later made a desk |
 | [TG2](tg2-namesake-gets-her-badge.md) | `venue make` gave one person's badge to a later namesake | fixed | `VenueMakeTest.whoeverHasGainedAnEmailLosesNoBadgeToALaterNamesake` | None |
-| [TG3](tg3-purge-never-counts.md) | On a PostgreSQL whose transactions always overlap, a purge is repeated without end | open | none yet | None |
+| [TG3](tg3-purge-never-counts.md) | On a PostgreSQL whose transactions always overlap, a purge was repeated without end | fixed | `PostgresPurgeTest.aPurgeThatIsTriedAgainIsNotHeldBackByLaterTransactions` | None |
 | [TG4](tg4-renamed-talk-loses-its-room.md) | A renamed talk lost its room to the talk that took its title | fixed | `ProgrammeTest.aTalkKeepsItsRoomWhenAnotherTakesItsTitle` | None |
-| [TG5](tg5-restart-forgets-the-hours-off.md) | A restart forgets the hours for which the machine was off, so erasure comes late | open | expected to fail: `ErasureTest.soItDoesAfterAFurtherRestart` | None |
+| [TG5](tg5-restart-forgets-the-hours-off.md) | A restart forgot the hours for which the machine was off, so erasure came late | fixed | `ErasureTest.soItDoesAfterAFurtherRestart`, `ErasurePropertyTest` | None |
+| [ua1](ua1-file-stranded-on-the-standby.md) | A file was stranded on the machine that stood by | fixed | `FileServingIT.aStandbyGivesTheHolderTheFilesThatNoOtherNodeHas` | The holder, and each standby that has files, keep one more connection to PostgreSQL, with one small query a second. The database needs room for 16 MB for each standby |
+| [ua2](ua2-one-mark-stops-all-rereading.md) | One unsent message stopped a stock client's re-reading in all its rooms | fixed | `StockSyncTest.aMarkPutsOffTheReadingOfItsOwnRoomOnly` | The marked room's reading may come up to 30 s after its mark has gone |
+| [ua3](ua3-phones-file-is-never-marked-at-home.md) | A phone's message with a file was never marked as at the home server | fixed | `FileCustodyTest.aFileThatGoesHomeThroughGatewaysIsMarkedSoOnceItIsThere` | Two new datagrams, which earlier releases ignore: about 100 bytes for each file and hop |
+| [ua4](ua4-gateway-never-catches-up-through-a-phone.md) | A gateway with no line never got, through an online phone, what was said before that phone came | partly fixed | `StrangersBetweenTest.aGatewayWithNoLineIsLevelledThroughAStrangersPhone` | All that the gateway lacks crosses the phone's mobile data once. A gateway with no line sends a query to an online neighbour at most every 30 s. An older phone answers it from its own store |
+| [ub1](ub1-corrected-alarm-stays-pushed.md) | A corrected or ended alarm still waited for an offline phone | fixed | `NotifierTest.anAlarmThatHasEndedIsReplacedWhereverItWaits` | One more push to everyone when an urgent announcement ends |
+| [ub2](ub2-search-shows-deleted-words.md) | Search showed a deleted text, and an edit's old words, at a host that was behind | fixed | `returning.test.ts` | None |
+| [ub3](ub3-frozen-tabs-jam-the-app.md) | Five frozen tabs stopped the sixth from sending | fixed | `session.test.ts` | None |
+| [ub4](ub4-upgrade-undoes-unblocking.md) | The upgrade blocked and muted again what had been unblocked and unmuted | fixed | `returning.test.ts` | None |
+| [ub5](ub5-bot-misses-a-short-stay.md) | A bot heard nothing of a second stay that began and ended between two syncs | fixed | `BotTest.hearsASecondStayThatBeganAndEndedBetweenTwoSyncs` | None |
+| [uc1](uc1-erased-file-comes-back.md) | An erased file came back, and was served | fixed | `FileErasureTest`, `FileCustodyTest.withDeletionsRestoresAndATightHomeServerEachFileEndsAtHomeOrNowhere` | A note of about 60 bytes in the store for each erased file. The file of a deleted or withdrawn message can no longer be fetched from another node until the message shows again |
+| [uc1b](uc1b-node-without-a-tombstone.md) | A node without a tombstone can cache an erased file | open | `FileErasureTest.aNodeThatHasOnlyEverHadTheStubTakesNoFileFromOneThatKnowsOfNoDeletion` | None |
+| [uc2](uc2-tight-home-server-holds-files-up.md) | A home server with a tight disk kept files from the other one | fixed | `FileCustodyTest.aTightHomeServerKeepsNoFileFromTheOther`, `withDeletionsRestoresAndATightHomeServerEachFileEndsAtHomeOrNowhere` | For a file that nobody has, each other home server asks up to 64 neighbours every 200 s |
+| [uc3](uc3-ended-home-tells-nobody.md) | After the end, a home server whose sibling was off told nobody | fixed | `CutGuardTest.butAfterTheEndAHomeServerTellsItsClientsThoughItIsAlone` | None |
+| [uc4](uc4-new-home-passes-for-whole.md) | A home server that had lost its whole folder gave its empty history as whole | fixed | `CutGuardTest.norOneThatHasLostItsKeyTooAndSoSeemsNew` | At their first start, several home servers are not ready until each has met another server |
+| [uc6](uc6-restart-lets-a-correction-erase.md) | After a plain restart, a corrected clock still erased at once | fixed | `ErasureTest.clocksThatWereEquallyWrongShortenNoDayAfterARestartEither` | None |
+| [uc7](uc7-postgres-home-needs-room-to-start.md) | A home server on PostgreSQL could not start while its own disk was full | fixed | `PostgresIT.aRestartDoesNotWriteItsAddressAgainWhichAFullDiskWouldRefuse` | None |
+| [uc8](uc8-muted-thief-costs-a-level.md) | A theft's victim lost her level if the thief was muted | fixed | `ReplacementBadgeTest.sheGetsTheLevelThatSheHadBeforeTheThiefWasMuted` | None |
+| [uc9](uc9-file-does-not-follow-its-text-back.md) | A text came back after its erasure, and its file did not | fixed | `FileErasureTest.aFileFollowsItsTextBack` | None |
+| [uc10](uc10-upgrade-delays-erasure.md) | The upgrade delayed waiting erasures by up to two days | fixed | `ErasureTest.allThatAnEarlierReleaseHadQueuedGoesADayAfterTheUpgrade` | None |
+| [uc11](uc11-office-trusts-a-gateway-that-is-behind.md) | `venue revoke` trusted an office whose only company was a gateway that was behind | fixed | `CutGuardTest.norDoesAGatewayThatIsBehind` | A gateway with no line asks its online neighbours, or else one, every 10 s |
+| [ud1, ud4](ud1-reserve-is-spent-in-vain.md) | On a small disk the reserve fell short, and made the node full early | fixed | `FullDiskTest.aStoreThatHasFilledItsDiskCanStillEraseAndBeEmptied`, on four sizes of disk | On a nearly full disk the log is emptied after each 256 KiB |
+| [ud2](ud2-full-server-misses-a-revocation.md) | A full server could not store a thief's revocation, and erased what he had deleted | fixed | `ErasureWhenFullTest.aFullNodeTakesTheRevocationThatSavesAText` | One more check of a signature for each new revocation |
+| [ud3, ud5, ud6](ud3-small-faults-of-the-mended-screens.md) | Three faults in the mends to the screens | fixed | `mentions.test.ts`, `FilesIT`, `returning.test.ts` | None |
+| [ue1](ue1-desk-gives-an-organisers-levels-back.md) | A desk gave a dismissed organiser his levels back | fixed | `TwoDesksTest.aDeskGivesADismissedOrganiserNoLevelBack` | None |
+| [ue2](ue2-erasing-an-impostor-erases-his-victim.md) | Erasing an impostor erased his victim | fixed | `TwoDesksTest.aReplacementThatAnImpostorGotIsTakenBackWithoutHarmToTheHolder`, `DeskIT.aProgramIsOnlyToldOfThatBadge` | A program must call `/erase` for each badge |
+| [ue7](ue7-walk-in-takes-a-namesakes-place.md) | A walk-in took the place of a namesake who was listed later | fixed | `TwoDesksTest.aWalkInWhoIsListedLaterKeepsHerBadge` | A walk-in without an email who is listed later gets a second badge, with a note |
+| [ue8](ue8-recall-of-a-desk-lifts-bans.md) | Revoking a stolen desk lifted the bans of those whose badges it had replaced | fixed | `TwoDesksTest.aBanFromBeforeATheftIsStillHandedOn`, `soIsOneFromABadgeOfAStolenDesk` | None |
+| [uf1](uf1-query-stops-at-the-hub.md) | In a crowd on Bluetooth broadcasts, a query stopped at a hub that was a stranger | open | expected to fail: `StrangersBetweenTest.aQueryCrossesACrowdsHubToAGatewayThatFewHear` | None. With the patch: there, each sweep that only a stranger has answered is followed by one more, which the hubs pass on |
+| [uf2](uf2-gateway-cannot-end-catching-up.md) | A phone whose line failed in a catch-up stayed "catching up", though a gateway had given it all | partly fixed | `PartialPhoneTest.onlyALevelGatewayEndsACatchUpThatTheLineBrokeOff` | Such a phone now believes a gateway for rooms that the home server had not yet counted, as a phone that was never online does |
+| [ug1](ug1-withdrawn-file-counts-for-ever.md) | A withdrawn message's file counted as unsent for ever | fixed | `FileCustodyTest.aWithdrawnMessagesFileDoesNotCountAsUnsent` | None |
+| [ug7](ug7-lifted-mute-takes-restored-talk.md) | A mute that had long been lifted withdrew restored talk for good | fixed | `KeepTest.norDoesAMuteThatWasLiftedBeforeTheTalk` | None |
+| [ug8](ug8-an-empty-gateway-makes-a-loss-good.md) | An empty gateway makes a home server that has lost events pass for level | open | expected to fail: `CutGuardTest.norDoesAGatewayThatHasNothing` | None |
+| [uh1](uh1-impostors-badge-stays-tied-to-hers.md) | An impostor's replacement stayed tied to his victim's badge | fixed | `TwoDesksTest.anOrganiserWhoReplacesASecondLostBadgeEndsTheFirstToo`, and the two tests after it | A desk reads the retirements at each refresh |
+| [uh5](uh5-restored-home-pushes-again.md) | A restored home server pushes again what it had pushed since its backup | no fix exists | none: a test would be that of late news, which must be pushed | None |
+| [uh6](uh6-revoked-home-never-connected.md) | The status page said that a revoked home server had never connected | fixed | `MonitoringIT.aHomeServerThatDiesIsNamedByTheOther` | A revoked server's successor is missed only once it has connected |
+| [uh7](uh7-one-long-text-in-many-cells.md) | A small workbook still took all memory | fixed | `HostileWorkbookTest.orRepeatsALongTextTooOften` | None |
+| [uh8](uh8-unlisted-holder-of-a-desks-badge.md) | `venue make` was silent about someone off the list whose badge was a desk's | fixed | `TwoDesksTest.theFolderActsOnTheBadgeThatADeskGaveHer` | None |
+| [ui1](ui1-new-store-restores-no-older-deletion.md) | A server with a new store does not restore a deletion that raced an older ban | open | `KeepTest.aNewStoreRestoresADeletionFromBeforeABan`, expected to fail | None |
+| [ui2](ui2-late-server-revives-a-deletion.md) | A server that was off during a ban of the last release revives a deletion that the ban had withdrawn | open | `KeepTest.aBanFromBeforeTheUpgradeIsFinalAtAServerThatHadMissedIt`, expected to fail | None |
+| [ui3](ui3-older-store-undoes-a-sign-out.md) | An older copy of a server's store undoes its guests' sign-outs and logins | open | `SignInKeysTest.anOlderCopyOfTheStoreDoesNotUndoASignOut`, expected to fail | None |
+| [ui4](ui4-ban-undoes-a-pardon.md) | A later ban withdraws talk that an unmute had pardoned | open | `KeepTest.whatAnUnmuteHasPardonedOutlastsALaterBan`, expected to fail | None |
+| [ui5](ui5-kill-loses-the-reserve.md) | A kill on a small disk lost the reserve for good | fixed | `FullDiskTest.aStoreThatHasFilledItsDiskCanStillEraseAndBeEmptied` | None |
 | [W1](w1-refused-after-a-move.md) | After a move between split halls, queued messages were refused for good, and the user's rooms vanished | fixed | `MovingIT.aReplyToWhatTheNextGatewayLacksGoesAfterTheHealWithNoTap`, `BrowserKeyTest.aHostThatLacksWhatTheUserHasSeenNeitherCutsNorRefusesForGood`, `aMessageCanTakeAPlaceThatWasKeptBeforeLaterOnes`, `roaming.test.ts`: "a reply keeps its quote and its place…", "a reply whose target never comes…", `outbox.test.ts` | The browser keeps the bytes of all its events; the client API gains `chat.harbor.at`; a reply that waited for its target is inserted late, like a message from across a split, so it can appear after its writer's later ones have; a reaction whose target is missing may come after later messages |
 | [W2](w2-killed-browser-loses-outbox.md) | A message that the app called stored was lost if the browser was killed within a minute | fixed | `BrowserStorageIT.aKillThatLosesLocalStorageLosesNeitherTheKeyNorAMessage`, `outbox.test.ts` | One more synchronous disk write before the composer clears, and one read before the app opens |
 | [W3 (P1)](w3-p1-lost-target-strands-messages.md) | A reaction or reply to a message that was lost with its gateway stranded all that the user wrote afterwards | fixed | `MovingIT.sheBringsAlongWhatSheReactedToAndWhatSheWroteBeforeSheSignedOut`, `BrowserKeyTest.aBrowserIsGivenAllThatMayBeLostWithItsHostAndBringsItToTheNext`, `aBrowserBringsAlongALongTalkThatItsHostHadFromAnotherNode`, `whatTheHomeServerHasAcknowledgedIsCarriedOnlyIfItIsNearAndNotDeleted`, `knowingAnIdIsNotEnoughToReadAnEventAmongNeeds`, `RandomFaultsIT` | The client API gains `needs`, `more_needs` and `POST /needs`; without a home server, a browser's first reply in a room can fetch much of that room, 256 events a request; a member's browser can be given a deleted text that has not reached the home server |
@@ -436,10 +497,10 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [W12](w12-pushed-clock-swaps-messages.md) | Any badge could make another attendee's messages swap | fixed | `roaming.test.ts`: "a draft that would come before her last message is not signed", "messages keep their order, and show once, though no host could reach the first one's time" | A message waits while its host can reach neither her last one nor its time; under such an attack, a message may be replaced by a copy, and leave "Message deleted" behind |
 | [W13](w13-backdated-edit.md) | A backdated edit was hidden from the app, but shown by the node and the export | fixed | `session.test.ts`: "an edit counts even if a false clock puts it before its message" | None measured |
 | [W14](w14-blocked-storage.md) | A browser that blocks site data got a blank page | fixed | `BrowserStorageIT.aBrowserThatBlocksSiteDataWorksAndSaysThatItKeepsNothing` | None measured |
-| [W17](w17-old-disk-signs-cuts.md) | A node with an old or empty disk signed any cut after a bounded wait | partly fixed | `CutGuardTest.aGatewayWithAnOldDiskAndNoLineSignsNothingThatNoServerCouldMakeGood`; expected to fail: `andSaysThatItIsCatchingUp` | A gateway that has lost events makes no room private, and bans nobody from the venue, until it has reached its home server |
-| [W18](w18-empty-home-serves-alone.md) | A home server with an empty disk served alone after 9.5 s | fixed | `SiblingsTest.oneThatHasLostItsDiskDoesNotServeAlone`, `CutGuardTest.aHomeServerWithAnEmptyDiskServesOnceAGatewayHasRefilledIt` | One of several home servers that has lost its disk, or comes from a backup, answers 503 until it has caught up with some other node |
+| [W17](w17-old-disk-signs-cuts.md) | A node with an old or empty disk signed any cut after a bounded wait | partly fixed | `CutGuardTest.aGatewayWithAnOldDiskAndNoLineSignsNothingThatNoServerCouldMakeGood`, `andSaysThatItIsCatchingUp`, `norTheOnlyOneUntilItsGatewayIsBackOrGone` | A server that has lost events makes no room private, and bans nobody from the venue, until it has been level with another. A gateway fails `/health/ready` meanwhile |
+| [W18](w18-empty-home-serves-alone.md) | A home server with an empty disk served alone after 9.5 s | fixed | `SiblingsTest.oneThatHasLostItsDiskDoesNotServeAlone`, `CutGuardTest.aHomeServerWithAnEmptyDiskServesOnceAGatewayHasRefilledIt`, `aPhoneDoesNotMakeOneOfSeveralHomeServersWholeAfterALostDisk` | One of several home servers that has lost its disk, or comes from a backup, answers 503 until it has caught up with another server |
 | [W20](w20-lacking-called-withdrawn.md) | After a move, a message that the new host only lacked was shown as withdrawn | fixed | `session.test.ts`: "a message that the next node only lacks is not called withdrawn" | None measured |
-| [W27](w27-mark-is-ahead-of-the-file.md) | A message said that it had left while its file had one copy | fixed | `FileSendingIT.aMessageSaysThatItHasLeftOnlyOnceItsFileHas`, `FileCustodyTest.aMessagesMarkWaitsForItsFile` | On Bluetooth alone, a message with a file keeps its warning although others can read it |
+| [W27](w27-mark-is-ahead-of-the-file.md) | A message said that it had left while its file had one copy | fixed | `FileSendingIT.aMessageSaysThatItHasLeftOnlyOnceItsFileHas`, `FileCustodyTest.aMessagesMarkWaitsForItsFile`, `aMessageCountsAsUnsentOnceAndUntilItsFileHasLeftOrIsDeleted` | On Bluetooth alone, a message with a file keeps its warning although others can read it |
 | [W40](w40-host-chooses-the-levels.md) | A hostile host could turn any promotion or demotion into a grant of power to anyone | fixed | `intents.test.ts`: "levels that the host made up change nobody…", `BrowserKeyTest.aDraftOfNewLevelsListsThoseThatItReplaces`, `DraftsIT` | A change of levels that a browser signs holds two tables instead of one; if another change arrives between the reading and the draft, the page leaves that host and the admin must try again |
 | [W41](w41-unreadable-draft-shuts-out-honest-hosts.md) | One draft from a hostile host could keep a browser from ever joining an honest one | fixed | `roaming.test.ts`: "a signed event that honest hosts cannot read…", "a need that is too large for honest hosts…" | None measured |
 | [W42](w42-unreachable-time-silences-a-browser.md) | A hostile host's time could silence a browser in a room, or cost all its later messages their order | fixed | `roaming.test.ts`: "a time beyond what an event can hold is not signed", "messages keep their order, and show once…" | None measured |
@@ -471,6 +532,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [X5](x5-false-counts-mute-guests.md) | One false count every 100 s silenced a restarted gateway's hosted guests for ten minutes | fixed | `BoundedWaitTest.norDoAStrangersFalseCounts` | None measured |
 | [X5](x5-a-hosted-device-can-pass-for-a-browser.md) | A hosted device could pass for a browser | fixed | `SignInKeysTest.aHostedDeviceCannotPassForABrowser` | None |
 | [X14](x14-restore-takes-no-files.md) | `restore` into an existing folder took no files | fixed | `FileServingIT.backupsWorkWhileFilesAreHandedOverAndBringThemToARunningNode`, `FileCustodyTest.aRunningNodeTakesTheFilesOfABackup` | A server looks for that folder every 5 s, and a phone every minute |
+| [X15](x15-venue-make-refuses-postgres.md) | `venue make` refused the history of a home server on PostgreSQL | fixed | `PostgresIT.aReplacementGetsItsBansFromItsHistory` | The command copies that server's events to a temporary store |
 | [X20](x20-thin-wifi-collapses.md) | Thirty phones that shared 16 kbit/s of Wi-Fi without multicast filled it with upkeep, and messages never arrived | fixed | `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown`, `thoseThirtyPhonesSettleDownAfterTheirGatewayWasAway` | Where a round trip on Wi-Fi takes over 4 s, a small frame may wait for half of one, and a loss is repaired later; for ten minutes after a slow answer, a phone without a gateway keeps two peers instead of four, and finds them more slowly |
 | [X30](x30-small-delay-starves-carried-rooms.md) | A little jitter, or a slightly longer path, starved the rooms that phones only carry for ten minutes or more | **partly open again** | expected to fail: `RateControllerTest.aDelayJustAboveTheAimDoesNotStarveBackfill` | See [one queue](../one-queue.md) |
 | [X31](x31-old-pushes-are-sent-again.md) | Two phones that lost sight of each other on Wi-Fi sent each other events of long ago again | fixed | `MeshPeerTest.aPushOfLongAgoIsNotSentAgainToAPeerThatHasForgottenItsNumber` | None measured |
