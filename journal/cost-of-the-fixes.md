@@ -28,14 +28,14 @@ The later catch-up in `rejoin` is chance. On seed 9001 it took 13.8 s at `10a43f
 
 ## Since `06b0d33a`
 
-Both builds ran `harbor bench clients --clients 2000 --seconds 15 --warm-up 5 --seed 2027 --cores 0-3` in turn, three times each, on a quiet AMD EPYC with 32 cores. Every reader got every message, once and in order.
+Both builds ran `harbor bench clients --clients 2000 --seconds 15 --warm-up 5 --seed 20272 --cores 0-3` in turn, three times each, on a quiet AMD EPYC with 32 cores. Every reader got every message, once and in order.
 
-| | `06b0d33a` | `d45853f4` |
+| | `06b0d33a` | `a9a2a925` |
 | --- | --- | --- |
-| p99 in session rooms, ms | 193, 73, 106 | 77, 89, 115 |
-| p99 in the announcements, ms | 108, 88, 118 | 107, 118, 125 |
-| p99 of confirmations, ms | 100, 54, 76 | 55, 62, 77 |
-| Peak memory, MiB | 714, 659, 651 | 588, 671, 721 |
-| The server's cores | 2.79, 2.52, 2.92 | 2.46, 2.67, 2.98 |
+| p99 in session rooms, ms | 105, 73, 79 | 91, 98, 80 |
+| p99 in the announcements, ms | 137, 130, 136 | 131, 134, 135 |
+| p99 of confirmations, ms | 71, 53, 55 | 62, 67, 53 |
+| Peak memory, MiB | 567, 590, 565 | 566, 621, 580 |
+| The server's cores | 2.75, 2.53, 2.46 | 2.51, 2.48, 2.38 |
 
 No cost shows there. Each bug's file has what its own fix cost, and [RG1](bugs/rg1-gates-missed-since-the-fixes-to-sync.md) has what the fixes cost in the simulator.
