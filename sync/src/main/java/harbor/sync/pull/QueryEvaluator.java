@@ -192,7 +192,7 @@ final class QueryEvaluator {
         Answer.Form.PAGE,
         whole,
         count,
-        bounded(namesakesOf(page.events().stream().map(Event::author))),
+        bounded(namesakesOf(page.events().stream().map(each -> each.id().author()))),
         hintsOf(page.events()),
         List.of(),
         0,
