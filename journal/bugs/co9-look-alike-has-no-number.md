@@ -15,3 +15,5 @@
 They stay out of the room's topic of names, so phones still compare that with each other. To number every chosen name on a partial phone would have needed no sync, but phones and servers would then have shown most renamed people differently.
 
 **What is left.** No comparison finds a namesake. So a phone that was offline when an outsider took a member's name, or that got the member's name from a phone that knew no better, shows it plain until it next fetches a page with that member's talk.
+
+The first form of this fix asked for the namesake of every author in a page. A revocation has no author, so a page that carried one stopped its server. The simulator has no finder of names, and only `OldReleasesIT` showed it.

@@ -72,3 +72,5 @@ Turning sooner from a silent source gained nothing. The patch was not kept, sinc
 `FailoverIT` took 12.5 s over a freeze, against 10, and that had been put down to a busy machine. The record of calls showed another cause. The standby was up after 5.7 s, and then refused its guests as "catching up" about half of the time:
 for ten minutes after a start, any known gap held up each guest's first message, and a gateway's talk opened one ten times a second. Each refusal cost the client a second at the frozen server.
 A server that has taken over an unbroken database now stops doubting once it is level. The first guess, that the wait for that proof was too long, was wrong: it takes half a second.
+
+`CrowdOfStrangersTest` once took 51.5 s against its limit of 20, in a JVM that it shared with 33 other classes. The same commit and seed passed alone, so that simulation does not repeat exactly. The cause has not been found. It now has a JVM of its own, as every slow class has.
