@@ -14,3 +14,5 @@
 **After a salvage or a lost disk** that note is gone, and every act has only just come. So a home server restored backdated talk under any old ban with a lost tip. The 15 minutes, and a kick's day, now count from the act's own time if it is older than the store. To do so for every act would give up the talk behind a ban that was long on its way.
 
 A new server also restored an author's deletion under an old ban (ug4). It now leaves that alone if both are older than its store (`KeepTest.aNewServerRestoresNoDeletionThatTheOthersLeftUnderABan`).
+
+That guess and the note were each wrong for some server. [A mark in the ban](ui2-late-server-revives-a-deletion.md) has replaced both.

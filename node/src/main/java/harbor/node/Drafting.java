@@ -99,13 +99,16 @@ record Drafting(
 
   private Cut withTips(Cut cut) {
     Set<EventId> all = new LinkedHashSet<>(terms.tips());
+    boolean isMarked = cut.isMarkedIn(request.room());
+    if (isMarked) all.add(request.room());
     for (EventId tip : cut.all()) if (all.size() < Cut.TIPS_MAX) all.add(tip);
     List<EventId> tips = new ArrayList<>();
     List<EventId> talkTips = new ArrayList<>();
     for (EventId tip : all) {
       // What this node lacks is taken for talk, which holds up no cut.
       Placed placed = placed(tip);
-      (placed == null || placed.event().isTalk() ? talkTips : tips).add(tip);
+      boolean isMark = isMarked && tip.equals(request.room());
+      (placed == null || placed.event().isTalk() || isMark ? talkTips : tips).add(tip);
     }
     return Cut.at(tips, talkTips);
   }

@@ -35,6 +35,7 @@ record LateTalk(
     PowerLevels levels = requireNonNull(storage.history().room(room)).levels();
     Placed kick = withdrawn.lastOf(Kind.KICK, author);
     if (kick == null
+        || !kick.event().cut().isMarkedIn(room)
         || withdrawn.banInForce(author) != null
         || Math.min(levels.usersDefault(), levels.of(author)) < levels.neededFor(Right.POST))
       return List.of();

@@ -9,7 +9,6 @@ import harbor.room.History;
 import harbor.room.WithdrawnTalk;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
-import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.sync.Sync;
@@ -33,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class TalkRestorer implements BackgroundWriter {
   private static final String NOTE = "restoring";
-  private static final String UPGRADE_NOTE = "restoring.bans.after";
 
   /** A cut can overtake the talk that it names. After so long, that may be lost. */
   private static final long TIPS_WAIT_MILLIS = 60_000;
@@ -73,11 +71,6 @@ final class TalkRestorer implements BackgroundWriter {
   private final Map<EventId, Map<UserId, Review>> reviews = new LinkedHashMap<>();
   private final NotedIds noted;
 
-  /** The last arrival under rules that made a ban final. What those bans withdrew stays so. */
-  private final long finalBansUpTo;
-
-  private boolean isUpgradeNoted;
-
   TalkRestorer(
       StoredHistory storage, Readiness readiness, Sync sync, Clock clock, KeepSigner signer) {
     this.storage = storage;
@@ -87,12 +80,6 @@ final class TalkRestorer implements BackgroundWriter {
     this.signer = signer;
     log = new ArrivalLog(storage);
     early = new EarlyArrivals(storage, log);
-    String upgrade = storage.store.note(UPGRADE_NOTE);
-    isUpgradeNoted = upgrade != null;
-    long arrival =
-        upgrade == null ? storage.store.events().latestArrival() : Long.parseLong(upgrade);
-    // A salvage numbers the events anew.
-    finalBansUpTo = storage.store.events().hasArrival(arrival) ? arrival : ArrivalOrder.START;
     noted = new NotedIds(storage.store, NOTE);
     unexamined.addAll(noted.reload());
   }
@@ -125,10 +112,6 @@ final class TalkRestorer implements BackgroundWriter {
     if (!hasNews && log.hasBegun() && unexamined.isEmpty() && reviews.isEmpty()) return;
     boolean catchingUp = readiness.expectsMore();
     log.write(catchingUp, !waiting.isEmpty());
-    if (!isUpgradeNoted) {
-      storage.store.putNote(UPGRADE_NOTE, Long.toString(finalBansUpTo));
-      storage.group().answers.add(() -> isUpgradeNoted = true);
-    }
     waiting.forEach(early::write);
     placed.forEach(this::note);
     if (maySign) reviewWhatIsDue(catchingUp);
@@ -189,9 +172,8 @@ final class TalkRestorer implements BackgroundWriter {
   /** Returns whether it is done with. */
   private boolean review(EventId room, UserId author, Review review, boolean catchingUp) {
     WithdrawnTalk withdrawn = storage.history().withdrawnTalk(room);
-    if (withdrawn == null) return true;
+    if (withdrawn == null || withdrawn.isUnderAFinalBan(author)) return true;
     Placed ban = withdrawn.banInForce(author);
-    if (ban != null && storage.store.events().arrivalOf(ban.id()) <= finalBansUpTo) return true;
     LateTalk lateTalk = new LateTalk(storage, log, withdrawn, room, author);
     List<Placed> talk = withdrawn.of(author);
     Placed spamBan = talk.isEmpty() ? null : withdrawn.banForSpam(author);
@@ -231,13 +213,6 @@ final class TalkRestorer implements BackgroundWriter {
     // What it lacks may be the act that takes the right away again, or another server's KEEP.
     review.awaitsCatchUp = catchingUp && !readmitted.isEmpty();
     if (!review.awaitsCatchUp) chosen.addAll(readmitted);
-    // A ban that is older than this store may be a final one, which only the older servers know.
-    Set<EventId> restoring = new HashSet<>(ids(chosen));
-    if (ban != null)
-      talk.removeIf(
-          each ->
-              Math.max(madeAt(ban), madeAt(each)) < log.beganAt()
-                  && !restoring.contains(each.target()));
     chosen.addAll(lateDeletions(talk, chosen));
     // If not all fit, a deleted text must not be what shows.
     chosen.sort(Comparator.comparing(each -> each.kind() != Kind.REDACTION));

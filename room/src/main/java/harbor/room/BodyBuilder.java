@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -129,18 +130,22 @@ final class BodyBuilder {
 
   private Body kick(UserId author, Action.Kick kick, RoomState room) {
     UserId user = kick.user();
-    Cut cut =
-        room.joinRule() == JoinRule.PUBLIC
-            ? chainsOf(Set.of(user), room).forPublicKick(tipsAffordable(author, 1))
-            : cutOf(author, Set.of(user), room);
+    CutBuilder chains = chainsOf(Set.of(user), room);
+    boolean isPublic = room.joinRule() == JoinRule.PUBLIC;
+    Cut cut = marked(author, room, isPublic ? chains::forPublicKick : chains::forSanction);
     return new Body.SetMembership(
         Kind.KICK, user, currentMembership(user, room), cut, kick.reason());
   }
 
   private Body ban(UserId author, Action.Ban ban, RoomState room) {
     UserId user = ban.user();
-    Cut cut = chainsOf(Set.of(user), room).forBan(tipsAffordable(author, 1));
+    Cut cut = marked(author, room, chainsOf(Set.of(user), room)::forBan);
     return new Body.SetMembership(Kind.BAN, user, priorOfBan(user, room), cut, ban.reason());
+  }
+
+  private Cut marked(UserId author, RoomState room, IntFunction<Cut> withTipsUpTo) {
+    int tipsMax = Math.min(tipsAffordable(author, 1), Cut.TIPS_MAX - 1);
+    return withTipsUpTo.apply(tipsMax).markedIn(room.creation().id());
   }
 
   /**

@@ -196,6 +196,7 @@ final class PageContents {
     Set<EventId> tips = new HashSet<>();
     for (Placed each : sanctions) tips.addAll(each.event().cut().talkTips());
     for (Placed each : room.state().contenders()) tips.addAll(each.event().cut().talkTips());
+    tips.remove(room.id());
     Set<UserId> cutAuthors = new HashSet<>();
     for (EventId tip : tips) cutAuthors.add(tip.author());
     int eventsMax = events.size() + EVIDENCE_MAX;

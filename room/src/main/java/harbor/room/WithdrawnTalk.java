@@ -1,5 +1,7 @@
 package harbor.room;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
@@ -20,6 +22,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,9 @@ public final class WithdrawnTalk {
 
   /** One or two deletions are of abuse, and say nothing of what else its author wrote. */
   private static final int SPAM_FROM = 3;
+
+  /** The room is resolved again for each. */
+  private static final int LATER_SANCTIONS_READ_MAX = 4;
 
   private final History history;
   private final EventStore store;
@@ -108,6 +114,12 @@ public final class WithdrawnTalk {
     return state.banInForce(author);
   }
 
+  /** Whether a ban from before version 4 of the rules is unlifted. No server overrules those. */
+  public boolean isUnderAFinalBan(UserId author) {
+    return banInForce(author) != null
+        && isBannedBy(author, act -> !act.event().cut().isMarkedIn(room));
+  }
+
   /** See {@link RoomState#sanctionsOf}. */
   public List<EventId> sanctionsOf(UserId author) {
     return state.sanctionsOf(author);
@@ -120,12 +132,16 @@ public final class WithdrawnTalk {
 
   /** Whether the author was banned here before the later acts were made. */
   public boolean wasBannedBefore(UserId author, Predicate<Placed> isLater) {
+    return isBannedBy(author, isLater.negate());
+  }
+
+  private boolean isBannedBy(UserId author, Predicate<Placed> counts) {
     Placed last =
         lastAccepted(
             act ->
                 (act.kind() == Kind.BAN || act.kind() == Kind.UNBAN)
                     && isAbout(author, act)
-                    && !isLater.test(act));
+                    && counts.test(act));
     return last != null && last.kind() == Kind.BAN;
   }
 
@@ -175,10 +191,31 @@ public final class WithdrawnTalk {
     return then != null && then.accepts(talk);
   }
 
-  /** The same, or its author could post then, and had only missed a sanction that was lifted. */
+  /**
+   * The same, or it was due a pardon: its author could post then, or could again by the time of a
+   * later sanction. What was said under a ban is due none.
+   */
   public boolean wasAllowedBefore(Placed talk, Predicate<Placed> isLater) {
     Earlier then = before(isLater);
-    return then != null && (then.accepts(talk) || then.wouldPardon(talk));
+    if (then == null) return false;
+    if (then.accepts(talk) || then.wouldPardon(talk)) return true;
+    UserId author = talk.id().author();
+    return !wasBannedBefore(author, isLater)
+        && actsAgainst(author)
+            .filter(isLater)
+            .limit(LATER_SANCTIONS_READ_MAX)
+            .map(sanction -> before(isLater.and(act -> act.time() >= sanction.time())))
+            .anyMatch(justBefore -> requireNonNull(justBefore).wouldPardon(talk));
+  }
+
+  private Stream<Placed> actsAgainst(UserId author) {
+    Set<EventId> ids = new HashSet<>(sanctionsOf(author));
+    ids.addAll(lastActsAgainst(author));
+    for (Placed sanction : venueSanctions)
+      for (UserId user : subjectsOf(sanction)) if (user.equals(author)) ids.add(sanction.id());
+    return acts.stream()
+        .filter(act -> ids.contains(act.id()))
+        .sorted(Comparator.comparing(Placed::key));
   }
 
   private @Nullable Earlier before(Predicate<Placed> isLater) {

@@ -19,6 +19,8 @@ import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
+import harbor.room.graph.CutBuilder;
+import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
 import harbor.room.graph.Relation;
 import harbor.room.identity.DeviceId;
@@ -448,7 +450,7 @@ class KeepTest {
   void aNewServerRestoresNoDeletionThatTheOthersLeftUnderABan() {
     Event evidence = ana.post("Abuse");
     venue.meet(olga, ana);
-    olga.act(new Action.Ban(ana.device.user()));
+    removeAnaAsInVersion3(Kind.BAN);
     Event deletion = ana.act(new Action.Redact(evidence.id()));
     olga.publish(deletion);
     venue.pass(60 * MINUTE);
@@ -502,25 +504,33 @@ class KeepTest {
     assertThat(home.shows(honest)).isTrue();
   }
 
-  @Test
-  void whatABanWithdrewBeforeAnUpgradeStaysWithdrawn() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatABanWithdrewBeforeAnUpgradeStaysWithdrawn(boolean isBannedAgain) {
     split();
     sayAt(gateway, "Abuse");
-    Event ban = takeAnasRight(Loss.BAN);
-    gateway.restart();
-    // It is still holding its sends, and so only stores the ban, as an earlier release did.
-    olga.disk
-        .events()
-        .stateEvents(venue.creation.id())
-        .forEach(act -> gateway.publish(act.event()));
-    assertThat(gateway.replica().history().placed(ban.id())).isNotNull();
-    gateway.disk.putNote("restoring.bans.after", null);
-    gateway.disk.commit();
+    removeAnaAsInVersion3(Kind.BAN);
+    if (isBannedAgain) takeAnasRight(Loss.BAN);
     gateway.restart();
 
     heal();
 
     assertThat(home.timeline()).isEmpty();
+  }
+
+  @Test
+  void soDoesWhatAKickWithdrew() {
+    split();
+    Event unseen = ana.post("Only on her phone");
+    venue.pass(MINUTE);
+    olga.act(new Action.SetJoinRule(JoinRule.INVITE));
+    removeAnaAsInVersion3(Kind.KICK);
+    venue.pass(MINUTE);
+
+    home.publish(unseen);
+    heal();
+
+    assertThat(home.replica().history().verdict(placedAtHome(unseen))).isEqualTo(Verdict.KICKED);
   }
 
   @Test
@@ -660,9 +670,6 @@ class KeepTest {
 
   /** Olga is online, and Ana is in the hall of a gateway that is not. */
   @Test
-  @ExpectedToFail(
-      value = "The pardon is judged without the unmute",
-      withExceptions = AssertionError.class)
   void whatAnUnmuteHasPardonedOutlastsALaterBan() {
     Peer wes = secondModerator();
     wes.act(new Action.SetPower(PowerLevels.USUAL.with(ana.device.user(), -1)));
@@ -681,9 +688,6 @@ class KeepTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new store takes every older ban for final",
-      withExceptions = AssertionError.class)
   void aNewStoreRestoresADeletionFromBeforeABan() {
     split();
     Event said = sayAt(home, "A mistake");
@@ -703,20 +707,15 @@ class KeepTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "It arrives after the upgrade, as a new ban does",
-      withExceptions = AssertionError.class)
   void aBanFromBeforeTheUpgradeIsFinalAtAServerThatHadMissedIt() {
     split();
     Event evidence = sayAt(home, "Abuse");
     gateway.publish(evidence);
     venue.pass(MINUTE);
-    Event ban = takeAnasRight(Loss.BAN);
+    Event ban = removeAnaAsInVersion3(Kind.BAN);
     venue.pass(MINUTE);
     Event deletion = ana.act(new Action.Redact(evidence.id()));
     venue.pass(60 * MINUTE);
-    gateway.disk.putNote("restoring.bans.after", null);
-    gateway.disk.commit();
     gateway.restart();
     venue.pass(MINUTE);
 
@@ -725,6 +724,19 @@ class KeepTest {
 
     Placed placed = requireNonNull(gateway.replica().history().placed(deletion.id()));
     assertThat(gateway.replica().history().verdict(placed)).isEqualTo(Verdict.BANNED);
+  }
+
+  /** Its cut keeps all that Olga holds, and has no mark. */
+  private Event removeAnaAsInVersion3(Kind kind) {
+    EventStore events = olga.disk.events();
+    EventId room = venue.creation.id();
+    UserId user = ana.device.user();
+    Cut cut = new CutBuilder(events, List.of(user), List.of(room), id -> false).forBan(128);
+    RoomEvent previous = requireNonNull(events.latestOf(room, olga.device.id())).roomEvent();
+    Body body = new Body.SetMembership(kind, user, null, cut);
+    Event removal = raw.sign(venue.organiser, previous, venue.wallMillis(), 0, body);
+    olga.publish(removal);
+    return removal;
   }
 
   private void split() {

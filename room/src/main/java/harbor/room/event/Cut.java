@@ -41,6 +41,20 @@ public record Cut(List<EventId> tips, List<EventId> talkTips) {
     return new Cut(new ArrayList<>(new TreeSet<>(tips)), new ArrayList<>(new TreeSet<>(talkTips)));
   }
 
+  /**
+   * The same, as a ban or a kick has it under version 4 of the rules. A room is no talk, so as a
+   * talk tip it keeps nothing, and no node lacks it.
+   */
+  public Cut markedIn(EventId room) {
+    List<EventId> marked = new ArrayList<>(talkTips);
+    marked.add(room);
+    return at(tips, marked);
+  }
+
+  public boolean isMarkedIn(EventId room) {
+    return talkTips.contains(room);
+  }
+
   /** The tips of both sorts. */
   public List<EventId> all() {
     List<EventId> all = new ArrayList<>(tips);

@@ -166,7 +166,9 @@ class WindowTest extends Story {
     while (page.end().start().time() > 0) page = before(page, 1);
     closeGap();
 
-    assertThat(phone.post(cy, "and again").citations().after()).isEmpty();
-    assertThat(phone.act(mod, new Action.Kick(cy.user())).cut().talkTips()).hasSize(1);
+    RoomEvent last = phone.post(cy, "and again");
+    assertThat(last.citations().after()).isEmpty();
+    assertThat(phone.act(mod, new Action.Kick(cy.user())).cut().talkTips())
+        .containsExactlyInAnyOrder(last.id(), hall.roomId);
   }
 }
