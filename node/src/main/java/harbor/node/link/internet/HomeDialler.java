@@ -4,6 +4,7 @@ import harbor.node.link.Inbox;
 import harbor.node.link.Network;
 import harbor.room.event.Device;
 import harbor.room.identity.DeviceId;
+import harbor.room.identity.Role;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
@@ -26,11 +27,16 @@ public final class HomeDialler extends InternetLink {
   /** The others' head start on a server that was left on purpose: a handshake on a slow line. */
   private static final long HANDICAP_MILLIS = 8_000;
 
-  private record Current(HomeAddress address, Channel channel, IdleTimeout silence) {}
+  private static final long FAILBACK_GAP_MILLIS = 30_000;
+
+  private record Current(
+      HomeAddress address, DeviceId home, Channel channel, IdleTimeout silence) {}
 
   private final EventLoop loop;
   private final Tls tls;
   private final int badge;
+  private final boolean isGateway;
+  private final Failback failback;
   private final List<HomeAddress> addresses = new ArrayList<>();
   private @Nullable Current current;
   private @Nullable HomeAddress shunned;
@@ -39,7 +45,18 @@ public final class HomeDialler extends InternetLink {
   private int round;
 
   public HomeDialler(Network network, Inbox inbox, Device device, List<InetSocketAddress> homes) {
+    this(network, inbox, device, homes, FAILBACK_GAP_MILLIS);
+  }
+
+  HomeDialler(
+      Network network,
+      Inbox inbox,
+      Device device,
+      List<InetSocketAddress> homes,
+      long failbackGapMillis) {
     super(inbox, UnsentLimit.forThisHeap());
+    this.isGateway = device.enrolment().badge().role() == Role.GATEWAY;
+    this.failback = new Failback(failbackGapMillis);
     this.loop = network.loop();
     this.tls = new Tls(device);
     this.badge = device.user().number();
@@ -62,6 +79,7 @@ public final class HomeDialler extends InternetLink {
 
   private void aimAt(List<InetSocketAddress> homes) {
     giveUp();
+    failback.forget();
     addresses.clear();
     for (InetSocketAddress home : inOrderFor(badge, homes)) {
       int index = addresses.size();
@@ -116,18 +134,24 @@ public final class HomeDialler extends InternetLink {
 
   /** A silent stream is given up only for a server that answers, since the line may be at fault. */
   private void reached(HomeAddress address, Channel channel, DeviceId home) {
-    giveUp();
-    if (current != null && current.channel().isActive() && !current.silence().isSilent()) {
+    if (current != null
+        && current.channel().isActive()
+        && !current.silence().isSilent()
+        && (home.equals(current.home()) || !failback.movesTo(address))) {
+      round++;
       Stream.cut(channel);
       return;
     }
+    giveUp();
     if (current != null) Stream.cut(current.channel());
 
     long patienceMillis = SILENCE_MILLIS + 4 * address.roundTripMillis();
     IdleTimeout idleTimeout = new IdleTimeout(patienceMillis, () -> attemptAllBut(address));
     channel.pipeline().addFirst(idleTimeout);
     shunned = null;
-    current = new Current(address, channel, idleTimeout);
+    current = new Current(address, home, channel, idleTimeout);
+    // A phone dials often enough anyway, and calls would cost it battery.
+    if (isGateway) failback.watch(channel, addresses.subList(0, addresses.indexOf(address)));
     adopt(channel, home);
   }
 }

@@ -157,6 +157,29 @@ class HomeDiallerTest {
   }
 
   @Test
+  void aGatewayGoesBackToItsOwnHomeServerOnceThatHasReturned() throws Exception {
+    Recorder atOwn = new Recorder();
+    Recorder atOther = new Recorder();
+    HomeListener other = new HomeListener(network, atOther, home, new InetSocketAddress(HERE, 0));
+    other.start();
+    InetSocketAddress own = new InetSocketAddress("127.0.0.2", other.port());
+    List<InetSocketAddress> homes = List.of(own, new InetSocketAddress(HERE, other.port()));
+    List<InetSocketAddress> ownFirst = HomeDialler.inOrderFor(gateway.user().number(), homes);
+    new HomeDialler(network, atGateway, gateway, ownFirst, 500).dial();
+    assertThat(List.of(atGateway.next(), atOther.next())).containsOnly("0 came");
+
+    new HomeListener(network, atOwn, organiser.device(Role.HOME), own).start();
+
+    // A silent server would be left anyway.
+    do {
+      Thread.sleep(100);
+      other.send(0, "alive".getBytes(UTF_8));
+    } while (!atGateway.next().equals("1 came"));
+    assertThat(atOther.next()).isEqualTo("0 left");
+    assertThat(atOwn.next()).isEqualTo("0 came");
+  }
+
+  @Test
   void twoNamesOfOneHomeServerGiveOneStream() throws Exception {
     Recorder atHome = new Recorder();
     HomeListener listener = new HomeListener(network, atHome, home, new InetSocketAddress(HERE, 0));
