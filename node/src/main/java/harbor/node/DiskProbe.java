@@ -16,10 +16,16 @@ final class DiskProbe {
   private static final String NOTE = "store.probe";
   private static final String FILLER = "0123456789abcdef".repeat(2_048);
 
+  /** So a node spends at most a twentieth of its time on undoing failed writes. */
+  private static final int REST_FACTOR = 20;
+
   private final Store store;
   private final Sync sync;
   private final Clock clock;
   private long dueAt = Timers.NEVER;
+  private long turnBeganAt;
+  private long restsUntil = Timers.LONG_AGO;
+  private boolean isFull;
 
   DiskProbe(Store store, Sync sync, Clock clock) {
     this.store = store;
@@ -39,14 +45,32 @@ final class DiskProbe {
   Refused noteFailure(StorageException failure) {
     if (canStore()) LOG.warn("Refusing new events: {}", failure.getMessage());
     setDueAt(clock.steadyMillis() + PAUSE_MILLIS);
-    return failure.reason() == StorageException.Reason.FULL
+    restsUntil = clock.steadyMillis() + REST_FACTOR * (clock.steadyMillis() - turnBeganAt);
+    isFull = failure.reason() == StorageException.Reason.FULL;
+    return refusal();
+  }
+
+  /**
+   * A small write may fit though the probe does not. But after each that fails, the indexes are
+   * read and the rooms are opened again, which takes a large store seconds.
+   */
+  void refuseIfResting() throws Refused {
+    if (!canStore() && clock.steadyMillis() < restsUntil) throw refusal();
+  }
+
+  private Refused refusal() {
+    return isFull
         ? new Refused(Refused.Reason.STORAGE_FULL, "this device is out of storage")
         : new Refused(Refused.Reason.STORAGE_FAILED, "this device's storage has failed");
   }
 
-  /** Returns whether it has just found that the store still takes no writes. */
+  /**
+   * Call it first in each turn. Returns whether it has just found that the store still takes no
+   * writes.
+   */
   boolean failsAgain() {
-    if (clock.steadyMillis() < dueAt) return false;
+    turnBeganAt = clock.steadyMillis();
+    if (turnBeganAt < dueAt) return false;
     try {
       write();
       store.commit();
