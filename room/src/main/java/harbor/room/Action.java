@@ -123,6 +123,9 @@ public sealed interface Action {
   /** In any room, whether or not its author is a member. See {@link Issuances}. */
   record AnnounceBadge(Issuance issuance) implements Action {}
 
+  /** In {@link EventId#VENUE}. Only an organiser's counts. See {@link Issuances}. */
+  record Disown(UserId badge) implements Action {}
+
   /** In {@link EventId#VENUE}. */
   record Rename(String name) implements Action {}
 }
