@@ -16,6 +16,7 @@ import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
@@ -236,6 +237,36 @@ class BrowserKeyTest {
           firstOfBens = event;
       }
       assertThat(firstOfBens).as("his join").isIn(beforeTalk);
+    }
+  }
+
+  @Test
+  void aBrowserBringsItsHostsListsAlongWithItsBanOfAHeavyTalker() {
+    Client client = logIn(east, ana);
+    String room = createRoom(client, ana, PUBLIC);
+    Client atWest = logIn(west, ana);
+    Client bens = logIn(east, ben);
+    confirm(bens, bens.call("POST", "/join/" + room, "{}").json(), ben).ok();
+    west.receive(east.eventsIn(room));
+    for (int i = 0; i < 400; i++) upload(bens, draft(bens, room, "talk" + i, 0), ben);
+    List<Event> talk = new ArrayList<>(east.eventsIn(room));
+    talk.removeIf(each -> each.kind() != Kind.MESSAGE);
+    JsonNode ban =
+        client.call("POST", "/rooms/" + room + "/ban", "{'user_id': '@u18:harbor'}").json();
+
+    List<Event> lists = new ArrayList<>();
+    for (JsonNode need : ban.path("needs")) {
+      Event event = Event.decode(Secrets.bytes(need.asText()));
+      if (event.kind() == Kind.OPAQUE || event.kind() == Kind.ENROLMENT) lists.add(event);
+    }
+    west.receive(lists);
+
+    assertThat(upload(atWest, ban, ana).path("verdict").asText()).isEqualTo("accepted");
+    // Of so many in a row, the ban has no room to name all.
+    for (Event each : talk.subList(0, 130)) {
+      west.receive(List.of(each));
+      JsonNode page = atWest.get("/rooms/" + room + "/messages?dir=b&limit=200");
+      assertThat(page.path("chunk").findValuesAsText("body")).hasSize(talk.indexOf(each) + 1);
     }
   }
 

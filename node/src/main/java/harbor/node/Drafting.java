@@ -45,7 +45,11 @@ record Drafting(
           Math.max(terms.notBefore(), archive.time.timeToSign(request.room(), archive.history()));
       long now = clock.wallMillis();
       RoomEvent event =
-          archive.history().compose(request.author(), request.room(), action(), now, time, null);
+          archive.keptLists.composeForGuest(
+              lists ->
+                  archive
+                      .history()
+                      .compose(request.author(), request.room(), action(), now, time, null, lists));
       Placed usual = archive.history().placeOf(withTips(event));
       Placed placed =
           terms.isExact() && usual.kind().isPost()

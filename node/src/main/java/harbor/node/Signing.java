@@ -9,6 +9,7 @@ import harbor.room.Action;
 import harbor.room.Admission;
 import harbor.room.Refused;
 import harbor.room.Room;
+import harbor.room.event.Device;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
@@ -87,9 +88,13 @@ record Signing(StoredHistory archive, Readiness readiness, Clock clock) {
     archive.timeCreditor.prepareFor(request.author(), request.room());
     long now = clock.wallMillis();
     long time = timeMin(request, lastSigned);
-    return archive
-        .history()
-        .compose(request.author(), request.room(), request.action(), now, time, lastSigned);
+    Device author = request.author();
+    return archive.keptLists.composeFor(
+        author,
+        lists ->
+            archive
+                .history()
+                .compose(author, request.room(), request.action(), now, time, lastSigned, lists));
   }
 
   private long timeMin(Request request, @Nullable EventId lastSigned) {

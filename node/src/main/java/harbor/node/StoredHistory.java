@@ -38,6 +38,7 @@ final class StoredHistory implements History.Observer {
   final Store store;
   final Timekeeper time;
   final TimeCreditor timeCreditor;
+  final KeptListSigner keptLists;
   final LinkGaps linkGaps;
   final Backfill backfill;
   final Searches searches;
@@ -71,6 +72,7 @@ final class StoredHistory implements History.Observer {
     this.linkGaps = new LinkGaps(clock);
     this.time = new Timekeeper(role, store, marks, clock);
     this.timeCreditor = new TimeCreditor(this, device, clock);
+    this.keptLists = new KeptListSigner(this, device);
     this.venue = device.venue();
     this.self = device.id();
     this.notary = notary;
@@ -127,6 +129,15 @@ final class StoredHistory implements History.Observer {
         && history.erasures().isOrder(arrival.event()))
       earlyStubs.takeFor(arrival.event()).forEach(this::add);
     return admission;
+  }
+
+  /** Adds what was signed here for the sake of an event that is yet to be composed. */
+  void addOwn(Device signer, RoomEvent event) {
+    add(new Arrival(signer.enrolment(), null, false, false, 0));
+    add(new Arrival(event, null, false, true, 0));
+    OwnEvent own = new OwnEvent(event.id(), null, Delivery.ONLY_ON_THIS_DEVICE);
+    store.putOwn(own);
+    group().deliveries.add(own);
   }
 
   private Admission offer(Arrival arrival) {

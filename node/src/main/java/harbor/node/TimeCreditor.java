@@ -1,14 +1,11 @@
 package harbor.node;
 
-import harbor.node.store.Delivery;
-import harbor.node.store.OwnEvent;
 import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
-import harbor.sync.lane.Arrival;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -45,11 +42,7 @@ final class TimeCreditor {
   private boolean sign(Device signer, EventId room) {
     RoomEvent credit = storage.history().composeTimeCredit(signer, room, clock.wallMillis());
     if (credit == null) return false;
-    storage.add(new Arrival(signer.enrolment(), null, false, false, 0));
-    storage.add(new Arrival(credit, null, false, true, 0));
-    OwnEvent own = new OwnEvent(credit.id(), null, Delivery.ONLY_ON_THIS_DEVICE);
-    storage.store.putOwn(own);
-    storage.group().deliveries.add(own);
+    storage.addOwn(signer, credit);
     return true;
   }
 }

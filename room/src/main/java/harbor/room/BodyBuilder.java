@@ -2,13 +2,18 @@ package harbor.room;
 
 import harbor.room.event.Body;
 import harbor.room.event.Cut;
+import harbor.room.event.Device;
+import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
+import harbor.room.event.Right;
+import harbor.room.event.RoomEvent;
 import harbor.room.graph.CutBuilder;
 import harbor.room.graph.EventStore;
+import harbor.room.graph.KeptListBuilder;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Issuance;
 import harbor.room.identity.UserId;
@@ -32,6 +37,9 @@ final class BodyBuilder {
 
   /** What a cut may have for each of its subjects, however little of that share is left. */
   private static final int TIPS_MIN = 16;
+
+  /** Lists must leave a moderator enough for further bans, and a host enough for its own work. */
+  private static final int SHARE_NOT_FOR_LISTS = 1 << 20;
 
   private final EventStore store;
   private final Accounts accounts;
@@ -162,6 +170,23 @@ final class BodyBuilder {
       id = own.membership();
     }
     return id;
+  }
+
+  /** See {@link History#composeKeptLists}. */
+  List<RoomEvent> keptLists(Device signer, Placed act, @Nullable RoomState room) {
+    List<RoomEvent> lists = new ArrayList<>();
+    for (Draft draft :
+        new KeptListBuilder(store, isVoid).draftsFor(act, each -> isAtStake(each, act, room)))
+      lists.add(signer.sign(draft));
+    long weight = lists.stream().mapToLong(Event::weight).sum();
+    return accounts.affords(signer.user(), weight + SHARE_NOT_FOR_LISTS) ? lists : List.of();
+  }
+
+  private static boolean isAtStake(Placed event, Placed act, @Nullable RoomState room) {
+    if (CutBuilder.isActionOnOthers(event)) return true;
+    if (act.roomEvent().body() instanceof Body.SetPower set)
+      return set.levels().of(event.id().author()) < set.levels().neededFor(Right.POST);
+    return room != null && (act.kind() == Kind.BAN || room.joinRule() != JoinRule.PUBLIC);
   }
 
   private Cut cutOf(UserId author, Set<UserId> users, RoomState room) {

@@ -111,7 +111,7 @@ public final class CutBuilder {
   }
 
   /** An invitation, a power event but a creation, a {@code KEEP}, or a redaction of another's. */
-  private static boolean isActionOnOthers(Placed placed) {
+  public static boolean isActionOnOthers(Placed placed) {
     if (placed.room().equals(EventId.VENUE))
       return placed.kind() == Kind.BAN || placed.kind() == Kind.RETIRE;
     return switch (placed.kind()) {

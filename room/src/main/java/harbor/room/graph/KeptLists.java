@@ -6,10 +6,12 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.wire.Sha256;
+import harbor.room.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -17,15 +19,17 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * Tells what a ban of version 2 keeps without its tips: section 5 of the protocol.
+ * Tells what a ban, a kick or a demotion keeps without its tips: section 5 of the protocol.
  *
- * <p>A ban does not wait for its subject's events, and has room to name only some of them. A node
- * that lacks the next tip could not tell the rest from events that were signed after the ban. So
- * the ban waits for <em>kept lists</em>, which hold a short digest of each of those events.
+ * <p>Such an act does not wait for its subject's talk, and has room to name only some of it. A node
+ * that lacks the next tip could not tell the rest from events that were signed after the act. So
+ * the act waits for <em>kept lists</em>, which hold a short digest of each of those events.
  *
  * <p>A list's body is a salt, the order key at which it begins, and its digests in ascending order.
  */
 public final class KeptLists {
+  static final int DIGESTS_MAX = 1_600;
+
   private static final int DIGEST_BYTES = 10;
   private static final int OPAQUE_CODE = 21;
   private static final int SALT_BYTES = 16;
@@ -36,7 +40,7 @@ public final class KeptLists {
 
   private final EventStore store;
   private final Predicate<EventId> isOverdrawn;
-  private final Map<EventId, NavigableMap<OrderKey, EventId>> listsByBan = new HashMap<>();
+  private final Map<EventId, NavigableMap<OrderKey, EventId>> listsByAct = new HashMap<>();
 
   /** The least recently used first. */
   private final Map<EventId, ByteBuffer> bodies = new LinkedHashMap<>(16, 0.75f, true);
@@ -53,6 +57,23 @@ public final class KeptLists {
     return body.code() == OPAQUE_CODE && digestBytes > 0 && digestBytes % DIGEST_BYTES == 0;
   }
 
+  /**
+   * The list of events that are given in their order. The salt depends on every id, so no subject
+   * can prepare two events with one digest.
+   */
+  static Body listing(List<OrderKey> keys) {
+    WireWriter ids = new WireWriter();
+    for (OrderKey key : keys) key.id().write(ids);
+    byte[] salt = Arrays.copyOf(Sha256.of(ids.toBytes()), SALT_BYTES);
+    ByteBuffer body = ByteBuffer.allocate(HEADER_BYTES + DIGEST_BYTES * keys.size());
+    body.put(salt).putLong(keys.get(0).time()).put(keys.get(0).id().toBytes());
+    keys.stream()
+        .map(key -> digestOf(salt, key.id()))
+        .sorted((one, other) -> compare(one, 0, other))
+        .forEach(body::put);
+    return new Body.Opaque(OPAQUE_CODE, ByteBuffer.wrap(body.array()));
+  }
+
   private static ByteBuffer digestOf(byte[] salt, EventId id) {
     return ByteBuffer.wrap(Arrays.copyOf(Sha256.of(salt, id.toBytes()), DIGEST_BYTES));
   }
@@ -67,14 +88,14 @@ public final class KeptLists {
 
   /** After an overdraft. */
   void forget() {
-    listsByBan.clear();
+    listsByAct.clear();
   }
 
   /** It reads one list at most. */
-  boolean names(Placed ban, Placed event) {
-    if (ban.kind() != Kind.BAN || ban.event().version() == Event.VERSION) return false;
+  boolean names(Placed act, Placed event) {
+    if (act.kind() != Kind.BAN && act.event().version() < Event.VERSION) return false;
     Map.Entry<OrderKey, EventId> list =
-        listsByBan.computeIfAbsent(ban.id(), unused -> listsOf(ban)).floorEntry(event.key());
+        listsByAct.computeIfAbsent(act.id(), unused -> listsOf(act)).floorEntry(event.key());
     if (list == null) return false;
     ByteBuffer body = bodyOf(list.getValue());
     byte[] salt = new byte[SALT_BYTES];
@@ -92,10 +113,10 @@ public final class KeptLists {
     return false;
   }
 
-  /** By where they begin. An overdrawn badge's count for nothing, since no ban waits for those. */
-  private NavigableMap<OrderKey, EventId> listsOf(Placed ban) {
+  /** By where they begin. An overdrawn badge's count for nothing, since no act waits for those. */
+  private NavigableMap<OrderKey, EventId> listsOf(Placed act) {
     NavigableMap<OrderKey, EventId> lists = new TreeMap<>();
-    for (EventId id : ban.roomEvent().citations().after()) {
+    for (EventId id : act.roomEvent().citations().after()) {
       Placed list = isOverdrawn.test(id) ? null : store.placed(id);
       if (list == null || !isList(list.event())) continue;
       ByteBuffer header = contentOf(list);

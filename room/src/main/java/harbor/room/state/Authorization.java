@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The rules of sections 5.1 and 5.2 of the protocol, in the order in which they are written. */
 final class Authorization {
-  /** Of how many removals a verdict reads the kept lists. Each may cost a read of the store. */
+  /** Of how many removals, or demotions, a verdict reads the kept lists. Each may cost a read. */
   private static final int LISTS_READ_MAX = 4;
 
   /** Each join is held against every later closing, so after this many the room stays closed. */
@@ -127,11 +127,16 @@ final class Authorization {
     List<Step> removals = nested.toRead(anchor.laterOf(all), all, placed);
     for (int i = 0; i < removals.size(); i++) {
       Step step = removals.get(i);
-      if (!counts.test(step) || (i < NestedCuts.READ_MAX && step.keeps(placed, cuts))) continue;
-      if (i < LISTS_READ_MAX && cuts.lists(step.event(), placed)) continue;
+      if (!counts.test(step) || keeps(step, i, placed)) continue;
       return step.event().kind() == Kind.BAN ? Verdict.BANNED : Verdict.KICKED;
     }
     return isTalk && isShutOutAfterKick(placed, anchor, counts) ? Verdict.KICKED : null;
+  }
+
+  /** For the removal or the demotion with that index among those that bind the event. */
+  private boolean keeps(Step sanction, int index, Placed placed) {
+    return (index < NestedCuts.READ_MAX && sanction.keeps(placed, cuts))
+        || (index < LISTS_READ_MAX && cuts.lists(sanction.event(), placed));
   }
 
   /**
@@ -263,7 +268,7 @@ final class Authorization {
       Step demotion = demotions.get(i);
       if (!counts.test(demotion)) continue;
       if (i >= NestedCuts.READ_MAX) return true;
-      if (leavesTooLow(demotion, placed, required) && !spares(demotion, placed)) {
+      if (leavesTooLow(demotion, placed, required) && !spares(demotion, i, placed)) {
         return true;
       }
     }
@@ -278,7 +283,7 @@ final class Authorization {
       Step demotion = demotions.get(i);
       if (!counts.test(demotion)) continue;
       if (i >= NestedCuts.READ_MAX) return ResolvedOrder.BELOW_EVERY_LEVEL;
-      if (!spares(demotion, placed)) {
+      if (!spares(demotion, i, placed)) {
         level = Math.min(level, levelLeftBy(demotion, placed));
       }
     }
@@ -305,10 +310,10 @@ final class Authorization {
    * Of the earlier demotions only the last is read, and its subject could sign one for the purpose.
    * So its cut counts only if it is the one that took the level which the event relies on.
    */
-  private boolean spares(Step demotion, Placed placed) {
+  private boolean spares(Step demotion, int index, Placed placed) {
     Step power = walk.standingPower(placed);
     UserId sender = senderOf(placed);
-    return demotion.keeps(placed, cuts)
+    return keeps(demotion, index, placed)
         && (demotion.isAfter(power)
             || walk.levelBefore(demotion, sender)
                 >= graph.levelsGrantedBy(power.event()).of(sender));

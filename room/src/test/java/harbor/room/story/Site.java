@@ -75,6 +75,17 @@ final class Site implements History.Observer {
     return add(history.compose(author, where, action, conference.nowMillis()));
   }
 
+  /** As a node does. Returns the act's kept lists, if it needs any, and then the act. */
+  List<RoomEvent> actWithLists(EventId where, Device author, Action action) throws Refused {
+    long now = conference.nowMillis();
+    RoomEvent alone = history.compose(author, where, action, now);
+    List<RoomEvent> signed = new ArrayList<>(history.composeKeptLists(author, alone));
+    signed.forEach(this::add);
+    List<EventId> lists = signed.stream().map(Event::id).toList();
+    signed.add(add(history.compose(author, where, action, now, now, null, lists)));
+    return signed;
+  }
+
   RoomEvent post(Device author, String text) throws Refused {
     return act(author, new Action.Post(text, null));
   }
