@@ -77,6 +77,7 @@ public final class Replica {
   private final RulesVersion rulesVersion;
   private final Eraser eraser;
   private final StoreWiper storeWiper;
+  private final OwedDeletions owedDeletions;
   private final List<BackgroundWriter> duties = new ArrayList<>();
   private final Readers readers = new Readers();
   private final RequestQueue requests;
@@ -128,6 +129,7 @@ public final class Replica {
     rulesVersion = new RulesVersion(storage, device, readiness, clock);
     eraser = new Eraser(storage, device.id(), missingTexts, clock);
     storeWiper = new StoreWiper(storage, device, clock);
+    owedDeletions = new OwedDeletions(storage);
     addDuties();
     duties.addAll(List.of(eraser, missingTexts, storeWiper, departures));
     for (OwnEvent own : deliveries.load()) track(own);
@@ -438,6 +440,7 @@ public final class Replica {
   private void eraseWhileFull() {
     storeWiper.runIfDue();
     storeWiper.write(false);
+    owedDeletions.writeWhileFull();
     eraser.writeWhileFull();
   }
 
@@ -445,6 +448,7 @@ public final class Replica {
     Group group = storage.group();
     List<Arrival> arrivals = sync.takeArrivals();
     for (Arrival arrival : arrivals) storeWiper.hear(arrival.event());
+    owedDeletions.hear(arrivals, canStore());
     for (Write write : writes) storeWiper.hear(write.incoming());
     List<Receipted> receipts = new ArrayList<>(sync.takeReceipts());
     List<Receipted> byServers = sync.takeServerReceipts();
@@ -467,6 +471,7 @@ public final class Replica {
     deliveries.take(receipts, canStore());
     for (Write write : writes) {
       try {
+        disk.refuseIfResting();
         group.answers.add(write.apply(group));
       } catch (Refused refusal) {
         // A full disk cannot catch up, so "try again" would hide it. This fails if it still is.
