@@ -15,6 +15,7 @@ import harbor.room.graph.CutBuilder;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.KeptListBuilder;
 import harbor.room.graph.Placed;
+import harbor.room.identity.Disowning;
 import harbor.room.identity.Issuance;
 import harbor.room.identity.UserId;
 import harbor.room.limit.Accounts;
@@ -63,6 +64,9 @@ final class BodyBuilder {
     if (action instanceof Action.AnnounceRules rules) return new Body.Rules(rules.version());
     if (action instanceof Action.AnnounceBadge badge)
       return new Body.Opaque(Issuance.OPAQUE_CODE, ByteBuffer.wrap(badge.issuance().encode()));
+    if (action instanceof Action.Disown disown)
+      return new Body.Opaque(
+          Disowning.OPAQUE_CODE, ByteBuffer.wrap(new Disowning(disown.badge()).encode()));
     if (action instanceof Action.Keep keep)
       return new Body.Keep(new ArrayList<>(new TreeSet<>(keep.talk())));
     if (room == null && action instanceof Action.Ban ban) {
