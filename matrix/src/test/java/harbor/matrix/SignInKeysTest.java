@@ -203,16 +203,60 @@ class SignInKeysTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The store's older word beats the ledger's",
-      withExceptions = AssertionError.class)
   void anOlderCopyOfTheStoreDoesNotUndoASignOut() {
     var older = gateway.backUp();
     ana.post("/logout", "");
-
     gateway.restore(older);
-
+    assertThat(statusOf(ana)).isEqualTo(401);
     assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY);
+    gateway.restartWithoutItsLedger();
+    assertThat(statusOf(ana)).isEqualTo(401);
+  }
+
+  @Test
+  void norDoesItUndoALogin() {
+    String password = drawPassword();
+    clientOf(logIn(password).ok()).post("/logout", "");
+    var older = gateway.backUp();
+    logIn(password).ok();
+    gateway.restore(older);
+    assertThat(badge.signIn(gateway).texts(room)).containsExactly("walrus");
+    assertThat(clientOf(logIn(password).ok()).texts(room)).containsExactly("walrus");
+  }
+
+  @Test
+  void itBringsBackNoTokenOrPasswordThatHadEndedAndKeepsTheOthers() {
+    String password = drawPassword();
+    Client gone = clientOf(logIn(password).ok());
+    Client staying = clientOf(logIn(password).ok());
+    var older = gateway.backUp();
+    gone.post("/logout", "");
+    drawPassword();
+    gateway.restore(older);
+    for (int start = 0; start < 2; start++) {
+      assertThat(statusOf(gone)).isEqualTo(401);
+      assertThat(logIn(password).status()).isEqualTo(403);
+      assertThat(staying.texts(room)).containsExactly("walrus");
+      gateway.restart();
+    }
+  }
+
+  @Test
+  void norDoesItUndoARevocation() {
+    var older = gateway.backUp();
+    gateway.receive(List.of(Badges.revocation(new UserId(17), Cut.KEEPS_NOTHING)));
+    gateway.restore(older);
+    gateway.receive(List.of(Badges.revocation(new UserId(19), Cut.KEEPS_NOTHING)));
+    assertThat(statusOf(ana)).isEqualTo(401);
+    assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY);
+  }
+
+  private String drawPassword() {
+    return ana.post(Client.HARBOR + "/password", "").path("password").asText();
+  }
+
+  private static int statusOf(Client client) {
+    return client.call("GET", "/account/whoami", "").status();
   }
 
   @Test

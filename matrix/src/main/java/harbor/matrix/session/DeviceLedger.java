@@ -3,6 +3,7 @@ package harbor.matrix.session;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import harbor.node.folder.PrivateFiles;
+import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import java.io.IOException;
@@ -26,6 +27,9 @@ import org.slf4j.LoggerFactory;
 public final class DeviceLedger {
   private static final Logger LOG = LoggerFactory.getLogger(DeviceLedger.class);
   private static final String FILLED = "filled";
+  private static final String REVISION = "revision/";
+  private static final String SECRETS = "secrets/";
+  private static final String REVOKED = "revoked/";
   private static final int RETRY_SECONDS = 10;
 
   /** Digests of the node's password, and of a device's tokens and drawn password. */
@@ -64,9 +68,41 @@ public final class DeviceLedger {
     }
   }
 
-  /** Keeps those of the user's devices that the store has lost, too. */
-  synchronized void keep(UserId user, List<HostedDevice> inTheStore) {
+  /** Keeps those of the user's devices that the store has lost, too. Older word is ignored. */
+  synchronized void keep(
+      UserId user, long revision, List<HostedDevice> inTheStore, List<String> secrets) {
+    if (revision < revisionOf(user)) return;
     put(user.toString(), HostedDevice.noteOf(HostedDevice.union(inTheStore, devicesOf(user))));
+    put(REVISION + user, Long.toString(revision));
+    put(SECRETS + user, String.join(" ", secrets));
+  }
+
+  /** The latest {@link Devices#revisionOf} that was kept. */
+  synchronized long revisionOf(UserId user) {
+    String revision = entries.getProperty(REVISION + user, "");
+    return revision.matches("[0-9]{1,18}") ? Long.parseLong(revision) : 0;
+  }
+
+  /** The digests of the tokens and the password that the user had at that revision. */
+  synchronized List<String> secretsOf(UserId user) {
+    String digests = entries.getProperty(SECRETS + user, "");
+    return digests.isEmpty() ? List.of() : List.of(digests.split(" ", -1));
+  }
+
+  /** The event by which the device was revoked, if it is. */
+  synchronized @Nullable EventId revocationOf(DeviceId device) {
+    String id = entries.getProperty(REVOKED + device);
+    try {
+      return id == null ? null : EventId.parse(id);
+    } catch (RuntimeException damaged) {
+      LOG.warn("the copy of the revocation of {} is damaged", device);
+      return null;
+    }
+  }
+
+  synchronized void noteRevocation(DeviceId device, @Nullable EventId event) {
+    if (event != null) put(REVOKED + device, event.toString());
+    else if (entries.remove(REVOKED + device) != null) queueWrite();
   }
 
   /** Completes once all is on the disk, or the disk has refused. It is then tried again. */

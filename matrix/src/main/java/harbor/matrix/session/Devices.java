@@ -5,9 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.time.Clock;
+import harbor.room.History;
+import harbor.room.Refused;
 import harbor.room.event.Device;
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
 import harbor.room.event.SignOut;
+import harbor.room.graph.Placed;
 import harbor.room.identity.Badge;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
@@ -24,6 +30,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +46,7 @@ public final class Devices {
   public static final String NOTES = "hosted/";
 
   private static final String RESTORED = "restored/";
+  private static final String REVISION = "hosted-revision/";
 
   /** For so long after any start, a badge alone is enough to read on. */
   private static final long GRACE_MILLIS = 600_000;
@@ -53,16 +61,20 @@ public final class Devices {
   final DeviceLedger ledger;
 
   private final BiFunction<Replica, DeviceId, DeviceLedger.Credentials> credentials;
+  private final BiFunction<Replica, UserId, List<String>> secrets;
   private final Clock clock;
   private final long startedAtMillis;
 
   /**
    * @param credentials gives what opens a device now
+   * @param secrets gives the digests of a guest's tokens and password
    */
   Devices(
       DeviceLedger ledger,
       BiFunction<Replica, DeviceId, DeviceLedger.Credentials> credentials,
+      BiFunction<Replica, UserId, List<String>> secrets,
       Clock clock) {
+    this.secrets = secrets;
     this.ledger = ledger;
     this.credentials = credentials;
     this.clock = clock;
@@ -75,6 +87,26 @@ public final class Devices {
 
   static List<HostedDevice> hosted(Replica replica, UserId user) {
     return HostedDevice.allIn(replica.note(noteOf(user)));
+  }
+
+  /**
+   * Rises with each login, logout and password of a guest. Either the store or the ledger may be
+   * the older, since a copy can be put back and a standby has a ledger of its own.
+   */
+  static long revisionOf(Replica replica, UserId user) {
+    String note = replica.note(REVISION + user);
+    return note == null ? 0 : Long.parseLong(note);
+  }
+
+  /** The time orders the revisions of two machines that went on from the same older store. */
+  void raiseRevision(Replica replica, UserId user, Consumer<@Nullable Refused> whenDurable) {
+    replica.reviseNote(
+        REVISION + user,
+        last -> {
+          long latest = Math.max(revisionOf(replica, user), ledger.revisionOf(user));
+          return Long.toString(Math.max(latest + 1, clock.wallMillis()));
+        },
+        whenDurable);
   }
 
   /** The first stays the first. It derives no key. */
@@ -102,8 +134,7 @@ public final class Devices {
   /** Null unless nobody can use this hosted device again, and others have yet to be told. */
   public static @Nullable RoomEvent signOutDueFrom(Replica replica, DeviceId id) {
     if (replica.device().id().equals(id)) return null;
-    if (!(maySign(replica, id) ? isLoggedOut(replica, id) : hasLoggedOutHeir(replica, id)))
-      return null;
+    if (!(maySign(replica, id) ? wasLeft(replica, id) : hasLoggedOutHeir(replica, id))) return null;
     if (hasEnded(replica, id) || DeviceReuse.appliesTo(replica, id.user())) return null;
     Device device = of(replica, id);
     return device == null ? null : SignOut.of(device);
@@ -114,7 +145,14 @@ public final class Devices {
     return all.stream()
         .filter(each -> each.id().equals(id))
         .flatMap(device -> heirsOf(device, all).stream())
-        .anyMatch(heir -> isLoggedOut(replica, heir.id()));
+        .anyMatch(heir -> wasLeft(replica, heir.id()));
+  }
+
+  /** An older store also has no session of a device that has logged in again since. */
+  private static boolean wasLeft(Replica replica, DeviceId id) {
+    return isLoggedOut(replica, id)
+        && hosted(replica, id.user()).stream()
+            .anyMatch(each -> each.id().equals(id) && each.isSignedOut());
   }
 
   /** It may have been revoked. */
@@ -163,18 +201,22 @@ public final class Devices {
   private boolean isLockedOut(Replica replica, DeviceId device) {
     DeviceLedger.Credentials last = ledger.credentialsOf(device);
     return !maySign(replica, device)
+        || isLoggedOut(replica, device)
         || (last != null && !last.ofHost().equals(credentials.apply(replica, device).ofHost()));
   }
 
   /**
-   * Gives the store the devices that it has lost, before a restore can bring older word of them,
-   * and so that a backup has them. If it refuses, each guest's next sign-in does that.
+   * Gives the store the devices and marks that it has lost, before a restore can bring older word
+   * of them, and so that a backup has them. If it refuses, each guest's next sign-in does that.
    */
   void takeInLedger(Replica replica) {
     for (UserId user : ledger.users()) {
-      if (withThoseLost(replica, user).size() == hosted(replica, user).size()) continue;
+      long revision = ledger.revisionOf(user);
+      boolean isOlder = revisionOf(replica, user) < revision;
+      if (!isOlder && withThoseLost(replica, user).size() == hosted(replica, user).size()) continue;
       replica.reviseNote(
           noteOf(user), note -> HostedDevice.noteOf(withThoseLost(replica, user)), refusal -> {});
+      if (isOlder) replica.putNote(REVISION + user, Long.toString(revision), refusal -> {});
     }
   }
 
@@ -190,15 +232,40 @@ public final class Devices {
   }
 
   private List<HostedDevice> withThoseLost(Replica replica, UserId user) {
-    return HostedDevice.union(hosted(replica, user), ledger.devicesOf(user));
+    return revisionOf(replica, user) < ledger.revisionOf(user)
+        ? HostedDevice.union(ledger.devicesOf(user), hosted(replica, user))
+        : HostedDevice.union(hosted(replica, user), ledger.devicesOf(user));
   }
 
   DeviceLedger copyToLedger(Replica replica, UserId user) {
     List<HostedDevice> all = hosted(replica, user);
-    // A new store may be asked to sign a thief in before it has the revocation again.
-    all.replaceAll(each -> replica.history().isRevoked(each.id()) ? each.signedOut(true) : each);
-    if (!all.isEmpty()) ledger.keep(user, all);
+    if (all.isEmpty()) return ledger;
+    ledger.keep(user, revisionOf(replica, user), all, secrets.apply(replica, user));
+    for (HostedDevice each : all) {
+      DeviceId id = each.id();
+      boolean isNoted = ledger.revocationOf(id) != null;
+      if (isNoted != replica.history().isRevoked(id) && !hasLostRevocation(replica, id))
+        ledger.noteRevocation(id, sanctionOf(replica.history(), id));
+    }
     return ledger;
+  }
+
+  /** An event by which the device is revoked, or null if it is not. */
+  private static @Nullable EventId sanctionOf(History history, DeviceId device) {
+    if (!history.isRevoked(device)) return null;
+    Revocation revocation = history.revocationOf(device);
+    if (revocation != null) return revocation.id();
+    return history.venueSanctions().stream()
+        .filter(each -> each.kind() != Kind.REVOCATION && device.user().equals(each.subject()))
+        .max(Comparator.comparing(Placed::key))
+        .map(Placed::id)
+        .orElse(null);
+  }
+
+  /** A new or older store may be asked to let a thief in before it has that event again. */
+  boolean hasLostRevocation(Replica replica, DeviceId device) {
+    EventId event = ledger.revocationOf(device);
+    return event != null && replica.history().placed(event) == null;
   }
 
   /** The same until its key is enrolled, and so there is no need to remember it. */
@@ -221,6 +288,7 @@ public final class Devices {
           boolean isAbandoned =
               isUnclaimed(replica, each, before)
                   && mayBeLockedOut(replica, each.id())
+                  && !hasLostRevocation(replica, each.id())
                   && mayInherit(replica, newcomer, each);
           return isAbandoned ? each.withHeir(newcomer) : each;
         });
@@ -259,7 +327,7 @@ public final class Devices {
   String noteWithSignOut(Replica replica, DeviceId device, boolean isSignedOut) {
     List<DeviceId> marked = withForebears(replica, device);
     marked.removeIf(each -> !each.equals(device) && !isLockedOut(replica, each));
-    List<HostedDevice> all = hosted(replica, device.user());
+    List<HostedDevice> all = withThoseLost(replica, device.user());
     all.replaceAll(each -> marked.contains(each.id()) ? each.signedOut(isSignedOut) : each);
     if (!all.isEmpty())
       all.subList(1, all.size()).sort(Comparator.comparing(each -> each.id().equals(device)));

@@ -80,6 +80,7 @@ public final class Sessions {
 
   // On the node's thread.
   final Devices devices;
+  private final StaleSecrets stale = new StaleSecrets();
   private final Map<UserId, Set<String>> hashesByUser = new HashMap<>();
   private Consumer<UserId> onDoubt = user -> {};
 
@@ -89,7 +90,12 @@ public final class Sessions {
           "the password needs at least " + PASSWORD_LENGTH_MIN + " characters");
     }
     this.node = node;
-    this.devices = new Devices(ledger, this::credentialsOf, clock);
+    this.devices =
+        new Devices(
+            ledger,
+            this::credentialsOf,
+            (replica, user) -> StaleSecrets.digestsOf(secretsOf(replica, user)),
+            clock);
     this.passwordHash = Sha256.of(password.getBytes(UTF_8));
     this.owner =
         node.ask(replica -> new Session(replica.device(), PASSWORD_CLIENT, replica.device().id()));
@@ -97,6 +103,10 @@ public final class Sessions {
         replica -> {
           if (replica.history().end() != null) endAll(replica);
           if (isOver || BadgeSignIn.isPersonal(replica.device().enrolment().badge())) return;
+          for (UserId user : ledger.users()) {
+            stale.find(replica, user, secretsOf(replica, user), ledger);
+            stale.erase(replica, user);
+          }
           devices.takeInLedger(replica);
           devices.fillLedger(replica);
         });
@@ -120,7 +130,9 @@ public final class Sessions {
                     if (SignOut.is(placed.event())) forget(placed.roomEvent().sender());
                     if (placed.kind() != Kind.BAN) return;
                     UserId subject = requireNonNull(placed.subject());
-                    if (replica.history().isBanned(subject)) forget(subject);
+                    if (!replica.history().isBanned(subject)) return;
+                    devices.copyToLedger(replica, subject);
+                    forget(subject);
                   }
                 }));
   }
@@ -242,13 +254,29 @@ public final class Sessions {
         hash(""), hash(replica.note(sessionsOf(device)) + " " + password));
   }
 
+  /** The lines of a guest's sessions and the note of her password. Each begins with a hash. */
+  private List<String> secretsOf(Replica replica, UserId user) {
+    List<String> secrets = new ArrayList<>();
+    for (String note : notesOfSecrets(replica, user)) secrets.addAll(lines(replica.note(note)));
+    secrets.removeIf(each -> stale.includes(user, each));
+    return secrets;
+  }
+
+  static List<String> notesOfSecrets(Replica replica, UserId user) {
+    List<DeviceId> ids = Devices.idsOf(replica, user);
+    List<String> notes = new ArrayList<>();
+    for (DeviceId id : ids) notes.add(sessionsOf(id));
+    if (!ids.isEmpty()) notes.add(passwordOf(ids.get(0)));
+    return notes;
+  }
+
   private boolean isHosted(Device device) {
     return !device.key().isPlaceholder() && !device.user().equals(owner.join().user());
   }
 
-  private static @Nullable String lineOf(Replica replica, DeviceId device, String hash) {
+  private @Nullable String lineOf(Replica replica, DeviceId device, String hash) {
     for (String line : lines(replica.note(sessionsOf(device))))
-      if (line.startsWith(hash)) return line;
+      if (line.startsWith(hash) && !stale.includes(device.user(), line)) return line;
     return null;
   }
 
@@ -259,10 +287,10 @@ public final class Sessions {
   }
 
   /** A revoked owner still has the disk, so nothing would be gained by shutting them out. */
-  private static @Nullable Device deviceOf(Replica replica, DeviceId id) {
+  private @Nullable Device deviceOf(Replica replica, DeviceId id) {
     Device device = Devices.of(replica, id);
     if (device == null || device.equals(replica.device())) return device;
-    return Devices.hasEnded(replica, device.id()) ? null : device;
+    return Devices.hasEnded(replica, id) || devices.hasLostRevocation(replica, id) ? null : device;
   }
 
   /** The device that the node's password, or one from {@link #drawPassword}, stands for. */
@@ -316,8 +344,13 @@ public final class Sessions {
                       if (guest) devices.noteUse(replica, id);
                       done.accept(refusal);
                     }))
+        .thenCompose(
+            durable ->
+                saved.get()
+                    ? noteSignOut(session.device(), replica -> Devices.isLoggedOut(replica, id))
+                    : completedFuture(null))
         .thenApply(
-            durable -> {
+            noted -> {
               if (saved.get()) return password;
               throw MatrixError.forbidden("A new password needs a sign-in with the badge.");
             });
@@ -392,12 +425,14 @@ public final class Sessions {
     if (!isHosted(device)) return completedFuture(null);
     return Durably.write(
             node,
-            (replica, done) ->
-                replica.reviseNote(
-                    Devices.noteOf(device.user()),
-                    note ->
-                        devices.noteWithSignOut(replica, device.id(), isSignedOut.test(replica)),
-                    done))
+            (replica, done) -> {
+              stale.erase(replica, device.user());
+              replica.reviseNote(
+                  Devices.noteOf(device.user()),
+                  note -> devices.noteWithSignOut(replica, device.id(), isSignedOut.test(replica)),
+                  asTheNext -> {});
+              devices.raiseRevision(replica, device.user(), done);
+            })
         .thenCompose(noted -> node.ask(replica -> devices.copyToLedger(replica, device.user())))
         .thenCompose(DeviceLedger::written);
   }
@@ -424,10 +459,10 @@ public final class Sessions {
   }
 
   /** Null if there is none, or if the session that drew it has ended. */
-  private static @Nullable Password livePassword(Replica replica, UserId user) {
+  private @Nullable Password livePassword(Replica replica, UserId user) {
     List<DeviceId> ids = Devices.idsOf(replica, user);
     String note = ids.isEmpty() ? null : replica.note(passwordOf(ids.get(0)));
-    if (note == null) return null;
+    if (note == null || stale.includes(user, note)) return null;
     String parent = parentOf(note);
     for (DeviceId id : ids)
       if (parent.isEmpty() || lineOf(replica, id, parent) != null) return new Password(id, note);
@@ -463,7 +498,7 @@ public final class Sessions {
                 }));
   }
 
-  private static List<String> lines(@Nullable String note) {
+  static List<String> lines(@Nullable String note) {
     if (note == null || note.isEmpty()) return new ArrayList<>();
     return new ArrayList<>(List.of(note.split("\n", -1)));
   }
