@@ -9,4 +9,4 @@
 
 **Cause.** An invitation counted as private talk, so each sign-in made a device.
 
-**Fix.** Only a room that the user has made or joined counts. A script that is in one must keep its token or a password.
+**Fix.** Only a room that the user has made or joined counts. For a script that is in one, see [st11](st11-welcomes-spend-a-badge.md).

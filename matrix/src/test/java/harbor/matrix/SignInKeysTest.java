@@ -421,6 +421,27 @@ class SignInKeysTest {
     assertThat(bot.signIn(gateway).createRoom()).isNotEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soCanOneInAPrivateRoomAndNoRunReadsAnEarlierOnesTalk(boolean logsOut) {
+    Client stock = badge.signIn(gateway);
+    stock.post(Client.HARBOR + "/password", "");
+    Client listener = badge.signIn(gateway);
+    for (int run = 0; run < 200; run++) {
+      Client script = badge.signIn(gateway);
+      script.say(room, "run " + run);
+      ben.say(room, "answer " + run);
+      JsonNode last = script.get("/rooms/" + room + "/messages?dir=b&limit=20");
+      assertThat(last.findValuesAsText("body")).containsOnly("answer " + run, "run " + run, NO_KEY);
+      assertThat(statusOf(listener)).isEqualTo(200);
+      if (logsOut) script.post("/logout", "");
+    }
+
+    assertThat(badge.signIn(gateway).get("/sync").toString()).doesNotContain("answer 199");
+    for (Client each : List.of(ana, stock, listener, ben))
+      assertThat(each.get("/sync").toString()).contains("run 199");
+  }
+
   @Test
   void aBrowsersTokenFindsNoSealedTextBySearch() {
     String search = "{'search_categories': {'room_events': {'search_term': 'walrus'}}}";

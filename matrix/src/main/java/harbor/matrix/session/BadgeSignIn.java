@@ -44,10 +44,12 @@ public final class BadgeSignIn {
   private final Node node;
   private final CompletableFuture<Venue> venue;
   private final Devices devices;
+  private final DeviceReuse reuse;
   private final Challenges challenges = new Challenges(Clock.SYSTEM);
 
   public BadgeSignIn(Node node, Sessions sessions) {
     this.devices = sessions.devices;
+    this.reuse = sessions.reuse;
     this.node = node;
     this.venue = node.ask(replica -> replica.device().venue());
   }
@@ -220,9 +222,9 @@ public final class BadgeSignIn {
   }
 
   /** Null if the sign-in is to make a new device. */
-  private static @Nullable Device present(Replica replica, Badge badge) {
+  private @Nullable Device present(Replica replica, Badge badge) {
     if (badge.user().equals(replica.device().user())) return replica.device();
-    return DeviceReuse.deviceFor(replica, badge);
+    return reuse.deviceFor(replica, badge);
   }
 
   private static void requireIssued(Badge badge, Venue here) {

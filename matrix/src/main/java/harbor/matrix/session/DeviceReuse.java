@@ -1,30 +1,66 @@
 package harbor.matrix.session;
 
+import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.room.History;
 import harbor.room.event.Device;
+import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.graph.Placed;
 import harbor.room.identity.Badge;
+import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
+import harbor.room.limit.Allowance;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Each device costs allowance, so someone who keeps signing in and has had no private talk takes
- * over a device that she has. Its earlier sessions end, so no two sign-ins share one.
+ * Each device costs allowance, so someone who keeps signing in takes over a device that she has.
+ * Its earlier sessions end, so no two sign-ins share one, and the host opens none of its earlier
+ * private talk. Such a sign-in is not announced, so with private talk it is a last resort.
  */
-final class DeviceReuse {
-  private static final int DEVICES_WITHOUT_NEED_MAX = 32;
+public final class DeviceReuse {
+  private static final String TAKEN_OVER = "taken-over/";
+  private static final int DEVICES_MAX = 32;
 
-  private DeviceReuse() {}
+  /** Once a quarter of the badge is left, since it may go on to many hosts. */
+  private static final int LAST_DEVICES_MAX = 4;
 
-  static boolean appliesTo(Replica replica, UserId user) {
-    return Devices.idsOf(replica, user).size() >= DEVICES_WITHOUT_NEED_MAX
-        && !hasHadPrivateTalk(user, replica.history());
+  private static final long SHARE = Allowance.USUAL.honestShare();
+
+  private final BiPredicate<Replica, DeviceId> hasPassword;
+  private final Map<DeviceId, Long> lastCalls = new ConcurrentHashMap<>();
+  private final AtomicLong calls = new AtomicLong();
+
+  DeviceReuse(BiPredicate<Replica, DeviceId> hasPassword) {
+    this.hasPassword = hasPassword;
   }
 
-  /** Null if the sign-in is to make a new device, so that a copy of a badge reads no past talk. */
-  static @Nullable Device deviceFor(Replica replica, Badge badge) {
+  /** For any thread. */
+  void noteCall(DeviceId device) {
+    lastCalls.put(device, calls.incrementAndGet());
+  }
+
+  static boolean appliesTo(Replica replica, UserId user) {
+    History history = replica.history();
+    return Devices.idsOf(replica, user).size() >= devicesMax(history, user)
+        && !(history.affords(user, SHARE / 2) && hasHadPrivateTalk(user, history));
+  }
+
+  private static int devicesMax(History history, UserId user) {
+    return history.affords(user, SHARE / 4) ? DEVICES_MAX : LAST_DEVICES_MAX;
+  }
+
+  /** Null if the sign-in is to make a new device. */
+  @Nullable Device deviceFor(Replica replica, Badge badge) {
     if (!appliesTo(replica, badge.user())) return null;
     List<HostedDevice> usable = Devices.hosted(replica, badge.user());
     usable.removeIf(
@@ -34,18 +70,51 @@ final class DeviceReuse {
                 || Devices.hasEnded(replica, each.id()));
     for (HostedDevice each : usable)
       if (Devices.isLoggedOut(replica, each.id())) return each.at(replica.device());
+    if (usable.size() < devicesMax(replica.history(), badge.user())) return null;
     // The first keeps its place, and the rest are in the order of their last logins.
-    return usable.size() < DEVICES_WITHOUT_NEED_MAX ? null : usable.get(1).at(replica.device());
+    usable.remove(0);
+    usable.removeIf(each -> hasPassword.test(replica, each.id()));
+    return Collections.min(
+            usable, Comparator.comparing(each -> lastCalls.getOrDefault(each.id(), 0L)))
+        .at(replica.device());
   }
 
-  /** An invitation is none. Anyone can send one, and any device that accepts it gets its keys. */
+  /** Comes before each session that a badge opens. A new device has nothing to close. */
+  CompletableFuture<@Nullable Void> takeOver(Node node, DeviceId device) {
+    noteCall(device);
+    return Durably.write(
+        node,
+        (replica, done) -> {
+          if (!Devices.maySign(replica, device)) done.accept(null);
+          else
+            replica.reviseNote(
+                TAKEN_OVER + device,
+                last -> String.valueOf(replica.arrivals().latestArrival()),
+                done);
+        });
+  }
+
+  /** The arrival up to which a sealed room's talk was for the device's earlier sign-ins, or -1. */
+  public static long closedUpTo(Replica replica, DeviceId device, EventId room) {
+    String note = replica.note(TAKEN_OVER + device);
+    if (note == null) return -1;
+    long arrival = Long.parseLong(note);
+    boolean hadEntered =
+        entriesOf(device.user(), room, replica.history())
+            .anyMatch(entry -> replica.arrivals().arrivalOf(entry.id()) <= arrival);
+    return hadEntered ? arrival : -1;
+  }
+
   private static boolean hasHadPrivateTalk(UserId user, History history) {
     return history.roomsConcerning(user).stream()
         .filter(room -> history.sealedRoom(room) != null)
-        .flatMap(room -> history.stateEvents(room).stream())
-        .anyMatch(
-            act ->
-                user.equals(act.subject())
-                    && (act.kind() == Kind.JOIN || act.kind() == Kind.CREATE));
+        .anyMatch(room -> entriesOf(user, room, history).findAny().isPresent());
+  }
+
+  /** An invitation is none. Anyone can send one, and any device that accepts it gets its keys. */
+  private static Stream<Placed> entriesOf(UserId user, EventId room, History history) {
+    return history.stateEvents(room).stream()
+        .filter(act -> user.equals(act.subject()))
+        .filter(act -> act.kind() == Kind.JOIN || act.kind() == Kind.CREATE);
   }
 }

@@ -80,6 +80,8 @@ public final class Sessions {
 
   // On the node's thread.
   final Devices devices;
+  final DeviceReuse reuse =
+      new DeviceReuse((replica, id) -> !passwordNoteOf(replica, id).isEmpty());
   private final StaleSecrets stale = new StaleSecrets();
   private final Map<UserId, Set<String>> hashesByUser = new HashMap<>();
   private Consumer<UserId> onDoubt = user -> {};
@@ -181,8 +183,8 @@ public final class Sessions {
     String hash = hash(token);
     Session session = known.get(hash);
     return session != null
-        ? completedFuture(activeUsers.note(session))
-        : node.ask(replica -> activeUsers.note(load(replica, user, parts.group(2), hash)));
+        ? completedFuture(noteCall(session))
+        : node.ask(replica -> noteCall(load(replica, user, parts.group(2), hash)));
   }
 
   /**
@@ -196,7 +198,7 @@ public final class Sessions {
     String tag = parts.group(2);
     String hash = hash(token);
     return replica -> {
-      if (!known.containsKey(hash)) activeUsers.note(load(replica, user, tag, hash));
+      if (!known.containsKey(hash)) noteCall(load(replica, user, tag, hash));
     };
   }
 
@@ -207,7 +209,7 @@ public final class Sessions {
 
   /** Counts a client as present that only listens. */
   public void notePresence(Session session) {
-    activeUsers.note(session);
+    noteCall(session);
   }
 
   /** About how many have called lately. */
@@ -247,9 +249,19 @@ public final class Sessions {
     throw unknownToken();
   }
 
-  private DeviceLedger.Credentials credentialsOf(Replica replica, DeviceId device) {
+  private Session noteCall(Session session) {
+    if (!session.keyInBrowser()) reuse.noteCall(session.device().id());
+    return activeUsers.note(session);
+  }
+
+  /** Empty unless a drawn password opens the device. */
+  private String passwordNoteOf(Replica replica, DeviceId device) {
     Password live = livePassword(replica, device.user());
-    String password = live != null && live.device().equals(device) ? live.note() : "";
+    return live != null && live.device().equals(device) ? live.note() : "";
+  }
+
+  private DeviceLedger.Credentials credentialsOf(Replica replica, DeviceId device) {
+    String password = passwordNoteOf(replica, device);
     return new DeviceLedger.Credentials(
         hash(""), hash(replica.note(sessionsOf(device)) + " " + password));
   }
@@ -358,11 +370,16 @@ public final class Sessions {
 
   /** Completes once the session would survive a restart. */
   public CompletableFuture<Grant> open(Proof proof, @Nullable String client) {
-    Device device = proof.device();
     if (client != null && !client.matches("[!-~]{1,64}")) {
       throw MatrixError.invalid("A device id is 1 to 64 visible ASCII characters.");
     }
     String name = client != null ? client : Secrets.drawText();
+    if (proof.passwordNote() != null || !isHosted(proof.device())) return addSession(proof, name);
+    return reuse.takeOver(node, proof.device().id()).thenCompose(noted -> addSession(proof, name));
+  }
+
+  private CompletableFuture<Grant> addSession(Proof proof, String name) {
+    Device device = proof.device();
     Object holder = device.key().isPlaceholder() ? device.id() : device.user();
     String token = holder + "_" + Secrets.text(Secrets.draw(32));
     CompletableFuture<@Nullable Void> opened =
