@@ -1,13 +1,28 @@
 /** Shows pushes, and opens the app with no network. The copy is only for that: it may be a thief's, or a broken one. */
 interface WorkerEvent extends Event {
   request: Request;
-  data: { json(): { title: string; body: string; tag: string; route: string; urgent: boolean } };
+  data: { json(): Push };
   notification: Notification;
   waitUntil(work: Promise<unknown>): void;
   respondWith(response: Promise<Response>): void;
 }
 
+interface Push {
+  title: string;
+  body: string;
+  tag: string;
+  route: string;
+  urgent: boolean;
+  /** Of the event. */
+  id: string;
+  /** Differs whenever that event is news again. */
+  edition: string;
+}
+
 const CACHE = "harbor";
+/** The edition that was last shown of each event. A restored server pushes them again. */
+const SHOWN = "harbor pushes";
+const SHOWN_MAX = 500;
 const FILES = ["/", "/chat.js", "/chat.css", "/app.webmanifest", "/icon.png"];
 /** The host's other pages and scripts. */
 const OTHER_FILE = /^\/[a-z-]+(\.[a-z]+)?$/;
@@ -60,11 +75,26 @@ on("fetch", (event) => {
     event.respondWith(fetch(event.request, { cache: "reload" }));
 });
 
-on("push", (event) => {
-  const { title, body, tag, route, urgent } = event.data.json();
+async function show({ title, body, tag, route, urgent, id, edition }: Push) {
+  const last = await caches
+    .match(`/${id}`, { cacheName: SHOWN })
+    .then((kept) => kept?.text())
+    .catch(() => undefined);
+  if (last && last === edition) return showNothing(title);
   const options = { body, tag, data: route, renotify: true, requireInteraction: urgent };
-  event.waitUntil(registration.showNotification(title, { ...options, icon: "/icon.png" }));
-});
+  await registration.showNotification(title, { ...options, icon: "/icon.png" });
+  const shown = await caches.open(SHOWN);
+  await shown.put(`/${id}`, new Response(edition));
+  for (const old of (await shown.keys()).slice(0, -SHOWN_MAX)) await shown.delete(old);
+}
+
+/** A browser ends the subscription of a worker that takes a push and shows no notification. */
+async function showNothing(title: string) {
+  await registration.showNotification(title, { tag: "repeat", silent: true });
+  for (const each of await registration.getNotifications({ tag: "repeat" })) each.close();
+}
+
+on("push", (event) => event.waitUntil(show(event.data.json())));
 
 on("notificationclick", (event) => {
   event.notification.close();

@@ -58,6 +58,37 @@ test("what a thief left in the browser's cache is replaced, whatever its tag or 
   assert.ok(!reloaded.some((url) => url?.includes("sync")));
 });
 
+test("a push that a restored server repeats alerts nobody, and each change of an alarm does", async () => {
+  const kept = new Map<string, Response>();
+  const shown: NotificationOptions[] = [];
+  Object.assign(globalThis, {
+    caches: {
+      match: async (key: string) => kept.get(key)?.clone(),
+      open: async () => ({ put: kept.set.bind(kept), keys: () => [...kept.keys()] }),
+    },
+    registration: {
+      showNotification: (_: string, options: NotificationOptions) => shown.push(options),
+      getNotifications: ({ tag }: NotificationOptions) =>
+        shown.filter((each) => each.tag === tag).map(() => ({ close: () => shown.pop() })),
+    },
+  });
+  const push = (id: string, edition: string) =>
+    new Promise((waitUntil) => {
+      const json = () => ({ id, edition, body: `${id} ${edition}`, tag: "room" });
+      handlers.get("push")!({ data: { json }, waitUntil });
+    });
+
+  for (const id of ["one", "two", "one", "two"]) await push(id, "plain");
+  for (const edition of ["north", "south", "north", "north"]) await push("alarm", edition);
+  caches.match = () => Promise.reject(new Error("no storage"));
+  await push("three", "plain");
+
+  assert.deepEqual(
+    shown.map(({ body }) => body),
+    ["one plain", "two plain", "alarm north", "alarm south", "alarm north", "three plain"],
+  );
+});
+
 const VERSIONS = JSON.stringify({ unstable_features: { "chat.harbor": true } });
 
 test("each start has the worker fetched anew, so that it is as local as the host that gave it", async (t) => {

@@ -96,6 +96,10 @@ final class PushQueue implements AutoCloseable {
     } catch (ExecutionException unread) {
       complain(slot, "its message could not be read");
       return Optional.of(Duration.ZERO);
+    } catch (RuntimeException unsendable) {
+      // Its message may hold the browser's address, which is a secret.
+      complain(slot, "it could not be made (" + unsendable.getClass().getSimpleName() + ")");
+      return Optional.empty();
     } catch (InterruptedException stopping) {
       Thread.currentThread().interrupt();
       return Optional.empty();

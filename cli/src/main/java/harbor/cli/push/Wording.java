@@ -63,8 +63,19 @@ final class Wording {
         .put("body", stands ? bodyOf(entry, room) : TAKEN_BACK)
         .put("route", "#/room/" + Ids.room(room.id()))
         .put("tag", news.tag())
+        .put("id", Ids.event(news.event()))
+        .put("edition", editionOf(news, room))
         .put("urgent", stands && news.isUrgent())
         .toString();
+  }
+
+  /** A restored server cannot know what it had pushed. By this the browser can tell a repeat. */
+  private String editionOf(News news, Room room) {
+    if (!news.isUrgent()) return "plain";
+    UrgentAnnouncement urgent = UrgentAnnouncement.of(news.event(), room, replica);
+    if (urgent == null) return "ended";
+    Placed edit = urgent.message().edit();
+    return urgent.pin().id() + (edit == null ? "" : " " + edit.id());
   }
 
   private boolean stands(News news, Entry entry, Room room) {

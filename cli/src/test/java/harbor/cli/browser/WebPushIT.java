@@ -9,7 +9,6 @@ import com.google.gson.JsonObject;
 import com.microsoft.playwright.CDPSession;
 import com.microsoft.playwright.options.AriaRole;
 import harbor.cli.push.MockPushService;
-import harbor.cli.role.Shell;
 import harbor.cli.role.SmallVenue;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,22 +72,15 @@ class WebPushIT extends BrowserTest {
       olga.say(news, "Lunch is served");
       assertThat(service.next().path("body").asText()).isEqualTo("Lunch is served");
 
-      // Chromium may forget a notification that is listed while it is being shown.
-      Shell.await(
-          "the notification is shown",
-          () -> {
-            deliver(mention, ben, home);
-            return (Boolean)
-                ben.page()
-                    .evaluate(
-                        """
-                        async () => {
-                          await new Promise((later) => setTimeout(later, 3000));
-                          const shown = await (await navigator.serviceWorker.ready).getNotifications();
-                          return shown.some(({ body }) => body === 'Look, <b>Ben</b>');
-                        }
-                        """);
-          });
+      deliver(mention, ben, home);
+      Object shown =
+          ben.page()
+              .evaluate(
+                  """
+                  async () => (await (await navigator.serviceWorker.ready).getNotifications())
+                    .map(({ body }) => body)
+                  """);
+      assertThat(shown).isEqualTo(List.of("Look, <b>Ben</b>"));
     }
   }
 
@@ -169,6 +161,24 @@ class WebPushIT extends BrowserTest {
     message.addProperty("origin", origin.publicAddress());
     message.addProperty("registrationId", registrations.get(0));
     message.addProperty("data", push.toString());
+    // Chromium may forget a notification that is listed while it is being shown.
+    List<String> happenings = notificationLogOf(browser);
     browser.send("ServiceWorker.deliverPushMessage", message);
+    to.page().waitForCondition(() -> happenings.contains("Notification displayed"));
+  }
+
+  private static List<String> notificationLogOf(CDPSession browser) {
+    List<String> names = new ArrayList<>();
+    browser.on(
+        "BackgroundService.backgroundServiceEventReceived",
+        event ->
+            names.add(
+                event.getAsJsonObject("backgroundServiceEvent").get("eventName").getAsString()));
+    JsonObject service = new JsonObject();
+    service.addProperty("service", "notifications");
+    browser.send("BackgroundService.startObserving", service);
+    service.addProperty("shouldRecord", true);
+    browser.send("BackgroundService.setRecording", service);
+    return names;
   }
 }

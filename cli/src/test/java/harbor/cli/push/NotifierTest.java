@@ -178,6 +178,37 @@ class NotifierTest {
   }
 
   @Test
+  void onlyARepeatOfAPushHasItsIdAndEdition() throws Exception {
+    EventId alarm = raiseAlarm("North door");
+    JsonNode first = service.next();
+    EventId correction = act(olga, news, new Action.Edit(alarm, "South door"));
+    JsonNode corrected = service.next();
+    act(olga, news, new Action.Redact(correction));
+
+    assertThat(service.next()).isEqualTo(first);
+    assertThat(corrected.path("id").asText()).isEqualTo("$" + alarm);
+    assertThat(corrected.path("edition")).isNotEqualTo(first.path("edition"));
+  }
+
+  @Test
+  void aPushThatCannotBeMadeStopsNoLaterOneOfItsRoom() throws Exception {
+    Subscription to = node.ask(replica -> subscriptions.of(ben.user()).iterator().next()).join();
+    CompletableFuture<Boolean> tried = new CompletableFuture<>();
+    queue.add(
+        to,
+        new News(lobby, lobby, false),
+        () -> {
+          tried.complete(true);
+          throw new IllegalStateException();
+        });
+    tried.join();
+
+    act(eve, lobby, new Action.Post("@Ben, hello", null));
+
+    assertThat(nextBody()).isEqualTo("@Ben, hello");
+  }
+
+  @Test
   void anInvitationIsPushed() throws Exception {
     EventId direct =
         act(eve, EventId.VENUE, new Action.Create(JoinRule.INVITE, PowerLevels.USUAL, true));
