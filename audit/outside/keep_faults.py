@@ -10,7 +10,7 @@ from pathlib import Path
 from clients import EXT, NoAnswer
 from conference import CORNERS, HALLS
 from keep_venue import Venue
-from rig import Node, ash
+from rig import Node
 
 PASSING = ["power_cut", "power_cut", "freeze", "cut_line", "walk", "fill_disk", "reach_quota", "terminate"]
 OF_DISKS = ["lose_store", "lose_server", "restore_backup", "damage_store", "lose_writer", "merge_backup", "lose_store"]
@@ -151,8 +151,7 @@ class Faults(Venue):
 
     async def fill_disk(self) -> None:
         async with self.one_of(self.on_sqlite) as node:
-            ballast = node.disk / "ballast"
-            await ash(f"fallocate -l {shutil.disk_usage(node.disk).free - 2**20} {ballast}; cat /dev/zero >> {ballast}; true")
+            ballast = await node.fill_disk()
             self.note("filling", node=node.name)
             await self.write_until_full(node, "a full disk refuses openly")
             ballast.unlink()

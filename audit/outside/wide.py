@@ -38,6 +38,7 @@ class Streamer(Browser):
 
 
 class Wide(faults.Faults):
+    disk_mb = 1024  # A node with under 512 MB free takes no files.
     browser = Streamer
     often = faults.OFTEN + ["join_late"] * 3 + ["leave_and_return", "share_file", "share_file", "rename", "write_privately", "write_privately"]
     once = faults.ONCE + ["ban_from_window"] * 3 + ["ban_after_return"] * 4 + ["erase_person", "file_custody", "file_custody"]
@@ -222,7 +223,7 @@ class Wide(faults.Faults):
         return line
 
     async def share_file(self):
-        await self.upload(self.dice.choice([client for client in self.sharers if not client.host.image]))
+        await self.upload(self.dice.choice(self.sharers))
 
     async def file_custody(self):
         """The moment that a file has left, its sender loses its disk."""
@@ -286,8 +287,7 @@ class Wide(faults.Faults):
                     content += file.read_bytes()
             self.note("on_disk", node=node.name, sought=sought, found=[id for id in sought if self.words[id].encode()[:24] in content],
                       control=self.words[control].encode()[:24] in content, private=wide_judge.PHRASE.encode() in content)
-        roomy = [client for client in self.sharers if not client.host.image]  # A node with under 512 MB free takes no files.
-        await asyncio.gather(*(self.download(client, line) for line in self.files for client in self.dice.sample(roomy, 2)))
+        await asyncio.gather(*(self.download(client, line) for line in self.files for client in self.dice.sample(self.sharers, 2)))
 
 
 async def measure(options, out):
