@@ -38,6 +38,7 @@ class Keep(Faults):
         for owner in self.dice.sample(self.people, 4):
             await self.open_room(owner, sealed=True)
         self.spawn(self.talk())
+        await self.prelude()
         self.start_faults()
         await asyncio.sleep(self.options.seconds)
         self.over = True
@@ -48,12 +49,16 @@ class Keep(Faults):
             await self.settle(name)
         await asyncio.gather(*(self.join_at_last(client, room) for room in self.rooms for client in room.members + room.awaited))
         await asyncio.sleep(REST_S)
+        await self.read_homes_alone()
         await asyncio.gather(*(self.last_word(client, room) for room in self.rooms for client in room.members))
         await asyncio.sleep(10)
         await self.settle("end")
         for reading in self.read_rooms, self.read_disks, self.read_by_command, self.ask_around, self.knock, self.end_the_venue:
             self.spawn(reading())
             await self.finish_tasks()
+
+    async def prelude(self) -> None:
+        """What happens once people talk, and before the faults begin."""
 
     async def join_at_last(self, client: Client, room: Room) -> None:
         """Members join again, since a join may have gone with its disk."""
@@ -88,9 +93,17 @@ class Keep(Faults):
 
     async def download(self, client: Client, event: Any) -> None:
         await asyncio.sleep(self.dice.uniform(0, 20))
-        path = "/_matrix/client/v1/media/download/" + event["content"]["url"].removeprefix("mxc://")
-        status, content = await self.persist(client, "GET", path, seconds=30)
+        status, content = await self.fetch(client, event["content"]["url"])
         self.note("download", node=client.name, event=event["event_id"], status=status, digest=digest(json.dumps(content)))
+
+    async def read_homes_alone(self) -> None:
+        """Before anyone else asks for the files, since a server caches what it relays."""
+        async def ask(home: Node, post: keep_judge.Line) -> None:
+            status, content = await self.fetch(home, post["url"], seconds=15)
+            self.note("download", node=home.name, event=post["event"], status=status, digest=digest(json.dumps(content)), alone=True)
+        for home in (home for home in self.homes if home in self.on_sqlite):
+            async with self.apart(home):
+                await asyncio.gather(*(ask(home, post) for room in self.rooms for post in room.posts if post["file"] and "deleted" not in post))
 
     async def read_disks(self) -> None:
         secrets = [node.password for node in self.rig.nodes] + [token for guest in self.guests for token in guest.tokens.values()]
@@ -170,4 +183,6 @@ async def run_and_judge(venue: Keep) -> bool:
         if venue.postgres:
             await venue.postgres.crash()
             shutil.rmtree(venue.postgres.folder)
-    return keep_judge.passes(json.loads(json.dumps(venue.rig.history)))
+    history = json.loads(json.dumps(venue.rig.history))
+    passed = keep_judge.passes(history)
+    return any(check.startswith("open talk outlasts") for check in keep_judge.KeepJudge(history).broken) if venue.options.sabotage else passed

@@ -2,13 +2,15 @@
 import argparse
 import asyncio
 import contextlib
+import json
 import os
 import shutil
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-from clients import EXT, NoAnswer
+from clients import EXT, V3, NoAnswer
 from conference import CORNERS, HALLS
+from holdings import Holdings
 from keep_venue import Venue
 from rig import Node
 
@@ -91,6 +93,11 @@ class Faults(Venue):
         shutil.rmtree(node.data / "store" if what == "store" else node.data)
         self.note_loss(node, what)
 
+    def sabotage(self, node: Node) -> None:
+        """With `--sabotage`, it loses its store and its files, and the judge is not told."""
+        for folder in ("store", "files") if self.options.sabotage else ():
+            shutil.rmtree(node.data / folder, ignore_errors=True)
+
     async def recover(self, node: Node) -> None:
         """Starts it, and records the first reading that claims to be whole."""
         async def claims_to_be_whole() -> bool:
@@ -110,12 +117,15 @@ class Faults(Venue):
 
     async def power_cut(self) -> None:
         async with self.one_of(self.on_sqlite) as node:
+            holdings = await Holdings(self, node).take()
             await self.burst(node)
             before = await self.lobby_at(node)
             await node.crash()
             async with self.apart(node):
+                self.sabotage(node)
                 await node.start()
                 self.expect("survives a power cut", sorted(before - await self.lobby_at(node)), [], node.name)
+                await holdings.must_outlast("a power cut")
 
     async def terminate(self) -> None:
         async with self.one_of(self.rig.nodes) as node:
@@ -220,7 +230,7 @@ class Faults(Venue):
     async def restore_backup(self) -> None:
         file = self.rig.work / f"backup{next(self.ids)}.zip"
         async with self.one_of([node for node in self.servers if node in self.on_sqlite]) as node:
-            before = await self.lobby_at(node)
+            holdings, before = await Holdings(self, node).take(), await self.lobby_at(node)
             if not await self.command("a backup is made", "backup", node.data, file):
                 return
             self.expect("a backup is private", file.stat().st_mode & 0o77, 0)
@@ -230,9 +240,22 @@ class Faults(Venue):
             self.destroy(node, "what came after a backup")
             await self.command("a backup is restored", "restore", file, node.data)
             async with self.apart(node):
+                self.sabotage(node)
                 await node.start()
-                self.expect("a backup is whole", sorted(before - await self.lobby_at(node)), [], node.name)
+                if node in self.homes and len(self.homes) > 1:
+                    self.expect("a backup is whole", sorted(before - await self.lobby_of_closed(node)), [], node.name)
+                else:
+                    self.expect("a backup is whole", sorted(before - await self.lobby_at(node)), [], node.name)
+                    await holdings.must_outlast("a restore")
             await self.until(lambda: self.is_level(node), 40)
+
+    async def lobby_of_closed(self, home: Node) -> set[str]:
+        """One of several that has an old disk must serve no client while it is alone, so only an export can read it."""
+        status, _ = await self.persist(home, "GET", f"{V3}/rooms/{self.lobby.id}/messages?dir=b", seconds=12)
+        self.expect("an old home server does not serve alone", status, 503, home.name)
+        export = self.rig.work / f"export{next(self.ids)}.jsonl"
+        await self.command("an export is made", "export", home.data, self.lobby.id, export)
+        return {"$" + json.loads(line)["id"].lstrip("$") for line in export.read_text().splitlines()[1:]}
 
     async def refuse_damaged(self, backup: Path) -> None:
         content, folder = bytearray(backup.read_bytes()), backup.with_suffix(".folder")

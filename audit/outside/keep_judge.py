@@ -123,7 +123,10 @@ class KeepJudge:
             lost = [each["node"] for each in self.losses(post["began"]) if each["what"] in ("everything", "what came after a backup")]
             evidence = line["node"], "got", line["status"], "for", post["id"], "of", post["node"], "at", post["t"], "and lost since:", lost
             is_whole = (line["status"], line["digest"]) == (200, post["file"])
-            if self.hosts[post["node"]] not in lost:
+            if line.get("alone"):
+                if line["event"] in self.surviving and (self.hosts[post["node"]] not in lost or "file_left" in post):
+                    self.must("each home server has every file", is_whole, *evidence)
+            elif self.hosts[post["node"]] not in lost:
                 self.must("files arrive whole", is_whole, *evidence)
             elif "file_left" in post:
                 self.must("a file outlasts its first disk", is_whole, *evidence)
@@ -186,7 +189,7 @@ def forgeries(judge: KeepJudge) -> Iterator[tuple[list[str], str, Callable[[Line
     yield ["refused is not sent", "everyone can speak in the end"], "post", refuse_all_but_the_first
     yield ["rooms and invitations last"], "last_join", lambda line: line.update(joined=False)
     yield ["an empty disk says that it is behind"], "recovered", lambda line: line.update(events=[], t=NEVER)
-    yield ["files arrive whole", "a file outlasts its first disk"], "download", lambda line: line.update(digest="other")
+    yield ["files arrive whole", "a file outlasts its first disk", "each home server has every file"], "download", lambda line: line.update(digest="other")
     yield ["what is deleted leaves the disk"], "on_disk", lambda line: line.update(ids=names)
     yield ["the search of a disk works"], "on_disk", lambda line: line.update(ids=[])
     yield ["account data lasts"], "account_data_read", lambda line: line.update(keys=[])

@@ -152,15 +152,18 @@ class Venue:
                     continue
             return (0 if in_doubt and status != 200 else status), answer
 
-    async def read(self, client: Client, room: Room) -> list[Any]:
+    async def read(self, client: Client, room: Room, gap: str | None = None) -> list[Any]:
         events: list[Any] = []
 
         async def is_read() -> bool:
-            answer = await client.read(room.id)
+            answer = await client.read(room.id, gap=gap)
             events.extend(answer or [])
             return answer is not None
         await self.until(is_read, 15)
         return events
+
+    async def fetch(self, client: Client, url: str, seconds: float = 30) -> Answer:
+        return await self.persist(client, "GET", "/_matrix/client/v1/media/download/" + url.removeprefix("mxc://"), seconds=seconds)
 
     async def search(self, client: Client, term: str) -> list[str]:
         found: list[str] = []
@@ -208,7 +211,7 @@ class Venue:
         path = f"{V3}/rooms/{room.id}/send/m.room.message/{name}"
         status, answer = await self.persist(client, "PUT", path, content)
         line = self.note("post", node=client.name, room=room.id, sealed=room.sealed, id=name, words=words, file=file, began=began,
-                         status=status, event=answer.get("event_id"), error=answer.get("errcode"))
+                         url=content.get("url"), status=status, event=answer.get("event_id"), error=answer.get("errcode"))
         if status == 200:
             self.rig.names[line["event"]] = name
             room.posts.append(line)
