@@ -123,6 +123,43 @@ async def strange_room(venue: Terms, stage: Stage) -> None:
             venue.expect("a phone doubts a room that it does not keep", page["chat.harbor.catching_up"], True, node.name)
 
 
+async def bad_requests(venue: Terms, stage: Stage) -> None:
+    async def held() -> object:
+        return (await home.call("GET", EXT + "/status"))[1]["events_held"]
+    home, enrolment = venue.home, raw((await venue.browser(venue.home)).enrolment)
+    await venue.settle("before the bad requests")
+    before = await held()
+    for at in range(len(enrolment)):
+        spoilt = text(enrolment[:at] + bytes([enrolment[at] ^ 1]) + enrolment[at + 1:])
+        for path in "/device/login", "/badge/login", "/events":
+            status, _ = await home.http(None, "POST", EXT + path, {"enrolment": spoilt, "challenge": text(bytes(32)), "proof": text(bytes(64)), "needs": [spoilt]})
+            venue.expect("a bad request is refused", 400 <= status < 500, True, path, at, status)
+    venue.expect("nothing is stored without a badge", await held(), before)
+    for body in b"[", b"[]", b"null", b"\xff\xfe", b'{"msgtype":7,"body":{}}', b"[" * 50_000:
+        status, _, _ = await home.exchange(home.password, "PUT", f"{V3}/rooms/{venue.lobby.id}/send/m.room.message/{stage.word()}", body)
+        venue.expect("a bad request is refused", status, 400, str(body[:30]))
+    statuses = [(await home.http(None, "POST", V3 + "/login", password_login(home.user, password)))[0] for password in ["wrong"] * 40 + [home.password]]
+    venue.expect("the right password always passes", [429 in statuses, statuses.count(200), statuses[-1]], [True, 1, 200])
+
+
+async def mentions_and_blocking(venue: Terms, stage: Stage) -> None:
+    async def mentions(reader: Client) -> object:
+        return [each["event_id"] for each in (await reader.call("GET", stage.path("mentions", EXT)))[1].get("chunk", [])]
+
+    async def is_synced(reader: Client) -> object:
+        return words in str((await reader.call("GET", V3 + "/sync"))[1])
+    ana, bob, words = await venue.newcomer(venue.home), venue.phones[1], stage.word()
+    await stage.open(ana)
+    await stage.join(bob)
+    message = {"msgtype": "m.text", "body": words, "m.mentions": {"user_ids": [ana.user]}}
+    event = (await stage.do(bob, "PUT", stage.path("send/m.room.message/" + words), message))["event_id"]
+    await stage.do(ana, "PUT", f"{V3}/profile/{ana.user}/displayname", {"displayname": stage.word()})
+    await stage.comes("a mention outlasts a new name", mentions, [event], ana)
+    for blocked in {bob.user: {}}, {}:
+        await stage.do(ana, "PUT", f"{V3}/user/{ana.user}/account_data/m.ignored_user_list", {"ignored_users": blocked})
+        venue.expect("blocking hides talk until it is undone", await is_synced(ana), not blocked)
+
+
 def metric(name: str) -> Probe:
     """The least of its values."""
     async def probe(reader: Client) -> object:
@@ -148,4 +185,5 @@ async def alarms(venue: Terms, stage: Stage) -> None:
         await stage.comes("an alarm begins and ends", metric(name), 1, node)
 
 
-STORIES = [sign_ins, unsigned_drafts, beyond_the_limits, organisers_rights, namesakes, evidence, second_device, strange_room, alarms, spent_allowance]
+STORIES = [bad_requests, mentions_and_blocking, sign_ins,
+           unsigned_drafts, beyond_the_limits, organisers_rights, namesakes, evidence, second_device, strange_room, alarms, spent_allowance]

@@ -2,7 +2,7 @@
 import asyncio
 import json
 
-from clients import EXT, Client
+from clients import EXT, Client, Guest
 from life_stage import Stage
 from rig import sh
 from terms_venue import Terms
@@ -85,6 +85,18 @@ async def revocations(venue: Terms, stage: Stage) -> None:
     await stage.comes("only a lost badge's late talk comes back", stage.talk, early + late[:1], venue.phones[1], *venue.servers)
 
 
+async def replacement(venue: Terms, stage: Stage) -> None:
+    ana, old = venue.guests[0], await venue.newcomer(venue.home)
+    await stage.open(ana)
+    await stage.join(old)
+    await stage.moderate(ana, "ban", old)
+    history = "--history", venue.home.data, "--force"
+    await venue.command("revocations go through", "venue", "revoke", venue.rig.venue, old.user[1:].removesuffix(":harbor"), *history)
+    _, words = await venue.attempt("venue", "badge", venue.rig.venue, old.name, *history)
+    [badge] = [word for word in words.split() if word.endswith(".badge")]
+    await stage.comes("a replacement inherits a ban", stage.standing_of(Guest(venue.rig, old.name, badge, venue.home)), "ban", *venue.servers)
+
+
 async def stolen_organiser(venue: Terms, stage: Stage) -> None:
     ana, bob, thief = venue.phones[1], venue.phones[2], await venue.newcomer(venue.gateways[0], "organiser")
     await stage.open(ana)
@@ -133,4 +145,4 @@ async def unsent_at_the_end(venue: Terms, stage: Stage) -> None:
         await stage.comes("the end shows what was never sent", unsent, [words], ana)
 
 
-STORIES = [settings_across_a_split, server_restores, moderator_restores, revocations, stolen_organiser, erased_again, unsent_at_the_end]
+STORIES = [settings_across_a_split, server_restores, moderator_restores, revocations, replacement, stolen_organiser, erased_again, unsent_at_the_end]

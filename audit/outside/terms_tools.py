@@ -1,10 +1,12 @@
 """Stories of the `terms` part about commands that need no running node."""
+import asyncio
 import csv
 import re
 import shutil
 from pathlib import Path
 
 from life_stage import Stage
+from rig import Node, sh
 from signing import raw
 from terms_venue import Terms
 
@@ -75,4 +77,30 @@ async def wrong_options(venue: Terms, stage: Stage) -> None:
         venue.expect("a database's URL is honoured or refused", [status in (1, 2), name in words, "sesame" in words], [True, True, False], words)
 
 
-STORIES = [two_runs, renamed_talks, wrong_options, largest_venue]
+async def earlier_folders(venue: Terms, stage: Stage) -> None:
+    """With `--earlier`: a lone phone of that release, in a venue of that release. None of its talk has left it."""
+    async def earlier(*words: object) -> str:
+        return str(await asyncio.to_thread(sh, [venue.options.earlier, *map(str, words)]))
+    if not venue.options.earlier:
+        return
+    folder, backup = venue.rig.work / stage.word(), venue.rig.work / "earlier.zip"
+    await earlier("venue", "init", folder)
+    [badge] = [word for word in (await earlier("venue", "badge", folder, "Ana")).split() if word.endswith(".badge")]
+    phone = Node(venue.rig, "earlier", "attendee", badge)
+    phone.flags = ["--no-lan", "--import", folder / "venue.events"]
+    await phone.start(venue.options.earlier)
+    await stage.open(phone)
+    said = [(await stage.say(phone))[0] for _ in range(50)]
+    await earlier("backup", phone.data, backup)
+    for is_restored in False, True:
+        await phone.kill()
+        if is_restored:
+            shutil.rmtree(phone.data)
+            await venue.command("a backup is restored", "restore", backup, phone.data)
+        await phone.start()
+        await stage.comes("an earlier folder or backup opens whole", stage.talk, [*said, (await stage.say(phone))[0]], phone)
+    await phone.kill(gently=True)
+    await venue.command("an earlier venue issues badges", "venue", "badge", folder, "Bob")
+
+
+STORIES = [two_runs, earlier_folders, renamed_talks, wrong_options, largest_venue]
