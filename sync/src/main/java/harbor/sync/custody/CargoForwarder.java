@@ -237,9 +237,10 @@ public final class CargoForwarder {
 
   /** With a server in reach, cargo takes one path. Without, everyone wants a copy. */
   private boolean mayFetchOn(Lane lane) {
+    // A Wi-Fi may lead to no server either, and what came would only push out other cargo.
+    if (isCutOff() && context.held.isFullOfCargo()) return false;
     return !isFarFromServers()
         || (!isPulling.getAsBoolean()
-            && !context.held.isFullOfCargo()
             && !lane.channel.wasLatelyFull()
             && fetched.count() * air.copies(lane) < COPIES_PER_ROUND);
   }

@@ -402,10 +402,10 @@ public final class HeldSet extends RoomHints {
 
   /**
    * Whether it has had to evict cargo since any was delivered, so that more would only push out
-   * other.
+   * other. With none left, no word of a delivery could end that.
    */
   public boolean isFullOfCargo() {
-    return cargoEvictedAt > deliveryAt;
+    return cargoEvictedAt > deliveryAt && firstCargo() < size;
   }
 
   public boolean hasHeardOfDelivery() {
