@@ -3,6 +3,7 @@ package harbor.node;
 import harbor.node.carry.CarriedEvents;
 import harbor.node.carry.CarryingSpace;
 import harbor.node.carry.EvictionNote;
+import harbor.node.carry.FormerRooms;
 import harbor.node.carry.LogTail;
 import harbor.node.carry.Past;
 import harbor.node.carry.Pledges;
@@ -10,6 +11,7 @@ import harbor.node.carry.Survey;
 import harbor.node.time.Clock;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
@@ -41,6 +43,7 @@ final class Carrying implements BackgroundWriter {
   private CarryingSpace space = CarryingSpace.USUAL;
   private Pledges pledges;
   private LogTail tail;
+  private FormerRooms formerRooms;
   private EvictionNote note;
   private @Nullable Survey survey;
 
@@ -65,6 +68,8 @@ final class Carrying implements BackgroundWriter {
     if (pledges.ids().contains(id)) return true;
     Placed placed = storage.history().placed(id);
     if (placed == null) return false;
+    // Its device's talk keeps an enrolment, so this pledge is not worth waiting for a commit.
+    if (placed.kind() == Kind.ENROLMENT) return pledges.add(id, Set.of());
     if (!needsPledge(placed, ownRooms())) return true;
     return pledges.areFree()
         && (tail.includes(id) || note.isInherited(id))
@@ -78,6 +83,7 @@ final class Carrying implements BackgroundWriter {
   private void load() {
     survey = null;
     pledges = new Pledges(storage.store, new Past(storage.store.events(), storage::history), space);
+    formerRooms = new FormerRooms(storage.store);
     tail = new LogTail(storage.store, clock);
     note = new EvictionNote(storage.store, clock.wallMillis());
     List<Placed> newest = tail.read();
@@ -123,6 +129,7 @@ final class Carrying implements BackgroundWriter {
               storage.store,
               self,
               rooms,
+              formerRooms,
               note.inheritedUpTo(),
               note.beginSurvey(clock.wallMillis(), sync.hasMissedOtherRooms()),
               event -> ReceiptEvents.namedBy(event, storage.history()));
@@ -153,6 +160,7 @@ final class Carrying implements BackgroundWriter {
   private Set<EventId> roomsInUse() {
     Set<EventId> rooms = ownRooms();
     for (Placed placed : storage.store.events().about(self)) rooms.add(placed.room());
+    rooms.removeIf(this::isFormer);
     rooms.addAll(storage.history().windows().keySet());
     rooms.addAll(storage.history().doubtsOfLinks().keySet());
     rooms.addAll(storage.backfill.roomsShown());
@@ -164,7 +172,13 @@ final class Carrying implements BackgroundWriter {
   private Set<EventId> ownRooms() {
     Set<EventId> rooms = new HashSet<>(storage.history().roomsConcerning(self));
     rooms.remove(EventId.VENUE);
+    rooms.removeAll(formerRooms.ids());
     return rooms;
+  }
+
+  /** The note may not have caught up with a return. */
+  private boolean isFormer(EventId room) {
+    return formerRooms.ids().contains(room) && storage.followers.departed.get().contains(room);
   }
 
   @Override
@@ -175,6 +189,7 @@ final class Carrying implements BackgroundWriter {
     if (survey != null) placedSincePage += group.placed.size();
     // Nothing else is worth a commit of its own.
     if (claimed.isEmpty() && group.stored.isEmpty() && group.placed.isEmpty() && !hasChosen) return;
+    if (formerRooms.setTo(storage.followers.departed.get())) survey = null;
     Set<EventId> rooms = ownRooms();
     for (EventId id : claimed) pledge(id, rooms);
     count(group.stored, rooms);

@@ -1,28 +1,41 @@
 package harbor.node;
 
 import harbor.node.time.Clock;
+import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
+import harbor.sync.held.HeldRooms;
+import harbor.sync.lane.Arrival;
 import harbor.sync.time.Timers;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * The rooms that a user has left on this phone, and that it therefore stops fetching. A kick or a
- * ban does not count: it may yet be withdrawn, and only the room's later events would show that.
+ * The rooms that a user has left on this phone or has been removed from, and that it therefore
+ * stops fetching. A kick or a ban may yet be withdrawn. Whoever knows that gives the phone the
+ * room's {@linkplain #actsThatUndo latest acts}, and it fetches the room while one of those waits.
  */
 final class Departures implements BackgroundWriter {
   /** What was said before the departure may still be on its way. */
   private static final long GRACE_MILLIS = 3_600_000;
+
+  private static final int ACTS_GIVEN_MAX = 64;
 
   private final StoredHistory storage;
   private final Clock clock;
   private final Runnable onChange;
   private Set<EventId> rooms = Set.of();
   private long dueAt;
+
+  /** When each came, if in this run. Its moderator's clock may be wrong. */
+  private final Map<EventId, Long> removalsCameAt = new HashMap<>(0);
+
+  private boolean wasEverRemoved;
 
   Departures(StoredHistory storage, Clock clock, Runnable onChange) {
     this.storage = storage;
@@ -39,7 +52,13 @@ final class Departures implements BackgroundWriter {
   public void write(boolean maySign) {
     Group group = storage.group();
     boolean isDue = dueAt <= clock.steadyMillis();
-    for (Placed each : group.placed) isDue |= storage.owner().equals(each.subject());
+    for (Placed each : group.placed) {
+      boolean isAboutOwner = storage.owner().equals(each.subject());
+      if (isAboutOwner && isRemoval(each)) removalsCameAt.put(each.id(), clock.steadyMillis());
+      isDue |= isAboutOwner || mayUndoARemoval(each.event());
+    }
+    for (Arrival each : group.stored) isDue |= mayUndoARemoval(each.event());
+    isDue |= wasEverRemoved && group.changesWhatIsVoid();
     if (!isDue) return;
     group.answers.add(
         () -> {
@@ -57,12 +76,53 @@ final class Departures implements BackgroundWriter {
     rooms = new HashSet<>();
     dueAt = Timers.NEVER;
     for (Placed last : lastByRoom.values()) {
-      if (last.kind() != Kind.LEAVE || storage.own(last.id()) == null) continue;
-      long leftMillis = last.event().clock() + GRACE_MILLIS - clock.wallMillis();
-      if (leftMillis <= 0) rooms.add(last.room());
-      else dueAt = Math.min(dueAt, clock.steadyMillis() + leftMillis);
+      wasEverRemoved |= isRemoval(last);
+      boolean hasLeft = last.kind() == Kind.LEAVE && storage.own(last.id()) != null;
+      if (!hasLeft && !isRemoval(last)) continue;
+      long leftMillis = GRACE_MILLIS - ageOf(last);
+      if (leftMillis > 0) dueAt = Math.min(dueAt, clock.steadyMillis() + leftMillis);
+      else if (hasLeft || stands(last)) rooms.add(last.room());
     }
     return !rooms.equals(before);
+  }
+
+  private long ageOf(Placed departure) {
+    Long cameAt = removalsCameAt.get(departure.id());
+    return cameAt != null
+        ? clock.steadyMillis() - cameAt
+        : clock.wallMillis() - departure.event().clock();
+  }
+
+  private boolean stands(Placed removal) {
+    Set<Integer> roomsInDoubt = new HashSet<>();
+    storage
+        .store
+        .events()
+        .forEachWaiting(
+            event -> {
+              if (mayUndoARemoval(event)) roomsInDoubt.add(HeldRooms.roomOf(event));
+            });
+    return !roomsInDoubt.contains(removal.room().hint())
+        && storage.history().verdict(removal).isAccepted();
+  }
+
+  private boolean mayUndoARemoval(Event event) {
+    Kind kind = event.kind();
+    return wasEverRemoved && (kind.governs() || kind.revokes() || kind == Kind.INVITE);
+  }
+
+  private static boolean isRemoval(Placed placed) {
+    return (placed.kind() == Kind.KICK || placed.kind() == Kind.BAN)
+        && !placed.room().equals(EventId.VENUE);
+  }
+
+  /** None, unless the event is a kick or a ban that has been withdrawn. */
+  static List<Event> actsThatUndo(Placed placed, StoredHistory storage) {
+    if (!isRemoval(placed) || storage.history().verdict(placed).isAccepted()) return List.of();
+    List<Event> acts = new ArrayList<>();
+    for (Placed each : storage.store.events().stateEvents(placed.room()))
+      if (each.kind().governs()) acts.add(each.event());
+    return acts.subList(Math.max(0, acts.size() - ACTS_GIVEN_MAX), acts.size());
   }
 
   @Override

@@ -34,6 +34,7 @@ public final class Survey {
   private final Store store;
   private final UserId self;
   private final Set<EventId> ownRooms;
+  private final FormerRooms formerRooms;
   private final Set<Integer> ownRoomHints = new HashSet<>();
   private final Function<Event, List<Long>> namedByOldReceipt;
   private final CarriedEvents carried = new CarriedEvents();
@@ -56,12 +57,14 @@ public final class Survey {
       Store store,
       UserId self,
       Set<EventId> ownRooms,
+      FormerRooms formerRooms,
       long inheritedUpTo,
       long staleUpTo,
       Function<Event, List<Long>> namedByOldReceipt) {
     this.store = store;
     this.self = self;
     this.ownRooms = ownRooms;
+    this.formerRooms = formerRooms;
     this.namedByOldReceipt = namedByOldReceipt;
     for (EventId room : ownRooms) ownRoomHints.add(room.hint());
     isInheriting = inheritedUpTo != ArrivalOrder.START;
@@ -91,7 +94,10 @@ public final class Survey {
       isInheriting &= !placed.id().equals(firstOfThisRelease);
       isStale &= !placed.id().equals(firstFresh);
       if (isInheriting) atHome.addAll(namedByOldReceipt.apply(event));
-      if (ownRooms.contains(placed.room()) || staysAnyway(event, history)) {
+      if (ownRooms.contains(placed.room())
+          || self.equals(placed.subject())
+          || formerRooms.cameWhileFetched(placed)
+          || staysAnyway(event, history)) {
         carried.noteResident(event, Past.earlyOf(placed), placed.subject());
         continue;
       }

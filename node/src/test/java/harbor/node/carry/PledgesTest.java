@@ -54,6 +54,16 @@ class PledgesTest {
     assertThat(heir().placed(post.id())).isNotNull();
   }
 
+  @Test
+  void aReceiptForAnEnrolmentKeepsItToo() {
+    carrier.listen();
+    receiptFor(ana.enrolment());
+
+    chatter(400);
+
+    assertThat(heir().placed(ana.enrolment().id())).isNotNull();
+  }
+
   @ParameterizedTest(name = "the deletion waits: {0}")
   @ValueSource(booleans = {false, true})
   void aStubBeforeAPledgedMessageKeepsTheDeletionWithoutWhichNobodyWouldTakeIt(boolean waits) {

@@ -1,14 +1,18 @@
 package harbor.node.story;
 
 import static harbor.node.store.Delivery.LEFT_THIS_DEVICE;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Listener;
 import harbor.node.carry.CarryingSpace;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
+import harbor.room.Room;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.PowerLevels;
+import harbor.room.state.Membership;
 import harbor.sync.frame.Item;
 import harbor.sync.lane.Arrival;
 import java.util.ArrayList;
@@ -96,6 +100,71 @@ class EvictionTest {
 
     venue.within(3 * MINUTE, () -> stranger.timeline().equals(gateway.timeline()));
     assertThat(stranger.timeline()).hasSize(601).contains(mine);
+  }
+
+  @ParameterizedTest(name = "kicked: {0}")
+  @ValueSource(booleans = {false, true})
+  void whatIsSaidInAFormerRoomIsEvictedAndWhatSheCouldReadStays(boolean isKicked) {
+    stranger.act(new Action.Join());
+    List<Event> read = talkBeside(gateway);
+    if (isKicked) kick(new Peer(venue, venue.organiser));
+    else stranger.act(new Action.Leave());
+    venue.pass(61 * MINUTE);
+    int before = stranger.held().size();
+
+    for (int run = 0; run < 2; run++, stranger.restart()) talkAt(gateway);
+
+    assertThat(read).allMatch(stranger::holds);
+    assertThat(stranger.held()).hasSizeLessThan(before + 200);
+    stranger.act(new Action.Join());
+    venue.within(3 * MINUTE, () -> stranger.timeline().equals(gateway.timeline()));
+  }
+
+  @ParameterizedTest(name = "restarts: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRoomIsFetchedAgainIfTheKickIsWithdrawnHoursLater(boolean restarts) {
+    Peer olga = new Peer(venue, venue.organiser);
+    Peer moderator = venue.member("moderator");
+    venue.meet(olga, moderator, gateway);
+    olga.act(new Action.SetPower(levelsOf(olga).with(moderator.device.user(), 50)));
+    venue.meet(olga, moderator, gateway);
+    Set<Peer> hall = venue.air.hall(gateway, stranger);
+    talkAt(gateway);
+    stranger.act(new Action.Join());
+    venue.pass(3 * MINUTE);
+    kick(moderator);
+    venue.pass(61 * MINUTE);
+    hall.clear();
+    List<Event> unheard = talkAt(gateway);
+    hall = venue.air.hall(gateway, stranger);
+    venue.pass(20 * MINUTE);
+    assertThat(unheard).filteredOn(Event::isTalk).noneMatch(stranger::holds);
+
+    hall.clear();
+    olga.act(new Action.SetPower(levelsOf(olga).with(moderator.device.user(), 0)));
+    venue.meet(olga, gateway);
+    if (restarts) stranger.restart();
+    venue.air.hall(gateway, stranger);
+
+    venue.within(5 * MINUTE, () -> stranger.timeline().equals(gateway.timeline()));
+    assertThat(roomAt(stranger).membership(stranger.device.user())).isEqualTo(Membership.JOINED);
+  }
+
+  private void kick(Peer moderator) {
+    venue.meet(moderator, gateway);
+    Set<Peer> corner = venue.air.hall(moderator, gateway);
+    venue.pass(MINUTE);
+    moderator.act(new Action.Kick(stranger.device.user(), ""));
+    venue.pass(MINUTE);
+    corner.clear();
+  }
+
+  private PowerLevels levelsOf(Peer peer) {
+    return roomAt(peer).levels();
+  }
+
+  private Room roomAt(Peer peer) {
+    return requireNonNull(peer.replica().room(venue.creation.id()));
   }
 
   @Test
