@@ -267,7 +267,9 @@ final class EventReceiver implements FecReceiver.Recipient {
     if (context.held.hasHint(hint) && context.holdings.holds(event.id())) {
       if (context.holdings.isVoid(event.id())) context.refusedIds.add(event.id());
       handler.heardAgain(arrival);
-    } else if (context.canStore() || (event instanceof Revocation end && end.endsTheEvent())) {
+    } else if (context.canStore()
+        || event instanceof Revocation
+        || event.kind() == Kind.REDACTION) {
       if (arrival.bulk()) antiEntropy.supplied(arrival.from());
       arrivalQueue.add(
           new Arrival(
