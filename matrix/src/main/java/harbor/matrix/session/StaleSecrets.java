@@ -5,6 +5,7 @@ import harbor.room.identity.UserId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The sessions and passwords that an older copy of the store has, though they had ended since. Each
@@ -17,7 +18,9 @@ final class StaleSecrets {
 
   /** Enough to tell one user's apart. */
   static List<String> digestsOf(List<String> lines) {
-    return lines.stream().map(line -> line.substring(0, DIGEST_LENGTH)).toList();
+    return lines.stream()
+        .map(line -> line.substring(0, DIGEST_LENGTH))
+        .collect(Collectors.toList());
   }
 
   /** At a start, before the store is brought up to date. */
@@ -25,7 +28,10 @@ final class StaleSecrets {
     if (ledger.revisionOf(user) <= Devices.revisionOf(replica, user)) return;
     List<String> live = ledger.secretsOf(user);
     byUser.put(
-        user, stored.stream().filter(line -> live.stream().noneMatch(line::startsWith)).toList());
+        user,
+        stored.stream()
+            .filter(line -> live.stream().noneMatch(line::startsWith))
+            .collect(Collectors.toList()));
   }
 
   boolean includes(UserId user, String line) {
