@@ -471,7 +471,10 @@ public final class Replica {
     deliveries.take(receipts, canStore());
     for (Write write : writes) {
       try {
-        disk.refuseIfResting();
+        Event incoming = write.incoming();
+        // A repeat writes nothing, and must be confirmed.
+        if (incoming == null || !storage.store.events().holds(incoming.id()))
+          disk.refuseIfResting();
         group.answers.add(write.apply(group));
       } catch (Refused refusal) {
         // A full disk cannot catch up, so "try again" would hide it. This fails if it still is.

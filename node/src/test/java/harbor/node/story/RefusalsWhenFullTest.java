@@ -42,6 +42,22 @@ class RefusalsWhenFullTest implements Clock {
     assertThat(home.note("key")).isNotNull();
   }
 
+  @Test
+  void aRepeatOfWhatItHoldsIsConfirmedMeanwhile() {
+    Replica home =
+        new Replica(venue.enrol("Home", Role.HOME), slowStore(), Notary.PLAIN, this, new Random(1));
+    List<Boolean> confirmed = new ArrayList<>();
+    home.publish(venue.organiser.enrolment(), refusal -> confirmed.add(refusal == null));
+    home.advance();
+    disk.setFull(true);
+    writeAfter(300, home);
+
+    home.publish(venue.organiser.enrolment(), refusal -> confirmed.add(refusal == null));
+    writeAfter(300, home);
+
+    assertThat(confirmed).containsExactly(true, true);
+  }
+
   private void writeAfter(long pauseMillis, Replica home) {
     millis += pauseMillis;
     home.putNote(
