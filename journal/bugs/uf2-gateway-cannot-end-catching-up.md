@@ -11,4 +11,4 @@
 
 **Fix.** It also ends once each of the phone's topics has been settled with a server in reach, after the home server last spoke, and holds as many events as the home server counted. Without that count, a gateway that is itself behind would end it.
 
-**What is left.** With this change alone the story passes, but the outside test still failed in its one run, and that was not traced. It passed in 32 s together with [the patch](pl5-keep-looking.patch), in which a server's first digest has every topic swept again.
+**What is left.** With this change alone the story passes, but the outside test still failed in its one run, and that was not traced. It passed in 32 s together with [the fix for pl5](pl5-matching-phones-all-lack-the-same.md), in which a server's first digest has every topic swept again.

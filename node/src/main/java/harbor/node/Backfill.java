@@ -185,6 +185,11 @@ public final class Backfill implements Paging, BackgroundWriter {
   }
 
   @Override
+  public boolean isUnfetched(EventId room) {
+    return storage.followers.unfetched.contains(room);
+  }
+
+  @Override
   public @Nullable PageQuery next(EventId room, int messages) {
     OrderKey start = startOf(room);
     return start == null || start.time() == 0

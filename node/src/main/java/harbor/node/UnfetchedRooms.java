@@ -20,7 +20,7 @@ final class UnfetchedRooms implements BackgroundWriter {
   private final NotedIds note;
   private Set<EventId> kept = Set.of();
 
-  /** After a start, sync knows that only once it has met someone. */
+  /** It stays so: sync forgets it at a start, and beside any phone that holds as little. */
   private boolean wasPartial;
 
   UnfetchedRooms(StoredHistory storage, Progress progress) {
@@ -52,9 +52,9 @@ final class UnfetchedRooms implements BackgroundWriter {
   }
 
   private void notePartial() {
-    boolean isPartial = progress.isPartial() || (wasPartial && !progress.isLevel());
-    if (isPartial != wasPartial) storage.store.putNote(PARTIAL, isPartial ? "true" : null);
-    wasPartial = isPartial;
+    if (wasPartial || !progress.hasBeenPartial()) return;
+    storage.store.putNote(PARTIAL, "true");
+    wasPartial = true;
   }
 
   private Set<EventId> takeNewRooms(Group group) {

@@ -26,6 +26,7 @@ final class GatewayRoute implements Routes {
   private static final int FEW = 4;
   private static final int FLOODED_MAX = 7;
   private static final long HUB_MEMORY_MILLIS = 25_000;
+  private static final long EARSHOT_MEMORY_MILLIS = 180_000;
 
   private final SyncContext context;
   private final Ports ports;
@@ -158,11 +159,25 @@ final class GatewayRoute implements Routes {
   public List<Neighbour> fewPeers() {
     List<Neighbour> peers = peers();
     Neighbour hub = lastResort();
-    if (hub != null && peers.stream().noneMatch(peer -> peer.device.equals(hub.device)))
-      peers.add(hub);
+    if (hub != null && isNotAmong(peers, hub)) peers.add(hub);
     if (peers.size() > FLOODED_MAX || ports.all().stream().anyMatch(GatewayRoute::isBusy))
       peers.clear();
+    else if (hub != null) peers.addAll(onlyInEarshot(hub.lane, peers));
     return peers;
+  }
+
+  /** A server that has no connection, and for a speaker the others that join the cells. */
+  private static List<Neighbour> onlyInEarshot(Lane air, List<Neighbour> peers) {
+    return air.neighbourTable.latest(
+        FLOODED_MAX - peers.size(),
+        each ->
+            (each.saysServer() || (air.isSpeaker() && each.isSpeaker()))
+                && each.silentMillis() < EARSHOT_MEMORY_MILLIS
+                && isNotAmong(peers, each));
+  }
+
+  private static boolean isNotAmong(List<Neighbour> peers, Neighbour other) {
+    return peers.stream().noneMatch(peer -> peer.device.equals(other.device));
   }
 
   private static boolean isBusy(Port port) {

@@ -64,6 +64,11 @@ public final class Progress {
     return reconciliationPolicy.isPartial();
   }
 
+  /** At any time since the start. */
+  public boolean hasBeenPartial() {
+    return pull.hasBeenPartial();
+  }
+
   public boolean hasCompared() {
     return comparisonCount() > 0;
   }
@@ -83,11 +88,9 @@ public final class Progress {
     return antiEntropy.isLevel() && !isPullUnproved();
   }
 
-  /**
-   * Whether a keeper of the room, or a match of whole stores, has vouched for it since the start.
-   */
+  /** Whether a keeper of the room has vouched for it since the start. */
   public boolean hasProved(EventId room) {
-    return pull.wasVouchedFor(room.hint()) || (!isPartial() && isLevel());
+    return pull.wasVouchedFor(room.hint());
   }
 
   public HomeLag homeLag() {

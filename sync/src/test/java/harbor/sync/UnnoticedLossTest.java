@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cy is a leaf of Ana's in a brisk crowd, and has just heard three names of talk that he lacks. */
 class UnnoticedLossTest {
@@ -50,9 +49,6 @@ class UnnoticedLossTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A digest that was put off is forgotten",
-      withExceptions = AssertionError.class)
   void butOneDoesOnceThoseAreGivenUpThoughNoOtherDigestComes() {
     assertThat(sweepsIfTheHubAlsoHolds(List.of(named.get(0)))).isFalse();
 

@@ -24,6 +24,9 @@ public final class Strangers {
 
   private static final List<String> TWINS = List.of("one 63861", "two 131653");
 
+  /** Tests name earlier seeds, whose scenarios must stay as they are. */
+  private static final long FIRST_SEED_WITH_OFFLINE_GATEWAYS = 2_000;
+
   private record Room(String id, List<String> members) {}
 
   private final Dice dice;
@@ -52,7 +55,7 @@ public final class Strangers {
   private String draw(long seed) {
     boolean hasTwins = dice.chance(0.3);
     boolean evicts = dice.chance(0.3);
-    seatPeople();
+    seatPeople(seed >= FIRST_SEED_WITH_OFFLINE_GATEWAYS && dice.chance(0.3));
     makeRooms();
     if (evicts) fillCaches();
     for (int i = dice.count(1, 3); i > 0; i--) {
@@ -67,7 +70,7 @@ public final class Strangers {
   }
 
   /** Each stands next to an earlier one, so that the hall is a tree with few other paths. */
-  private void seatPeople() {
+  private void seatPeople(boolean withOfflineGateway) {
     draft.node(HOME, "role", "home");
     draft.node(REMOTE, "role", "phone");
     List<String> hall = new ArrayList<>(List.of(uplink));
@@ -86,12 +89,15 @@ public final class Strangers {
       pairs.add(List.of(hall.get(beside), hall.get(i)));
     }
     double pocketShare = dice.oneOf(List.of(0.0, 0.5, 0.9));
+    int offlineGateway = withOfflineGateway ? dice.count(1, hall.size() - 1) : -1;
     for (int i = 0; i < hall.size(); i++) {
       String node = hall.get(i);
-      draft.node(node, "role", node.equals("g") ? "gateway" : "phone");
+      boolean isGateway = node.equals("g") || i == offlineGateway;
+      draft.node(node, "role", isGateway ? "gateway" : "phone");
       if (!node.equals("g")) phones.add(node);
       if (radio.isFloor())
-        draft.mark(node, "xy", places.get(i), "pocket", i > 0 && dice.chance(pocketShare));
+        draft.mark(
+            node, "xy", places.get(i), "pocket", i > 0 && !isGateway && dice.chance(pocketShare));
     }
     ObjectNode cell = radio.cell(draft, "hall", hall);
     if (!radio.isFloor()) Draft.with(cell, "pairs", pairs);

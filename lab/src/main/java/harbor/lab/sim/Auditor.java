@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Checks the promises that no record can show, since they are about what is on the disks. A broken
@@ -21,29 +22,33 @@ import java.util.Map;
 final class Auditor {
   private static final int BREACHES_MAX = 5;
 
+  /** The scenario gives phones less room than usual. */
+  final boolean expectsEvictions;
+
   private final Agenda agenda;
   private final EventStore setUp;
   private final Map<String, NodeAudit> nodes = new LinkedHashMap<>();
   private final List<String> breaches = new ArrayList<>();
 
-  Auditor(Agenda agenda, EventStore setUp) {
+  Auditor(Agenda agenda, EventStore setUp, boolean expectsEvictions) {
+    this.expectsEvictions = expectsEvictions;
     this.setUp = setUp;
     this.agenda = agenda;
   }
 
   Audit watch(String node, SlowDisk disk) {
-    NodeAudit audit = new NodeAudit(node, disk, this);
+    NodeAudit audit = new NodeAudit(node, disk, this, new RecentEvictions(disk, agenda));
     nodes.put(node, audit);
     return audit;
   }
 
-  /**
-   * A disk that has since been lost counts: the receipt was true when it was given. So does the
-   * set-up, which the servers have even where a scenario leaves them out.
-   */
-  boolean wasKeptByAnother(Event event, NodeAudit sender) {
-    return setUp.holds(event.id())
-        || nodes.values().stream().anyMatch(node -> node != sender && node.hasEverKept(event));
+  Stream<NodeAudit> others(NodeAudit self) {
+    return nodes.values().stream().filter(node -> node != self);
+  }
+
+  /** The servers have the set-up, even where a scenario leaves them out. */
+  boolean isOfTheSetUp(Event event) {
+    return setUp.holds(event.id());
   }
 
   void breach(String node, String what) {

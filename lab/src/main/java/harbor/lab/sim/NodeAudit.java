@@ -1,6 +1,5 @@
 package harbor.lab.sim;
 
-import harbor.node.Listener;
 import harbor.node.Replica;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
@@ -18,7 +17,6 @@ import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Range;
 import harbor.sync.frame.SignedIds;
-import harbor.sync.lane.Arrival;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,21 +37,18 @@ final class NodeAudit implements Audit {
   private final String node;
   private final SlowDisk disk;
   private final Auditor auditor;
+  private final RecentEvictions evictions;
   private final List<EventStore> lostDisks = new ArrayList<>();
 
   /** Since the last advance. */
   private final List<Frame> heard = new ArrayList<>();
 
-  /** An event may be evicted while its name waits to be sent. */
-  private final Set<Integer> onceSynced = new HashSet<>();
-
-  private final List<Integer> syncing = new ArrayList<>();
-  private @Nullable Replica watched;
   private final Fragments outgoing = new Fragments();
   private boolean destroyed;
   private @Nullable Device device;
 
-  NodeAudit(String node, SlowDisk disk, Auditor auditor) {
+  NodeAudit(String node, SlowDisk disk, Auditor auditor, RecentEvictions evictions) {
+    this.evictions = evictions;
     this.node = node;
     this.disk = disk;
     this.auditor = auditor;
@@ -67,7 +62,7 @@ final class NodeAudit implements Audit {
 
   @Override
   public void showsLeft(EventId id) {
-    if (!everyNeed(durable(), id, each -> auditor.wasKeptByAnother(each.event(), this)))
+    if (auditor.others(this).flatMap(NodeAudit::disks).noneMatch(other -> secures(other, id)))
       breach("shows 'left' for a message that nobody else keeps, with all it needs");
   }
 
@@ -87,7 +82,7 @@ final class NodeAudit implements Audit {
             && receipt.ids().signer().equals(device.id())
             && !keepsAll(receipt.ids()))
           breach("signs a receipt for an event that is not synced, with all it needs");
-      } else if (item instanceof Item.Have have && lacksAny(have.hints())) {
+      } else if (item instanceof Item.Have have && lacksAny(durable(), have.hints())) {
         breach("offers an event that is not synced");
       }
     }
@@ -105,7 +100,7 @@ final class NodeAudit implements Audit {
   public void advanced(Replica replica) {
     Device self = replica.device();
     device = self;
-    if (replica != watched) watch(replica);
+    reviewEvictions();
     boolean behind =
         heard.stream()
             .filter(
@@ -119,20 +114,6 @@ final class NodeAudit implements Audit {
       breach("has been told of events that it lacks, and does not say that it is catching up");
     }
     heard.clear();
-  }
-
-  private void watch(Replica started) {
-    watched = started;
-    syncing.clear();
-    onceSynced.clear();
-    durable().forEachHeld((clock, id) -> onceSynced.add(id.hint()));
-    started.listen(
-        new Listener() {
-          @Override
-          public void stored(List<Arrival> arrivals, long tookMillis) {
-            for (Arrival each : arrivals) syncing.add(each.event().id().hint());
-          }
-        });
   }
 
   @Override
@@ -149,9 +130,35 @@ final class NodeAudit implements Audit {
     return destroyed;
   }
 
-  boolean hasEverKept(Event event) {
-    return Stream.concat(Stream.of(durable()), lostDisks.stream())
-        .anyMatch(events -> events.holds(event.id()) && isEnrolled(events, event));
+  /** A disk that has since been lost counts: the receipt was true when it was given. */
+  private Stream<EventStore> disks() {
+    return Stream.concat(Stream.of(durable()), lostDisks.stream());
+  }
+
+  /** Whether that one disk has the event, and all of its needs that no server has. */
+  private boolean secures(EventStore other, EventId id) {
+    return everyNeed(
+        durable(),
+        id,
+        each -> holds(other, each.event()) || (!each.id().equals(id) && isAtAServer(each.event())));
+  }
+
+  private boolean isAtAServer(Event event) {
+    return auditor.isOfTheSetUp(event)
+        || auditor
+            .others(this)
+            .filter(NodeAudit::isServer)
+            .flatMap(NodeAudit::disks)
+            .anyMatch(events -> holds(events, event));
+  }
+
+  private boolean isServer() {
+    Role role = device == null ? null : device.enrolment().badge().role();
+    return role == Role.GATEWAY || role == Role.HOME;
+  }
+
+  private static boolean holds(EventStore events, Event event) {
+    return events.holds(event.id()) && isEnrolled(events, event);
   }
 
   Map<EventId, Placed> placed() {
@@ -166,17 +173,11 @@ final class NodeAudit implements Audit {
    */
   long countLacking(Collection<Placed> all) {
     Device self = Objects.requireNonNull(device);
-    Role role = self.enrolment().badge().role();
     Set<EventId> rooms = new HashSet<>();
     for (Placed each : all) if (self.user().equals(each.subject())) rooms.add(each.room());
     rooms.remove(EventId.VENUE);
     return all.stream()
-        .filter(
-            each ->
-                role == Role.GATEWAY
-                    || role == Role.HOME
-                    || rooms.contains(each.room())
-                    || isSanction(each))
+        .filter(each -> isServer() || rooms.contains(each.room()) || isSanction(each))
         .filter(each -> durable().placed(each.id()) == null)
         .count();
   }
@@ -210,14 +211,14 @@ final class NodeAudit implements Audit {
     auditor.breach(node, what);
   }
 
-  private boolean lacksAny(List<Integer> hints) {
-    if (!disk.isSyncing()) {
-      onceSynced.addAll(syncing);
-      syncing.clear();
-    }
-    EventStore events = durable();
+  private void reviewEvictions() {
+    if (auditor.expectsEvictions && !isServer()) evictions.review();
+  }
+
+  private boolean lacksAny(EventStore events, List<Integer> hints) {
+    reviewEvictions();
     return hints.stream()
-        .anyMatch(hint -> !onceSynced.contains(hint) && events.heldWithHint(hint).isEmpty());
+        .anyMatch(hint -> events.heldWithHint(hint).isEmpty() && !evictions.include(hint));
   }
 
   /** Whether the event could be shown from this disk alone. */

@@ -53,7 +53,8 @@ public final class Simulation {
     Notary notary = new CachingNotary();
     MemoryStore whole = new MemoryStore();
     Setup setup = new Setup(scenario, ZERO_MILLIS, whole, notary);
-    auditor = audited ? new Auditor(agenda, whole.events()) : null;
+    boolean evicts = !new CarryingSpace(scenario.carryingBytes()).equals(CarryingSpace.USUAL);
+    auditor = audited ? new Auditor(agenda, whole.events(), evicts) : null;
     startingDisks = new StartingDisks(scenario, setup, whole);
     random = new SplittableRandom(scenario.seed());
     world =

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Attacks that never stop, on all that is not signed. See journal/attacks.md for their past. */
 @Execution(CONCURRENT)
@@ -58,6 +57,7 @@ class StrangerTest {
     "backlog, 4",
     "crowd, 4",
     "poison, 4",
+    "splice, 8",
     "more, 6",
     "babble, 8",
     "replay, 4",
@@ -77,14 +77,6 @@ class StrangerTest {
     assertThat((double) extraBytes / siege.evesBytes(STEADY_SECONDS, NEWCOMER_SECONDS))
         .as(kind)
         .isLessThanOrEqualTo(multipleMax);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "One phone gives a real event up, and does not compare again in time",
-      withExceptions = AssertionError.class)
-  void soItDoesUnderSplicedFrames() {
-    talkGoesOnANewcomerCatchesUpAndLittleIsSentInReturn("splice", 8);
   }
 
   @ParameterizedTest(name = "{0}")

@@ -11,22 +11,14 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StrangersTest {
   /** These seeds once failed. */
   @ParameterizedTest
-  @ValueSource(longs = {3, 5, 8, 10, 16, 29, 31, 37, 43, 48})
+  @ValueSource(
+      longs = {3, 5, 8, 10, 16, 29, 31, 37, 43, 48, 1018, 1404, 1429, 2042, 2146, 2208, 2288, 2301})
   void aSingleMessageReachesEveryMember(long seed) {
     assertThat(Trial.findings(Scenario.parse(Strangers.scenario(seed)))).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Two members whose stores match vouch for each other",
-      withExceptions = AssertionError.class)
-  void soItDoesFarFromTheLine() {
-    aSingleMessageReachesEveryMember(1018);
   }
 
   /** A change to the events' encoding parts them. Some 130,000 tries of each text find new ones. */

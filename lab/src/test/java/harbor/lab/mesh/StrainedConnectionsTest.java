@@ -8,13 +8,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bluetooth connections whose delay varies, or that are slow and lose many frames. */
 @Execution(CONCURRENT)
 class StrainedConnectionsTest {
-  private static final List<Integer> SEEDS_WITH_A_STRAGGLER = List.of(16);
-
   @Test
   void aGatewayFeedsItsHallOverSteadyConnections() {
     feedAHall(0);
@@ -34,14 +31,7 @@ class StrainedConnectionsTest {
   /** A copy of everything for each phone fills the channel for under five minutes, with losses. */
   @Test
   void pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel() {
-    for (int seed = 1; seed <= 16; seed++)
-      if (!SEEDS_WITH_A_STRAGGLER.contains(seed)) catchUpInPockets(seed);
-  }
-
-  @Test
-  @ExpectedToFail(value = "One phone is still behind", withExceptions = AssertionError.class)
-  void soTheyDoOnEverySeed() {
-    SEEDS_WITH_A_STRAGGLER.forEach(StrainedConnectionsTest::catchUpInPockets);
+    for (int seed = 1; seed <= 16; seed++) catchUpInPockets(seed);
   }
 
   private static void catchUpInPockets(int seed) {

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An author with a long past, which the home server has, talks among empty strangers. */
 class StrangersReceiptsTest {
@@ -44,7 +43,6 @@ class StrangersReceiptsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "It takes a little more air", withExceptions = AssertionError.class)
   void norDoesItOnConnections() {
     aStrangerSoonGivesAReceipt(Plan.CONNECTIONS);
     assertThat(plan.airBytes("hall", 60, 420)).isLessThan(40_000);

@@ -171,13 +171,11 @@ class PartialPhoneTest {
   }
 
   @Test
-  @ExpectedToFail("A match with a phone that holds as little passes for proof")
   void anotherPhoneThatLacksTheRoomDoesNotVouchForIt() {
     joinOfflineBesideAnother(true, false);
   }
 
   @Test
-  @ExpectedToFail("A member that has searched in vain counts as a keeper")
   void norDoesOneThatHasJoinedItToo() {
     joinOfflineBesideAnother(false, true);
   }

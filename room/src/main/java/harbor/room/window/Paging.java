@@ -31,6 +31,11 @@ public interface Paging {
 
   boolean hasGap(EventId room);
 
+  /** Whether this phone began to keep the room while partial, and has yet to meet a keeper. */
+  default boolean isUnfetched(EventId room) {
+    return false;
+  }
+
   /** The page before the window. Null if there is no gap, or if no talk is left in it. */
   @Nullable PageQuery next(EventId room, int messages);
 

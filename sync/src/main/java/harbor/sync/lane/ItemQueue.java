@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,13 @@ final class ItemQueue {
 
   private final Map<Item.Tone, Set<Integer>> mentions = new EnumMap<>(Item.Tone.class);
   private long ridersDueAt = Timers.NEVER;
+
+  /** An event may be evicted while its name waits. */
+  private final IntPredicate isHeld;
+
+  ItemQueue(IntPredicate isHeld) {
+    this.isHeld = isHeld;
+  }
 
   void add(Priority priority, Entry entry) {
     lines.computeIfAbsent(priority, each -> new Line()).add(entry);
@@ -188,11 +196,12 @@ final class ItemQueue {
           List<Integer> some = new ArrayList<>();
           for (Iterator<Integer> each = hints.iterator();
               each.hasNext() && 3 + 4 * (some.size() + 1) <= payload.room(); ) {
-            some.add(each.next());
+            int hint = each.next();
             each.remove();
+            riders.bytes -= 4;
+            if (isHeld.test(hint)) some.add(hint);
           }
           if (!some.isEmpty()) payload.addRider(Frame.encode(new Item.Have(tone, some)));
-          riders.bytes -= 4 * some.size();
         });
     // An emptied set keeps its largest table, which memoryBytes does not count.
     mentions.values().removeIf(Set::isEmpty);

@@ -27,7 +27,7 @@ abstract class Sender {
   final Lane lane;
   final SyncContext context;
   final Timers timers;
-  final ItemQueue itemQueue = new ItemQueue();
+  final ItemQueue itemQueue;
   final Pacer pacer;
   final Timers.Alarm flush;
   Lane.@Nullable Backlog backlog;
@@ -38,6 +38,7 @@ abstract class Sender {
     this.lane = lane;
     this.context = context;
     this.timers = context.timers;
+    this.itemQueue = new ItemQueue(context.held::hasHint);
     this.pacer = new Pacer(lane.link.medium(), timers);
     this.flush = timers.alarm(this::flush);
   }

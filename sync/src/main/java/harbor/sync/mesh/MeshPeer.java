@@ -3,11 +3,13 @@ package harbor.sync.mesh;
 import harbor.room.event.Event;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
+import harbor.sync.held.HeldSet;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.time.Timers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -36,6 +38,7 @@ public final class MeshPeer {
   final TreePeer treePeer;
   final PeerSendQueue queue;
   private final Mesh mesh;
+  private final HeldSet held;
   private final Timers timers;
   private final Timers.Alarm pardon;
   private OptionalInt root = OptionalInt.empty();
@@ -48,6 +51,7 @@ public final class MeshPeer {
     this.lane = lane;
     this.mesh = mesh;
     this.timers = context.timers;
+    this.held = context.held;
     this.routes = new RouteExchange(this, context, mesh.table, mesh::reroute);
     this.noveltyRate = new NoveltyRate(lane, timers);
     this.treePeer = new TreePeer(this, context);
@@ -203,7 +207,9 @@ public final class MeshPeer {
     nameSurely(hints, Item.Tone.LIVE);
   }
 
-  void nameSurely(List<Integer> hints, Item.Tone tone) {
+  void nameSurely(List<Integer> logged, Item.Tone tone) {
+    List<Integer> hints = new ArrayList<>(logged);
+    hints.removeIf(hint -> !held.hasHint(hint));
     int perItem = (lane.room() - 3) / Integer.BYTES;
     for (int at = 0; at < hints.size(); at += perItem) {
       Item have = new Item.Have(tone, hints.subList(at, Math.min(hints.size(), at + perItem)));

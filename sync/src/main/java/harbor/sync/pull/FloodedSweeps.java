@@ -17,6 +17,7 @@ import java.util.Map;
 final class FloodedSweeps {
   private static final long GAP_MIN_MILLIS = 120_000;
   private static final long GAP_MAX_MILLIS = 1_800_000;
+  private static final int DOUBLINGS_MAX = 2;
 
   /** The usual sweeps have their turn first, and new peers settle. */
   private static final long DELAY_MILLIS = 20_000;
@@ -27,6 +28,10 @@ final class FloodedSweeps {
   private final Map<Round, Interest> running = new LinkedHashMap<>();
   private long begunAt = Timers.LONG_AGO;
   private long dueAt;
+  private int heldAtStart;
+
+  /** Floods that have closely followed one another, while nothing new was stored. */
+  private int repeats;
 
   FloodedSweeps(Round.Means means) {
     this.means = means;
@@ -34,8 +39,14 @@ final class FloodedSweeps {
     this.dueAt = timers.now() + GAP_MAX_MILLIS;
   }
 
-  void hasten() {
-    dueAt = Math.min(dueAt, Math.max(timers.now() + DELAY_MILLIS, begunAt + GAP_MIN_MILLIS));
+  void hasten(boolean hasNews) {
+    if (hasNews) repeats = 0;
+    dueAt = Math.min(dueAt, Math.max(timers.now() + DELAY_MILLIS, begunAt + leastGapMillis()));
+  }
+
+  /** A restless hall raises alerts for as long as its parents change, though nobody talks. */
+  private long leastGapMillis() {
+    return GAP_MIN_MILLIS << Math.min(Math.max(0, repeats - 1), DOUBLINGS_MAX);
   }
 
   boolean isRunning() {
@@ -48,16 +59,23 @@ final class FloodedSweeps {
   void advance(Collection<Interest> topics, boolean areNeeded) {
     running.entrySet().removeIf(each -> isOver(each.getKey(), each.getValue()));
     if (isRunning()) return;
+    // By then the usual sweeps have had a server's answer.
+    if (!areNeeded && timers.since(dueAt) > GAP_MIN_MILLIS) dueAt = timers.now() + GAP_MAX_MILLIS;
     if (sources.isEmpty() && areNeeded && dueAt <= timers.now()) {
       if (topics.stream().anyMatch(topic -> topic.isRunning() && topic.isBehind())) return;
       sources.addAll(means.routes().fewPeers());
       if (sources.isEmpty()) return;
+      int held = means.local().held.size();
+      boolean isRepeat =
+          held == heldAtStart && timers.since(begunAt) < leastGapMillis() + DELAY_MILLIS;
+      repeats = isRepeat ? repeats + 1 : 0;
+      heldAtStart = held;
       begunAt = timers.now();
       dueAt = begunAt + GAP_MAX_MILLIS;
     }
     Neighbour source = sources.poll();
     if (source == null) return;
-    if (source.lane.channel.wasLatelyFull() || !means.local().canStore()) hasten();
+    if (source.lane.channel.wasLatelyFull() || !means.local().canStore()) hasten(false);
     else
       for (Interest topic : topics)
         running.put(topic.extraRound(source, Item.Query.REACH_MAX), topic);
@@ -66,7 +84,8 @@ final class FloodedSweeps {
   private boolean isOver(Round round, Interest topic) {
     if (!round.advance()) return false;
     if (round.fetchJob.gained() > 0) topic.prompt();
-    if (round.hasFailed() || round.fetchJob.missed() > 0) hasten();
+    // Where nobody keeps the room, every round fails.
+    if ((round.hasFailed() && repeats == 0) || round.fetchJob.missed() > 0) hasten(false);
     return true;
   }
 }

@@ -229,11 +229,17 @@ final class Interest {
     return wasVouchedFor;
   }
 
+  /** Whether no keeper has ever settled the room for this phone, in this run or an earlier one. */
+  boolean isUnfetched() {
+    return room != null && !wasVouchedFor && context.holdings.paging().isUnfetched(room);
+  }
+
   boolean isWhole() {
     // Two who have just joined would otherwise vouch for each other, and never ask the server.
     boolean mayLearnBetter = compared && !wasVouchedFor && routes.isInServersTree();
     return !isUnproved()
         && !mayLearnBetter
+        && !isUnfetched()
         && lateEvents.count() < Pull.BEHIND_FROM
         && missingCount() < Pull.BEHIND_FROM
         && !hasGap()
@@ -383,6 +389,7 @@ final class Interest {
     // A new phone has nothing by which to tell that its first source has hidden a room.
     inDoubt |=
         !isSettled
+            || isUnfetched()
             || (room != null
                 && context.startedEmpty
                 && (unvouched > 0 || rounds < ROUNDS_PER_SECOND_OPINION));

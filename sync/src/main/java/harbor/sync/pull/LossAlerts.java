@@ -27,6 +27,8 @@ final class LossAlerts {
   private final Map<Integer, Boolean> tags = new BoundedMap<>(16);
 
   private int tag;
+  private boolean isUrgent;
+  private int heldWhenLastTold;
   private long quietUntil = Timers.LONG_AGO;
 
   LossAlerts(SyncContext context, Routes routes) {
@@ -35,12 +37,24 @@ final class LossAlerts {
     this.send = context.timers.alarm(this::send);
   }
 
-  void raise() {
+  /**
+   * @param hasNews some node has gained an event. Otherwise only the paths have changed
+   */
+  void raise(boolean hasNews) {
+    isUrgent |= hasNews || context.held.size() != heldWhenLastTold;
     schedule(Math.floorMod(context.self().hashCode() + context.timers.now(), 1 << Short.SIZE));
   }
 
+  /** A neighbour that counts as many events has most likely had this node's news. */
+  void heard(Item.Summary summary) {
+    if (summary.digests().stream().mapToLong(Item.Digest::count).sum() == context.held.size())
+      heldWhenLastTold = context.held.size();
+  }
+
   void passOn(Item.Query alert) {
-    if (tags.put(alert.tag(), true) == null) schedule(alert.tag());
+    if (tags.put(alert.tag(), true) != null) return;
+    isUrgent |= alert.urgent();
+    schedule(alert.tag());
   }
 
   private void schedule(int nextTag) {
@@ -49,9 +63,11 @@ final class LossAlerts {
   }
 
   private void send() {
-    Item alert = new Item.Query(null, tag, Item.Query.HOPS_MAX, false, 0, Question.LOSS_ALERT);
+    Item alert = new Item.Query(null, tag, Item.Query.HOPS_MAX, isUrgent, 0, Question.LOSS_ALERT);
     tags.put(tag, true);
+    isUrgent = false;
     for (Lane lane : routes.downstream()) {
+      if (lane.hasCompany()) heldWhenLastTold = context.held.size();
       quietUntil =
           context.timers.now() + (lane.link.isInDenseCrowd() ? CROWD_GAP_MILLIS : GAP_MILLIS);
       lane.send(Priority.CONTROL, alert);

@@ -81,6 +81,18 @@ final class PendingQueries implements CrowdQueries.Listener {
     return open.size();
   }
 
+  /** Whether this node was the first to ask it, and it has come back round a loop. */
+  boolean isOwn(Item.Query query) {
+    return query.hops() > 0
+        && open.values().stream()
+            .map(each -> each.query)
+            .anyMatch(
+                own ->
+                    own.hops() == 0
+                        && own.tag() == query.tag()
+                        && own.question().equals(query.question()));
+  }
+
   void ask(Neighbour to, Question question, boolean urgent, int reach, Listener listener) {
     start(to, new Item.Query(to.address(), newTag(to), 0, urgent, reach, question), listener);
   }

@@ -51,6 +51,8 @@ public final class Pull {
   private static final long TIDY_MILLIS = 120_000;
   private static final long NEW_MILLIS = 120_000;
 
+  private static final long PARTIAL_MEMORY_MILLIS = 300_000;
+
   /** A new parent recalls what a shorter break has cost. */
   private static final long CUT_OFF_MILLIS = 10_000;
 
@@ -98,9 +100,11 @@ public final class Pull {
   private List<Root> roots = List.of();
   private @Nullable Neighbour upstream;
   private boolean roomsChanged = true;
+  private boolean wasAlerted;
   private long lookedAt = Timers.LONG_AGO;
   private long behindAt = Timers.LONG_AGO;
   private long lostAt = Timers.LONG_AGO;
+  private long partialAt = Timers.LONG_AGO;
   private long attachedAt = Timers.LONG_AGO;
 
   public Pull(SyncContext context, PullContext pullContext, Routes routes) {
@@ -144,9 +148,8 @@ public final class Pull {
     } else if (context.isServer) {
       relayedSweeps.hasten(from);
     } else {
-      // A few phones that hold the same as each other may not know that they lack anything.
-      if (!routes.fewPeers().isEmpty()) interests.forEach(Interest::doubt);
-      hasten();
+      wasAlerted |= !routes.fewPeers().isEmpty();
+      hasten(query.urgent());
       if (from == routes.upstream() || from.lane.isBroadcast() || !routes.fewPeers().isEmpty())
         alerts.passOn(query);
     }
@@ -154,14 +157,19 @@ public final class Pull {
 
   /** Talk may have passed this node by, in its own rooms or in those of the nodes behind it. */
   public void suspectLoss() {
-    if (context.isServer || !pullContext.isPartial()) return;
-    hasten();
-    alerts.raise();
+    suspectLoss(true);
   }
 
-  private void hasten() {
-    interests.forEach(Interest::hasten);
-    floods.hasten();
+  /** See {@link LossAlerts#raise}. */
+  private void suspectLoss(boolean hasNews) {
+    if (context.isServer || !wasLatelyPartial()) return;
+    hasten(hasNews);
+    alerts.raise(hasNews);
+  }
+
+  private void hasten(boolean hasNews) {
+    if (hasNews || pullContext.isPartial()) interests.forEach(Interest::hasten);
+    if (hasNews || pullContext.hasMissed()) floods.hasten(hasNews);
   }
 
   /** An event was named as due to this node, and has not come. Its room is unknown. */
@@ -179,20 +187,21 @@ public final class Pull {
 
   /** Whatever becomes of a summary, it shows whether its sender has gained on this node. */
   public void heard(Item.Summary summary, Neighbour from) {
+    if (!from.lane.isStream()) alerts.heard(summary);
     if (context.isServer && summary.appetite().hasMissed() && from.knownMillis() < NEW_MILLIS)
       relayedSweeps.hasten(from);
-    if (context.isServer || !(pullContext.isPartial() || context.startedEmpty)) return;
+    if (context.isServer || !(wasLatelyPartial() || context.startedEmpty)) return;
     long lead = 0;
     for (Item.Digest digest : summary.digests())
       lead += digest.count() - (long) context.held.count(digest.range());
     if (context.startedEmpty && lead >= FAR_BEHIND_FROM) from.lane.noteStartedFarBehind();
-    if (!pullContext.isPartial()) return;
+    if (!wasLatelyPartial()) return;
     Long before = leads.put(from.device, lead);
-    if (before != null && before == lead) return;
+    if ((before != null && before == lead) || (lead == 0 && !pullContext.hasMissed())) return;
     // What this node has pulled meanwhile may hide what it has missed, so a smaller lead counts
     // too.
-    if (from == routes.upstream() || from.saysServer()) suspectLoss();
-    else if (before == null || before < lead) hasten();
+    if (from == routes.upstream() || summary.appetite().wantsAll()) suspectLoss();
+    else if (before == null || before < lead) hasten(true);
   }
 
   /** For every turn of the node, which may have become partial, or have a user waiting. */
@@ -315,6 +324,10 @@ public final class Pull {
     return interest != null && interest.wasVouchedFor();
   }
 
+  public boolean hasBeenPartial() {
+    return pullContext.isPartial() || partialAt != Timers.LONG_AGO;
+  }
+
   public int orderCount() {
     return transfers.count();
   }
@@ -402,7 +415,7 @@ public final class Pull {
     for (EventId room : rooms) {
       if (topics.containsKey(room.hint()) || room.hint() == Question.STORE) continue;
       Interest interest = keep(room.hint(), room);
-      if (isInDoubt) interest.doubt();
+      if (isInDoubt || interest.isUnfetched()) interest.doubt();
       memberSync.keep(room);
     }
   }
@@ -433,7 +446,7 @@ public final class Pull {
             || floods.isRunning()
             || (sanctions.isRunning() && pullContext.isPartial())
             || !storeSweeps.isEmpty();
-    boolean isWatchful = !context.isServer && (pullContext.isPartial() || isBehind());
+    boolean isWatchful = !context.isServer && (mayBeAmongPartial() || isBehind());
     for (Interest interest : interests) {
       isBusy |= interest.isRunning();
       isWatchful |= interest.isInDoubt() || interest.hasGap();
@@ -450,12 +463,15 @@ public final class Pull {
   private void pursue() {
     roomsChanged |= owedRooms.removeIf(this::isLevelWithKeeper);
     if (roomsChanged) noteRooms();
+    if (mayBeAmongPartial()) interests.forEach(Interest::doubt);
     if (pullContext.isPartial()) {
+      partialAt = context.timers.now();
       context.openInbox();
-      interests.forEach(Interest::doubt);
       followUpstream();
       noteNewPeers();
       sanctions.advance();
+    } else if (hasBeenPartial() && routes.upstream() != null) {
+      attachedAt = context.timers.now();
     }
     pages.advance(
         means,
@@ -473,7 +489,9 @@ public final class Pull {
     if (interests.stream().anyMatch(Interest::isDue)) interests.forEach(Interest::keepCompany);
     interests.forEach(Interest::advance);
     floods.advance(
-        topics.values(), pullContext.isPartial() && (upstream == null || mine.lacksKeeper()));
+        topics.values(),
+        (pullContext.isPartial() && upstream == null)
+            || (mayBeAmongPartial() && mine.lacksKeeper()));
     searches.advance();
     memberSync.advance(room -> Objects.requireNonNull(topics.get(room)).isWhole());
     topics.forEach(
@@ -482,6 +500,19 @@ public final class Pull {
         });
     behindAt =
         interests.stream().anyMatch(Interest::isBehind) ? context.timers.now() : Timers.LONG_AGO;
+  }
+
+  /** Beside a partial phone, each match with a third ends it until the next digest. */
+  private boolean wasLatelyPartial() {
+    return pullContext.isPartial() || context.timers.since(partialAt) < PARTIAL_MEMORY_MILLIS;
+  }
+
+  /**
+   * A few phones whose stores match may all lack the same. Only a partial phone raises an alert, so
+   * that is a sign of it too.
+   */
+  private boolean mayBeAmongPartial() {
+    return wasAlerted || hasBeenPartial();
   }
 
   /** What went by between two parents was pushed by neither, to this node or to those behind it. */
@@ -493,7 +524,8 @@ public final class Pull {
         interests.forEach(Interest::startOver);
       if (now != upstream) {
         sanctions.startOver();
-        if (now.lane.isStream() || context.timers.since(attachedAt) > CUT_OFF_MILLIS) suspectLoss();
+        if (now.lane.isStream() || context.timers.since(attachedAt) > CUT_OFF_MILLIS)
+          suspectLoss(now.lane.isStream());
       }
       attachedAt = context.timers.now();
     }
@@ -509,7 +541,7 @@ public final class Pull {
       if (peer.lane.isBroadcast()) continue;
       Long before = peersSeenAt.put(peer.device, context.timers.now());
       boolean isNew = before == null || context.timers.since(before) > CUT_OFF_MILLIS;
-      if (isNew && peers.size() <= PEERS_OF_A_BRIDGE_MAX) suspectLoss();
+      if (isNew && peers.size() <= PEERS_OF_A_BRIDGE_MAX) suspectLoss(false);
     }
   }
 

@@ -5,11 +5,14 @@ import harbor.sync.frame.Range;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.time.Timers;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway with no line compares its whole store with the home server's, through an online phone.
- * Partial phones hold too little for their own stores to show what either server lacks.
+ * A gateway with no line compares its whole store with another server's, through the phones between
+ * them. Partial phones hold too little for their own stores to show what either server lacks.
  */
 final class RelayedSweeps implements StoreSweep.Owner {
   private static final long DELAY_MILLIS = 5_000;
@@ -18,8 +21,9 @@ final class RelayedSweeps implements StoreSweep.Owner {
 
   private final Round.Means means;
   private final SyncContext context;
+  private final ArrayDeque<Neighbour> relays = new ArrayDeque<>();
   private @Nullable StoreSweep sweep;
-  private @Nullable Neighbour relay;
+  private @Nullable Neighbour lastPartial;
   private long dueAt = Timers.NEVER;
   private long begunAt = Timers.LONG_AGO;
   private long gapMillis = GAP_MIN_MILLIS;
@@ -31,9 +35,8 @@ final class RelayedSweeps implements StoreSweep.Owner {
 
   /** A partial phone is new here, or has given a sign that talk has passed it by. */
   void hasten(Neighbour partial) {
-    if (context.device.enrolment().badge().role() != Role.GATEWAY || !isOnlyWayHome(partial))
-      return;
-    relay = partial;
+    if (context.device.enrolment().badge().role() != Role.GATEWAY) return;
+    lastPartial = partial;
     repeatSoon();
   }
 
@@ -43,25 +46,32 @@ final class RelayedSweeps implements StoreSweep.Owner {
   }
 
   boolean isBusy() {
-    return sweep != null || dueAt <= context.timers.now();
+    return sweep != null || !relays.isEmpty() || dueAt <= context.timers.now();
   }
 
   void advance() {
     if (sweep != null && !sweep.advance()) return;
-    sweep = null;
-    if (relay == null || dueAt > context.timers.now()) return;
-    begunAt = context.timers.now();
-    gapMillis = Math.min(2 * gapMillis, GAP_MAX_MILLIS);
-    dueAt = begunAt + gapMillis;
-    for (Neighbour online : relay.lane.neighbourTable.latest(1, this::isOnlyWayHome))
-      if (context.canStore()) sweep = StoreSweep.through(means, online, this);
+    if (relays.isEmpty() && dueAt <= context.timers.now()) {
+      begunAt = context.timers.now();
+      gapMillis = Math.min(2 * gapMillis, GAP_MAX_MILLIS);
+      dueAt = begunAt + gapMillis;
+      Neighbour up = means.routes().upstream();
+      if (context.canStore() && (up == null || !up.lane.isStream())) relays.addAll(chooseRelays());
+    }
+    sweep = relays.isEmpty() ? null : StoreSweep.through(means, relays.remove(), this);
   }
 
   /** Only broadcasts tell who is online. */
-  private boolean isOnlyWayHome(Neighbour phone) {
-    if (!phone.saysOnline() || phone.saysServer()) return false;
-    Neighbour up = means.routes().upstream();
-    return up == null || !up.lane.isStream();
+  private Set<Neighbour> chooseRelays() {
+    Set<Neighbour> chosen = new LinkedHashSet<>();
+    for (Neighbour peer : means.routes().peers())
+      chosen.addAll(peer.lane.neighbourTable.latest(1, Neighbour::saysOnline));
+    if (chosen.isEmpty()) {
+      if (lastPartial != null) chosen.add(lastPartial);
+      chosen.addAll(means.routes().fewPeers());
+    }
+    chosen.removeIf(each -> each.saysServer() || each.lane.channel.wasLatelyFull());
+    return chosen;
   }
 
   @Override

@@ -99,9 +99,12 @@ final class RequestPipeline {
     return owed.containsKey(hint);
   }
 
+  /** On a connection a request is made only once, so there its age has to tell. */
   boolean wasAskedInVain(int hint) {
     Request request = owed.get(hint);
-    return request != null && request.tries > 2;
+    return request != null
+        && (request.tries > 2
+            || timers.since(Math.max(request.askedAt, progressAt)) > stallMillis());
   }
 
   void remove(int hint) {
@@ -169,7 +172,7 @@ final class RequestPipeline {
   List<Integer> review(boolean isMending, IntPredicate isDiverted, IntPredicate isBegun) {
     Lane lane = source.lane;
     long roundTrip = lane.bulkRoundTripMillis();
-    long stall = (urgent ? URGENT_STALL_MILLIS : BACKFILL_STALL_MILLIS) + TRIES_MAX * roundTrip;
+    long stall = stallMillis();
     // On a full channel the source may have to serve many, and talk first.
     boolean isBusy = !urgent && lane.channel.wasLatelyFull() && lane.silentMillis() < stall;
     List<Integer> hopeless = new ArrayList<>();
@@ -217,6 +220,11 @@ final class RequestPipeline {
         });
     request(lost);
     return hopeless;
+  }
+
+  private long stallMillis() {
+    return (urgent ? URGENT_STALL_MILLIS : BACKFILL_STALL_MILLIS)
+        + (long) TRIES_MAX * source.lane.bulkRoundTripMillis();
   }
 
   private void request(List<Integer> hints) {

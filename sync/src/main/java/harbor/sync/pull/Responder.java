@@ -139,6 +139,11 @@ final class Responder {
     openCounts.merge(asker.lane, 1, Integer::sum);
     Case fresh = new Case(asker, query, context.timers.now());
     cases.put(key, fresh);
+    // To pass it on would take the place of the original, which has the same tag.
+    if (pendingQueries.isOwn(query)) {
+      reply(fresh, NO_KEEPER, false);
+      return;
+    }
     if (keeper.spreads(query, asker, answer -> reply(fresh, answer, false))) return;
     List<Neighbour> next = route(query, asker);
     if (next.isEmpty()) {

@@ -36,6 +36,9 @@ public final class AntiEntropy {
   /** However much is already on order, a difference is looked into after this long. */
   private static final long DISTRACTION_MAX_MILLIS = 45_000;
 
+  /** A digest that counted more than is held, while the difference seemed to be on order. */
+  private record Postponed(Neighbour speaker, Item.Digest digest, int salt, long atMillis) {}
+
   private final SyncContext context;
   private final HeldSet held;
   private final Fetcher fetcher;
@@ -49,6 +52,7 @@ public final class AntiEntropy {
   private final InitialSyncCheck initialSyncCheck;
   private final Map<Neighbour, Comparison> comparisons = new LinkedHashMap<>();
   private final Map<DeviceId, Integer> sweepsWhileFull = new BoundedMap<>(256);
+  private @Nullable Postponed postponed;
   private long attentiveAt;
   private long distractedAt = Timers.LONG_AGO;
   private long suspectedAt = Timers.LONG_AGO;
@@ -144,6 +148,7 @@ public final class AntiEntropy {
   public void heard(Neighbour neighbour, boolean mayAsk) {
     Lane lane = neighbour.lane;
     homeLag.heard(neighbour);
+    reviewPostponed();
     boolean isFree = mayAsk && !isComparing() && !lane.isGathering();
     // A hub hears few digests, and would be long in learning that it lacks nothing.
     if (initialSyncCheck.callsForSweep(
@@ -197,10 +202,21 @@ public final class AntiEntropy {
         if (digest.range().equals(Range.ALL))
           prove(speaker, context.timers.now(), speaker.lane.bulkRoundTripMillis(), 0);
       } else if (isWorthALook(digest, summary.salt(), speaker)) {
+        postponed = null;
         compare(speaker, digest, summary.salt());
         return;
+      } else if (leadOf(digest) > 0) {
+        postponed = new Postponed(speaker, digest, summary.salt(), context.timers.now());
       }
     }
+  }
+
+  /** What was on order may be given up, and in a quiet hall the next digest is minutes away. */
+  private void reviewPostponed() {
+    Postponed due = postponed;
+    if (due == null || !fetcher.hasFailedSince(due.atMillis)) return;
+    postponed = null;
+    if (leadOf(due.digest) > 0 && !isComparing()) compare(due.speaker, due.digest, due.salt);
   }
 
   /** Catch-up that is offered is a gap too. */

@@ -51,6 +51,7 @@ class LeftoverTest {
     for (int i = 0; i < count; i++) {
       Event event = Samples.message(++clock, "hello");
       bench.shelf.add(event);
+      bench.context.held.add(event, false);
       fetchServer.volunteer(new Arrival(event, null, true, false, 0), false);
     }
     bench.pass(5_000);

@@ -10,15 +10,11 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Link;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SilentSourceTest {
   private static final int HINT = 12_345;
 
   @Test
-  @ExpectedToFail(
-      value = "An order moves only after three requests",
-      withExceptions = AssertionError.class)
   void anOrderThatAConnectionLeavesUnansweredIsFreeForAnotherSource() {
     Bench bench = new Bench();
     Link link = new Tap(Link.Medium.BLUETOOTH, Link.Mode.UNICAST, 244);
