@@ -20,6 +20,9 @@ final class UnfetchedRooms implements BackgroundWriter {
   private final NotedIds note;
   private Set<EventId> kept = Set.of();
 
+  /** Begun before the phone could tell whether it is partial. */
+  private final Set<EventId> early = new HashSet<>();
+
   /** It stays so: sync forgets it at a start, and beside any phone that holds as little. */
   private boolean wasPartial;
 
@@ -42,10 +45,11 @@ final class UnfetchedRooms implements BackgroundWriter {
     Group group = storage.group();
     Set<EventId> unfetched = storage.followers.unfetched;
     kept.removeAll(storage.followers.departed.get());
-    if (!group.placed.isEmpty() || !group.followers.isEmpty()) {
+    if (!group.placed.isEmpty() || !group.followers.isEmpty() || !early.isEmpty()) {
       notePartial();
-      Set<EventId> begun = takeNewRooms(group);
-      if (wasPartial) unfetched.addAll(begun);
+      early.addAll(takeNewRooms(group));
+      if (wasPartial) unfetched.addAll(early);
+      if (wasPartial || progress.isLevel()) early.clear();
     }
     unfetched.removeIf(progress::hasProved);
     note.write(unfetched);

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A message must reach b through strangers, in a venue too large for them to copy whole stores. */
 class StrangersBetweenTest {
@@ -99,9 +98,6 @@ class StrangersBetweenTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The hub answers itself, though it is a stranger",
-      withExceptions = AssertionError.class)
   void aQueryCrossesACrowdsHubToAGatewayThatFewHear() {
     for (int seed = 1; seed <= 8; seed++) enterAHallWithAGatewayAtItsDoor(seed);
   }

@@ -3,6 +3,7 @@ package harbor.sync.pull;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.sync.frame.Item;
+import harbor.sync.held.HeldRooms;
 import harbor.sync.held.RoomHints;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
@@ -38,6 +39,9 @@ final class Interest {
 
   /** A parent may lie, or be cut off itself, so another peer is asked now and then. */
   private static final int ROUNDS_PER_SECOND_OPINION = 4;
+
+  /** If all in a crowd must search for a topic, so much time lies between two of them. */
+  private static final long SEARCH_SPACING_MILLIS = 500;
 
   interface Starter {
     Round start(Neighbour source, int reach, boolean pressing);
@@ -82,6 +86,9 @@ final class Interest {
   private boolean wasVouchedFor;
   private boolean hasVouchedInError;
   private boolean hasLostOrphans;
+
+  /** A crowd's hub has answered as a stranger, and a keeper is likely to be further on. */
+  private boolean owesSearch;
 
   /** The last round has offered a keeper something, and only the next can show that it arrived. */
   private boolean hasOffered;
@@ -225,6 +232,11 @@ final class Interest {
     return unvouched > 0;
   }
 
+  /** Whether only strangers have ever answered, and a keeper is still likely to be found. */
+  boolean awaitsKeeper() {
+    return owesSearch && !wasVouchedFor;
+  }
+
   boolean wasVouchedFor() {
     return wasVouchedFor;
   }
@@ -325,12 +337,25 @@ final class Interest {
    */
   private int reachOver(Lane lane) {
     boolean isRoomy = RequestWindow.isRoomy(lane);
+    if (isThroughACrowdsHub(lane) && misses <= 1 && needsKeeperBeyond()) return 1;
     if (unvouched == 0) return (!compared || hastenedAt > startedAt) && isRoomy ? 1 : 0;
     if (misses == 0 && !isRoomy) return 0;
     int ring = Integer.SIZE - Integer.numberOfLeadingZeros(unvouched);
     return isRoomy || Integer.bitCount(unvouched) == 1
         ? Math.min(ring, Item.Query.REACH_MAX - 1)
         : 0;
+  }
+
+  /** To spare the crowd's air, such a hub passes on nothing but searches. */
+  private static boolean isThroughACrowdsHub(Lane lane) {
+    return lane.isBroadcast() && !lane.isHurried() && !RequestWindow.isRoomy(lane);
+  }
+
+  /** Rounds that find nothing are the rarer the larger the crowd, so it can afford these. */
+  private boolean needsKeeperBeyond() {
+    if (isUnfetched()) return true;
+    if (!routes.reachesNetwork()) return room != null && unvouched % ROUNDS_PER_SECOND_OPINION == 1;
+    return unvouched > 0 || (context.startedEmpty && !wasVouchedFor);
   }
 
   private @Nullable Neighbour choose() {
@@ -386,10 +411,17 @@ final class Interest {
     compared |= isSettled || misses >= 2;
     misses = isSettled ? 0 : last.fetchJob.gained() >= Pull.BEHIND_FROM ? 1 : misses + 1;
     if (!isSettled && misses > 1 && room != null) routes.seekPeers();
+    owesSearch =
+        lacksKeeper()
+            && unvouched <= MISSES_MAX
+            && topic != HeldRooms.VENUE
+            && isThroughACrowdsHub(last.source.lane)
+            && routes.reachesNetwork();
     // A new phone has nothing by which to tell that its first source has hidden a room.
     inDoubt |=
         !isSettled
             || isUnfetched()
+            || owesSearch
             || (room != null
                 && context.startedEmpty
                 && (unvouched > 0 || rounds < ROUNDS_PER_SECOND_OPINION));
@@ -415,6 +447,8 @@ final class Interest {
     long gap = (isStillSought() ? SOUGHT_GAP_MILLIS : gapMillis) * times;
     if (!isSettled)
       gap = Math.min(gap, RETRY_MILLIS << Math.min(misses, Math.min(MISSES_MAX + misses / 4, 12)));
+    if (owesSearch)
+      gap = Math.min(gap, (SEARCH_SPACING_MILLIS * lane.neighbourTable.size()) << (unvouched - 1));
     dueAt = endedAt + context.about((double) (prompted ? Math.min(gap, PROMPTED_GAP_MILLIS) : gap));
     // Its answers may be older than the cause.
     if (hastenedAt > startedAt) hasten();

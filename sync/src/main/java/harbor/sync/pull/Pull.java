@@ -361,7 +361,8 @@ public final class Pull {
   public boolean hasUnmetWants() {
     return !context.isServer
         && pullContext.isPartial()
-        && (!isSettledSince(lostAt) || interests.stream().anyMatch(Interest::hasMissed));
+        && (!isSettledSince(lostAt)
+            || interests.stream().anyMatch(each -> each.hasMissed() || each.awaitsKeeper()));
   }
 
   /** Whether it holds a sanction of the venue that cannot bind until more of its past has come. */
