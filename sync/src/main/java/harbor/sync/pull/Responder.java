@@ -93,6 +93,7 @@ final class Responder {
   private final Transfers transfers;
   private final QueryEvaluator queryEvaluator;
   private final StoreAnswers store;
+  private final FullestAskers fullestAskers = new FullestAskers();
   final FerryService ferries;
   private final Map<Key, Case> cases = new BoundedMap<>(CASES_MAX);
   private final Map<Passage, ForwardedQuery<Case>> forwarded = new LinkedHashMap<>();
@@ -146,6 +147,7 @@ final class Responder {
     }
     if (keeper.spreads(query, asker, answer -> reply(fresh, answer, false))) return;
     List<Neighbour> next = route(query, asker);
+    fullestAskers.note(query.question(), asker);
     if (next.isEmpty()) {
       answerHere(fresh);
     } else if (seen.put(new Seen(query.tag(), query.question()), true) == null) {
@@ -254,7 +256,7 @@ final class Responder {
     if (up != null && isWorthAsking(up, query, asker)) return List.of(up);
     if (answersItself) return List.of();
     if (HeldRooms.isOfTheVenue(topic)) return List.of();
-    List<Neighbour> below = subscribers(topic);
+    List<Neighbour> below = membersFor(query.question());
     below.removeIf(each -> !isWorthAsking(each, query, asker));
     Neighbour holder = holders.get(topic);
     if (holder != null && !(holder.lane.isOpen() && isWorthAsking(holder, query, asker)))
@@ -335,15 +337,17 @@ final class Responder {
         || passage.to.size() > 1
         || passage.to.get(0) != routes.upstream()
         || keeper.keepsWhole(topic)) return null;
-    List<Neighbour> below = subscribers(topic);
+    List<Neighbour> below = membersFor(passage.question);
     for (Case each : search.askers) below.removeIf(it -> it.device.equals(each.asker.device));
     return below.isEmpty() ? null : oneOf(below, holders.get(topic), search.askers.get(0).query);
   }
 
   /** Whoever subscribes to a room keeps the names of its people too. */
-  private List<Neighbour> subscribers(int topic) {
+  private List<Neighbour> membersFor(Question question) {
+    int topic = question.topic();
     List<Neighbour> children = new ArrayList<>(routes.subscribers(topic));
     if (children.isEmpty()) children.addAll(routes.subscribers(NameTopics.twinOf(topic)));
+    if (children.isEmpty()) fullestAskers.aheadOf(question).ifPresent(children::add);
     return children;
   }
 
