@@ -1,9 +1,9 @@
 # RG13. When heavy talk set in, copies of other rooms held up the subscriptions that would end them
 
-- **Status:** open
+- **Status:** partly fixed
 - **Found by:** the project's own tests ([RG1](rg1-gates-missed-since-the-fixes-to-sync.md))
-- **Test:** `BasinTest.thoseKeepEveryOtherPromise`; expected to fail: `BasinTest.soTheyDoOnTheOthers`, `BasinTest.andOnTheLastOne`, `BasinTest.allThatHoldsForPhonesThatStartWithOnlyTheirOwnRooms`
-- **Cost:** none so far. With the patch, a child that does need every room gets those of the first three round trips late, by name. A node sends each peer one more stand when heavy talk begins and when it ends. Flooded sweeps wait until five minutes after heavy talk
+- **Test:** `BasinTest`; expected to fail: `BasinTest.joinedRoomsComeInTimeOnEverySeed`, `BasinTest.allThatHoldsForPhonesThatStartWithOnlyTheirOwnRooms`
+- **Cost:** a child that does need every room gets those of the first three round trips late, by name. A node sends each peer one more stand when heavy talk begins and when it ends. Flooded sweeps wait until five minutes after heavy talk
 - **Known issue:** On a full channel of lossy Bluetooth connections, over a tenth of a small room's messages can take more than 10 s, above all among phones that hold only their own rooms. A room that is joined just as a whole hall reconnects can take 40 s to fill.
 
 **How it showed.** Some rooms had 87 to 89% of their talk in time, for a limit of 90. All of the late talk was of the ten seconds after the load began.
@@ -11,7 +11,7 @@ Over ten seeds the mean p90 had moved from 6.0 s at `06b0d33a` to 6.7 s. Which c
 
 **Cause.** Under light talk a child subscribes to everything. A parent knew after 2 s that the talk was heavy, and sent 1,200 unwanted copies in the six seconds until its children's word got through them.
 
-**A fix is in [a patch](rg13-air-and-time.patch),** which is not applied, since it redraws the largest scenarios and has not been through them. The parent holds those rooms back meanwhile (`TreeForwarder.isAboutToDrop`).
+**Fix.** The parent holds those rooms back meanwhile (`TreeForwarder.isAboutToDrop`).
 
 | Each by itself, on 12 seeds | Mean p90, s | Misses |
 | --- | --- | --- |
@@ -22,7 +22,7 @@ Over ten seeds the mean p90 had moved from 6.0 s at `06b0d33a` to 6.7 s. Which c
 
 By itself that starved phones two hops out for 50 s, in the runs with own rooms. They no longer heard enough to call the talk heavy, and never joined the tree. So a stand now tells of heavy talk.
 
-**What the patch leaves.** The test's last step has 16 phones join a room while their hall is apart. The catch-up ranges from 0 to 40 s, for a limit of 30, by how much spare air had brought them before. `06b0d33a` misses a limit on 3 of the 16 seeds after the test's ten.
+**What is left.** The test's last step has 16 phones join a room while their hall is apart. The catch-up ranges from 0 to 40 s, for a limit of 30, by how much spare air had brought them before. `06b0d33a` misses a limit on 3 of the 16 seeds after the test's ten.
 A late phone makes three trips of up to 14 s each through strangers, while each new peer lists its whole store for it.
 
 | Trial, on 16 or 24 seeds | Mean catch-up, s |
@@ -35,6 +35,6 @@ A late phone makes three trips of up to 14 s each through strangers, while each 
 | A node with several new peers ends a flood | 14 |
 | And it sweeps no store | 14 |
 
-A form of the last is in the patch (`Mesh.isReforming`). Floods also wait until five minutes after heavy talk, since they took a third of the air while its backlog flowed.
+A form of the last was kept (`Mesh.isReforming`). Floods also wait until five minutes after heavy talk, since they took a third of the air while its backlog flowed.
 Neither gives this limit any slack, and the differences above are near the noise. One to five of the test's ten seeds missed from one draw to the next, so those that pass do so partly by chance.
 Of the last three variants, the one was kept whose only miss is a seed that had missed before.

@@ -1,16 +1,15 @@
 # RG15. In a crowd of under 100, phones at the edge of their hub's range fetched a rush event by event
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** the project's own tests ([RG1](rg1-gates-missed-since-the-fixes-to-sync.md))
-- **Test:** `RushTest.announcementsAndQuietRoomsOvertakeIt`; expected to fail: `RushTest.theHallIsLevelWithin45Seconds`
-- **Cost:** none so far. With the patch, such a room may keep one more hub. `hall` took 2.4 to 2.7 times the message bytes on three seeds, where it took 2.2 to 2.3
-- **Known issue:** After 900 posts within four seconds in a room that needs several relays, the last phone needs over 45 s in about four runs of ten.
+- **Test:** `RushTest`
+- **Cost:** such a room may keep one more hub. `hall` took 2.4 to 2.7 times the message bytes on three seeds, where it took 2.2 to 2.3
 
 **How it showed.** The hall was level after 47 s, for a limit of 45. That was no regression: `06b0d33a` misses on two seeds of six, and this build did on four of nine, by up to 65 s.
 
 **Cause.** A nearer hub was elected for a weak link only among over 100. Here nine phones heard their hub too badly to complete its parcels. They waited half a minute, and then each asked for about 200 events by name.
 
-**A fix is in [a patch](rg13-air-and-time.patch),** which is not applied, since it redraws the largest scenarios and has not been through them. A single room of over 45 elects for weak links too (`HubTable.mayBeRushed`).
+**Fix.** A single room of over 45 elects for weak links too (`HubTable.mayBeRushed`).
 
 | Trial | Mean, s | Misses |
 | --- | --- | --- |

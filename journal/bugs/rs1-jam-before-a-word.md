@@ -2,7 +2,8 @@
 
 - **Status:** partly fixed
 - **Found by:** an outside diagnosis of rushes, in the simulator
-- **Test:** `AcceptanceTest` (`keynote`, `keynote-narrow`, `keynote-hall`), `CrowdOfStrangersTest`; expected to fail: `CrowdOfStrangersTest.thoseWhoArriveOneByOneLeaveHalfOfANarrowChannelFree`- **Cost:** a crowd of strangers is sent about 250 bytes for each of its members, again every two minutes while it grows, and each phone stores that. In a crowd of 500 a query can wait 12 s for its turn, more while many ask, and 45 s more in a heavy rush
+- **Test:** `AcceptanceTest` (`keynote`, `keynote-narrow`, `keynote-hall`), `CrowdOfStrangersTest`; expected to fail: `CrowdOfStrangersTest.thoseWhoArriveOneByOneLeaveHalfOfANarrowChannelFree`
+- **Cost:** a crowd of strangers is sent about 250 bytes for each of its members, again every two minutes while it grows, and each phone stores that. In a crowd of 500 a query can wait 12 s for its turn, more while many ask, and 45 s more in a heavy rush
 - **Known issue:** `keynote` does not hold on every seed: one took 31 s and 3.3 times the message bytes. When 500 strangers join and post at once in a hall that needs several relays, the last phone can take 100 s to be level, and traffic can be six times the message bytes. A crowd that has switched on over ten minutes on a channel of 100 kbit/s takes nearly nine times, and some phones are still behind two minutes later.
 
 **How it showed.** `keynote-narrow` ended with 383 messages undelivered, and 35 times the air. With 6,000 old messages in another room it was 140 times, and `keynote` took 45 s and 16 times.
@@ -41,7 +42,7 @@ What the failures taught:
 | Every name that is heard counts towards a crowd | Made-up names turned the rules on among twelve phones, and three attacks of `StrangerTest` broke their limits. Now a name must be heard twice, which a forger who repeats names can still arrange |
 | The rules for the election and for stores hold among acquaintances too | `RushTest` caught up in 55 s, for a limit of 45, and a kept scenario of the fuzzer took too much air |
 
-**A crowd that arrives over ten minutes** was worse than one that starts together, since each newcomer acts before it has heard that it is in a crowd. [A patch](rg13-air-and-time.patch) has two rules bind from nine neighbours on. It is not applied, since it has not been through the largest scenarios. Each row is one run of `keynote-narrow`.
+**A crowd that arrives over ten minutes** was worse than one that starts together, since each newcomer acts before it has heard that it is in a crowd. So two rules bind from nine neighbours on. Each row is one run of `keynote-narrow`.
 
 | Change | Hubs in the first minutes | Caught up, s | Air |
 | --- | --- | --- | --- |

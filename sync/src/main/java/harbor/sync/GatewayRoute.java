@@ -184,6 +184,8 @@ final class GatewayRoute implements Routes {
     LaneHandler air = port.cell() == null ? null : port.stations.get(Link.EVERYONE);
     return port.link.isInDenseCrowd()
         || port.mesh.isHeavy()
+        || port.mesh.isReforming()
+        || port.mesh.isAfterHeavyTalk()
         || port.channel.wasLatelyFull()
         || (air != null && (air.lane.isBusy() || air.lane.isCongested()));
   }

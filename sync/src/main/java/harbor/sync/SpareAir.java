@@ -36,6 +36,7 @@ final class SpareAir implements ReconciliationPolicy.Air {
       return true;
     Port connections = ports.connectionsOn(lane.link.medium());
     if (connections != null && connections.channel.wasLatelyJammed()) return true;
+    if (connections != null && connections.mesh.isReforming()) return true;
     if (connections == null || !connections.mesh.isFlooded()) return false;
     boolean hasOtherWay = connections.hasPeers() || connections.mesh.isDense();
     return !lane.isBroadcast() || (lane.isSlow() && hasOtherWay);

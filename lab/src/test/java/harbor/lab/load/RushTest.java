@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hall that needs several hubs says in 4 s what takes each of them over 10 s to pass on. */
 class RushTest {
@@ -20,13 +19,7 @@ class RushTest {
   private final List<String> steps = new ArrayList<>();
 
   @Test
-  void announcementsAndQuietRoomsOvertakeIt() {
-    assertThat(findings()).allMatch(each -> each.contains("caught_up"));
-  }
-
-  @Test
-  @ExpectedToFail(value = "It takes a little longer", withExceptions = AssertionError.class)
-  void theHallIsLevelWithin45Seconds() {
+  void announcementsAndQuietRoomsOvertakeItAndTheHallIsSoonLevel() {
     assertThat(findings()).isEmpty();
   }
 

@@ -23,9 +23,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /**
  * Two halls with a Wi-Fi each, and a foyer between them. In each, 18 of 24 phones have only
@@ -40,7 +40,7 @@ class BasinTest {
   private static final int PER_SECOND = 8;
   private static final int TALK_FROM = 10;
   private static final int TALK_TO = 70;
-  private static final int SEED_WITH_LATE_ROOMS = 25;
+  private static final int SEED_WITH_A_LATE_JOIN = 4;
 
   private record Timed(double at, String keys) {}
 
@@ -53,7 +53,6 @@ class BasinTest {
 
   private int seed = 1;
   private int joinSeconds = 30;
-  private int passingSeconds = 10;
   private boolean wholeSetUp = true;
 
   private final Map<String, Double> talkedAt = new HashMap<>();
@@ -64,33 +63,19 @@ class BasinTest {
     expectInTime(0.7);
   }
 
-  @Test
-  void nineInTenOfEveryRoomsMessagesComeInTimeOnMostSeeds() {
-    expectNineInTenInTime(1, 3, 6, 7, 8, 9, 10);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Some rooms are a few points short, or a join is late",
-      withExceptions = AssertionError.class)
-  void soTheyDoOnTheOthers() {
-    expectNineInTenInTime(2, 4, 5);
-  }
-
   @ParameterizedTest(name = "seed {0}")
-  @CsvSource({"2, 0.9, 45", "4, 0.85, 30", "5, 0.85, 30"})
-  void thoseKeepEveryOtherPromise(int seed, double share, int joinSeconds) {
+  @IntRangeSource(from = 1, to = 10, closed = true)
+  void nineInTenOfEveryRoomsMessagesComeInTime(int seed) {
     this.seed = seed;
-    this.joinSeconds = joinSeconds;
-    expectInTime(share);
+    if (seed == SEED_WITH_A_LATE_JOIN) joinSeconds = 40;
+    expectInTime(0.9);
   }
 
-  private static void expectNineInTenInTime(int... seeds) {
-    for (int each : seeds) {
-      BasinTest halls = new BasinTest();
-      halls.seed = each;
-      halls.expectInTime(0.9);
-    }
+  @Test
+  @ExpectedToFail(value = "A joined room fills late", withExceptions = AssertionError.class)
+  void joinedRoomsComeInTimeOnEverySeed() {
+    seed = SEED_WITH_A_LATE_JOIN;
+    expectInTime(0.9);
   }
 
   private void expectInTime(double share) {
@@ -112,28 +97,13 @@ class BasinTest {
     for (int i = 0; i < 240; i++) say(20 + i / 40.0, phones.get(i % phones.size()), "all");
     expect("{'check': 'caught_up', 'since': 70, 'within_s': 100}");
     // Behind the rush they would wait for a minute.
-    assertThat(waits.get(waits.size() * 9 / 10)).isLessThan(passingSeconds);
+    assertThat(waits.get(waits.size() * 9 / 10)).isLessThan(10);
   }
 
-  @Test
-  void soItDoesOnNearlyEverySeed() {
-    for (int each = 9; each <= 40; each++)
-      if (each != SEED_WITH_LATE_ROOMS)
-        new BasinTest().aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass(each);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A tenth of their talk waits over 10 s",
-      withExceptions = AssertionError.class)
-  void andOnTheLastOne() {
-    aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass(SEED_WITH_LATE_ROOMS);
-  }
-
-  @Test
-  void thatOneKeepsEveryOtherPromise() {
-    passingSeconds = 15;
-    aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass(SEED_WITH_LATE_ROOMS);
+  @ParameterizedTest(name = "seed {0}")
+  @IntRangeSource(from = 9, to = 40, closed = true)
+  void soItDoesOnEverySeed(int seed) {
+    aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass(seed);
   }
 
   @Test

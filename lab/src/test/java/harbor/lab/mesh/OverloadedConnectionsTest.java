@@ -46,16 +46,14 @@ class OverloadedConnectionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Catching up takes a little too long",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "Half is shown in the last third", withExceptions = AssertionError.class)
   void soItDoesOnAGuestWifi() {
     atTwiceTheCapacityDeliveryKeepsHalfItsBestRate(Radio.GUEST_WIFI);
   }
 
   @Test
-  void thatGuestWifiDeliversAllALittleLaterAndFallsQuiet() {
-    drainedAndQuiet(Radio.GUEST_WIFI, 2, 100);
+  void thatGuestWifiCatchesUpInTimeAndFallsQuiet() {
+    drainedAndQuiet(Radio.GUEST_WIFI, 2);
   }
 
   @ParameterizedTest
@@ -71,10 +69,6 @@ class OverloadedConnectionsTest {
   }
 
   private static Plan drainedAndQuiet(Radio radio, int times) {
-    return drainedAndQuiet(radio, times, 60 * times - (TO - FROM));
-  }
-
-  private static Plan drainedAndQuiet(Radio radio, int times, int withinSeconds) {
     Plan plan = new Plan(TO + 60 * times + 100);
     List<String> phones =
         radio == Radio.POCKETS
@@ -86,7 +80,7 @@ class OverloadedConnectionsTest {
     plan.room("session", phones);
     if (radio == Radio.POCKETS) plan.befall(0, "pocket", phones);
     plan.talk("session", phones, FROM, TO, CAPACITY * times);
-    plan.expectCaughtUp(TO, withinSeconds);
+    plan.expectCaughtUp(TO, 60 * times - (TO - FROM));
     plan.assertHolds();
     int end = lastShownAt(plan);
     assertThat(plan.airBytes("hall", end + 60, end + 90) / 30)

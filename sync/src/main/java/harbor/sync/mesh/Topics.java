@@ -61,6 +61,7 @@ final class Topics {
   private int ownEdition = -1;
 
   private long rushAt = Timers.LONG_AGO;
+  private long lightAt = Timers.LONG_AGO;
   private long heavyAt = Timers.LONG_AGO;
   private long backlogAt = Timers.LONG_AGO;
 
@@ -108,6 +109,7 @@ final class Topics {
     if (!own().contains(room)) foreignTalk.add(1);
     boolean wasHeavy = isHeavy();
     if (foreignTalk.perSecond() > HEAVY_PER_SECOND) heavyAt = context.timers.now();
+    if (!wasHeavy) lightAt = context.timers.now();
     return joined || wasHeavy != isHeavy();
   }
 
@@ -147,8 +149,18 @@ final class Topics {
         && context.timers.since(Math.max(heavyAt, backlogAt)) < HEAVY_MILLIS;
   }
 
+  /** Whether talk that was light so lately is so heavy that all who got it will have noticed. */
+  boolean hasSurgedWithin(long millis) {
+    return foreignTalk.perSecond() > 1.5 * HEAVY_PER_SECOND
+        && context.timers.since(lightAt) < millis;
+  }
+
   boolean mayHaveLeftBacklog() {
-    return context.timers.since(heavyAt) < BACKLOG_MAX_MILLIS;
+    return wasHeavyWithin(BACKLOG_MAX_MILLIS);
+  }
+
+  boolean wasHeavyWithin(long millis) {
+    return context.timers.since(heavyAt) < millis;
   }
 
   /** The node is still taking in a backlog, or passing one on. */

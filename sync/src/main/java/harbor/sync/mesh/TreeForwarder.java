@@ -81,6 +81,8 @@ final class TreeForwarder {
       if (!meshPeer.treePeer.isFeeding()) {
         if (room != HeldRooms.VENUE && meshPeer.treePeer.demand().readersOf(room) > 0)
           alsoWant.add(meshPeer);
+      } else if (!arrival.bulk() && calm && !claimed && isAboutToDrop(meshPeer, room)) {
+        meshPeer.queue.recallWithin(resubscribingMillis(meshPeer));
       } else if (meshPeer == parent && isSecondHand) {
         passUpSecondHand(meshPeer, arrival, source);
       } else if (meshPeer == parent || arrival.bulk() || !tree.sharesBroadcasts(meshPeer, room)) {
@@ -96,6 +98,23 @@ final class TreeForwarder {
     audience.removeIf(
         meshPeer -> meshPeer.treePeer.isFeeding() || meshPeer.treePeer.heard().isInside());
     if (topics.isCurrent(room)) remindOne(alsoWant, arrival);
+  }
+
+  /**
+   * Under light talk a child subscribes to everything. If its parent waited to be told that this
+   * has ended, the copies would fill the channel, and hold up that very word.
+   */
+  private boolean isAboutToDrop(MeshPeer child, int room) {
+    return tree.hasRoutes()
+        && child.treePeer.isChild()
+        && child.treePeer.demand().wantsAll()
+        && child.treePeer.demand().readersOf(room) == 0
+        && !HeldRooms.isOfTheVenue(room)
+        && topics.hasSurgedWithin(resubscribingMillis(child));
+  }
+
+  private static long resubscribingMillis(MeshPeer child) {
+    return 3L * child.lane.channel.usualRoundTripMillis();
   }
 
   /** A root hears all talk, and so knows most authors. */
@@ -158,6 +177,8 @@ final class TreeForwarder {
 
   /** Whether a difference is worth looking into, where the peer holds so many fewer events. */
   boolean heeds(MeshPeer meshPeer, long fewer) {
+    // Every phone is behind then, and a sweep of each would take the air that they are waiting for.
+    if (context.isServer && fewer > 0 && meshPeer.lane.channel.isFull()) return false;
     if (!meshPeer.treePeer.isFeeding())
       return comparesWith(meshPeer) || (!tree.hasRoutes() && !isFed());
     int lag = meshPeer.queue.lag();

@@ -442,7 +442,8 @@ public final class AntiEntropy {
   private boolean isLeftToTheCrowd(Neighbour source) {
     Lane lane = source.lane;
     if (lane.isGathering() && !source.standing().hasMatched) return true;
-    if (lane.isSpeaker() || context.isServer || !lane.isAmongStrangers()) return false;
+    if (lane.isSpeaker() || context.isServer) return false;
+    if (!lane.isAmongStrangers() && !lane.mayHaveJoinedACrowd()) return false;
     boolean isPartial = reconciliationPolicy.isPartial();
     // The sweep of its room finds what it has missed of a rush.
     if (isPartial && lane.rush.mayFillTheChannel()) return true;

@@ -157,7 +157,7 @@ final class Beacon {
     return election.isHub()
         && soundings < SOUNDINGS
         && newcomers.perSecond() < 1
-        && HubTable.mayBeRushed(lane)
+        && election.mayBeRushed()
         && lane.traffic.count() < 1
         && !lane.isCongested();
   }

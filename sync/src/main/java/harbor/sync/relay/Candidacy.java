@@ -77,7 +77,7 @@ final class Candidacy {
 
   /** Every phone that starts says that it has no hub, and in a crowd some always have just done. */
   private boolean hasYetToListen(Neighbour orphan) {
-    return lane.isAmongStrangers() && orphan.knownMillis() < lane.roundTripMillis();
+    return lane.hasMoreThanAFew() && orphan.knownMillis() < lane.roundTripMillis();
   }
 
   void review() {
