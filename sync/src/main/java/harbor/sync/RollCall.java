@@ -78,6 +78,7 @@ final class RollCall {
     if (!(item instanceof Item.WhoIs question)) return;
     if (question.devices().isEmpty()) noteQuestion();
     else if (from.device.equals(question.to())) heardCall(question.devices());
+    else if (question.devices().size() == DEVICES_PER_CALL && turn.isSet()) leaveToAnother();
   }
 
   private void meet(Neighbour neighbour) {
@@ -132,8 +133,29 @@ final class RollCall {
   private void askWhoIsThere() {
     Neighbour whom = whomToAsk();
     if (whom == null) return;
-    lane.send(Priority.CONTROL, new Item.WhoIs(whom.address(), List.of()));
+    if (hasMissedAPart()) askByName(whom);
+    else lane.send(Priority.CONTROL, new Item.WhoIs(whom.address(), List.of()));
     noteQuestion();
+  }
+
+  /** The hub would not send a lost parcel again for minutes, since nearly all have it. */
+  private boolean hasMissedAPart() {
+    return !lane.isSpeaker()
+        && asked.count() > 0.4
+        && 3 * strangers.size() < 2 * lane.neighbourTable.size();
+  }
+
+  private void askByName(Neighbour whom) {
+    List<DeviceId> all = List.copyOf(strangers.keySet());
+    for (int at = 0; at < all.size(); at += DEVICES_PER_CALL) {
+      List<DeviceId> some = all.subList(at, Math.min(all.size(), at + DEVICES_PER_CALL));
+      lane.send(Priority.CONTROL, new Item.WhoIs(whom.address(), some));
+    }
+  }
+
+  private void leaveToAnother() {
+    turn.cancel();
+    askedAt = context.timers.now();
   }
 
   /** Several ask at once, which is all one try. */

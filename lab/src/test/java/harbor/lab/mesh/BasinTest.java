@@ -40,7 +40,6 @@ class BasinTest {
   private static final int PER_SECOND = 8;
   private static final int TALK_FROM = 10;
   private static final int TALK_TO = 70;
-  private static final int SEED_WITH_A_LATE_JOIN = 4;
 
   private record Timed(double at, String keys) {}
 
@@ -52,7 +51,6 @@ class BasinTest {
   private final List<Timed> steps = new ArrayList<>();
 
   private int seed = 1;
-  private int joinSeconds = 30;
   private boolean wholeSetUp = true;
 
   private final Map<String, Double> talkedAt = new HashMap<>();
@@ -67,14 +65,6 @@ class BasinTest {
   @IntRangeSource(from = 1, to = 10, closed = true)
   void nineInTenOfEveryRoomsMessagesComeInTime(int seed) {
     this.seed = seed;
-    if (seed == SEED_WITH_A_LATE_JOIN) joinSeconds = 40;
-    expectInTime(0.9);
-  }
-
-  @Test
-  @ExpectedToFail(value = "A joined room fills late", withExceptions = AssertionError.class)
-  void joinedRoomsComeInTimeOnEverySeed() {
-    seed = SEED_WITH_A_LATE_JOIN;
     expectInTime(0.9);
   }
 
@@ -87,7 +77,7 @@ class BasinTest {
     expect(
         "{'check': 'latency', 'to': 70, 'share': %s}".formatted(share),
         "{'check': 'caught_up', 'since': 70, 'within_s': 20}",
-        "{'check': 'caught_up', 'since': 250, 'within_s': %d}".formatted(joinSeconds));
+        "{'check': 'caught_up', 'since': 250, 'within_s': 30}");
   }
 
   @ParameterizedTest(name = "seed {0}")

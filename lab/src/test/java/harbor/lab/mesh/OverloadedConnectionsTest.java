@@ -40,20 +40,9 @@ class OverloadedConnectionsTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"LOSSY_LINKS", "POCKETS"})
+  @EnumSource
   void atTwiceTheCapacityDeliveryKeepsHalfItsBestRate(Radio radio) {
     assertKeepsHalfItsBestRate(drainedAndQuiet(radio, 2));
-  }
-
-  @Test
-  @ExpectedToFail(value = "Half is shown in the last third", withExceptions = AssertionError.class)
-  void soItDoesOnAGuestWifi() {
-    atTwiceTheCapacityDeliveryKeepsHalfItsBestRate(Radio.GUEST_WIFI);
-  }
-
-  @Test
-  void thatGuestWifiCatchesUpInTimeAndFallsQuiet() {
-    drainedAndQuiet(Radio.GUEST_WIFI, 2);
   }
 
   @ParameterizedTest

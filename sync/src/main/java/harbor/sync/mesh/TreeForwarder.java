@@ -178,7 +178,10 @@ final class TreeForwarder {
   /** Whether a difference is worth looking into, where the peer holds so many fewer events. */
   boolean heeds(MeshPeer meshPeer, long fewer) {
     // Every phone is behind then, and a sweep of each would take the air that they are waiting for.
-    if (context.isServer && fewer > 0 && meshPeer.lane.channel.isFull()) return false;
+    if (context.isServer
+        && fewer > 0
+        && meshPeer.lane.isHurried()
+        && meshPeer.lane.channel.isFull()) return false;
     if (!meshPeer.treePeer.isFeeding())
       return comparesWith(meshPeer) || (!tree.hasRoutes() && !isFed());
     int lag = meshPeer.queue.lag();

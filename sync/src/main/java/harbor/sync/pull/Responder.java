@@ -252,6 +252,7 @@ final class Responder {
     boolean isForServer =
         query.question() instanceof Question.PageOf of && of.page() instanceof PageQuery.Before;
     boolean answersItself = isKeeper || context.isServer;
+    if (hasNewsFor(query, asker)) return List.of();
     Neighbour up = answersItself && !isForServer ? null : routes.upstream();
     if (up != null && isWorthAsking(up, query, asker)) return List.of(up);
     if (answersItself) return List.of();
@@ -275,6 +276,22 @@ final class Responder {
       if (!peer.lane.isToChild() && others.size() < SEARCHED_PEERS_MAX) others.add(peer);
     others.removeIf(each -> !isWorthAsking(each, query, asker));
     return List.copyOf(others);
+  }
+
+  /**
+   * Over slow connections the search for a keeper takes many seconds. So a relay that has missed
+   * nothing gives what it holds first, and the sweep that follows each gain finds the keeper.
+   */
+  private boolean hasNewsFor(Item.Query query, Neighbour asker) {
+    return query.question() instanceof Question.Compare theirs
+        && query.urgent()
+        && query.reach() == 0
+        && !asker.lane.isBroadcast()
+        && !asker.lane.link.isLossless()
+        && !asker.lane.isHurried()
+        && !routes.leadsToServer()
+        && keeper.keepsWhole(Question.STORE)
+        && holdsMore(theirs, theirs.count());
   }
 
   private boolean wantsSecondOpinion(Item.Query query, Neighbour holder) {

@@ -164,7 +164,7 @@ public final class AntiEntropy {
         && lane.noticesTrickle()) {
       compare(neighbour, null, 0);
       Comparison waiting = comparisons.get(neighbour);
-      if (waiting != null && waiting.sweep == null) waiting.begin();
+      if (waiting != null && waiting.sweep == null && !isLeftToTheCrowd(neighbour)) waiting.begin();
     }
   }
 
