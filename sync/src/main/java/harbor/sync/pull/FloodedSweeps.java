@@ -1,12 +1,15 @@
 package harbor.sync.pull;
 
+import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Item;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Among a few phones no tree may lead from one member to another, or to a server. Two members who
@@ -26,6 +29,11 @@ final class FloodedSweeps {
   private final Timers timers;
   private final ArrayDeque<Neighbour> sources = new ArrayDeque<>();
   private final Map<Round, Interest> running = new LinkedHashMap<>();
+
+  /** Peers that the running flood has reached by another way, and that have passed it on. */
+  private final Set<DeviceId> reached = new HashSet<>();
+
+  private boolean wasEventful;
   private long begunAt = Timers.LONG_AGO;
   private long dueAt;
   private int heldAtStart;
@@ -49,6 +57,11 @@ final class FloodedSweeps {
     return GAP_MIN_MILLIS << Math.min(Math.max(0, repeats - 1), DOUBLINGS_MAX);
   }
 
+  /** One of this node's own flooded queries has come back to it. */
+  void noteEcho(Neighbour from) {
+    reached.add(from.device);
+  }
+
   boolean isRunning() {
     return !running.isEmpty();
   }
@@ -59,6 +72,9 @@ final class FloodedSweeps {
   void advance(Collection<Interest> topics, boolean areNeeded) {
     running.entrySet().removeIf(each -> isOver(each.getKey(), each.getValue()));
     if (isRunning()) return;
+    if (!wasEventful) sources.removeIf(peer -> reached.contains(peer.device));
+    reached.clear();
+    wasEventful = false;
     // By then the usual sweeps have had a server's answer.
     if (!areNeeded && timers.since(dueAt) > GAP_MIN_MILLIS) dueAt = timers.now() + GAP_MAX_MILLIS;
     if (sources.isEmpty() && areNeeded && dueAt <= timers.now()) {
@@ -83,6 +99,7 @@ final class FloodedSweeps {
 
   private boolean isOver(Round round, Interest topic) {
     if (!round.advance()) return false;
+    wasEventful |= round.hasFailed() || round.fetchJob.gained() + round.fetchJob.missed() > 0;
     if (round.fetchJob.gained() > 0) topic.prompt();
     // Where nobody keeps the room, every round fails.
     if ((round.hasFailed() && repeats == 0) || round.fetchJob.missed() > 0) hasten(false);

@@ -144,6 +144,8 @@ public final class Pull {
 
   private void heardQuery(Item.Query query, Neighbour from) {
     if (!query.question().equals(Question.LOSS_ALERT)) {
+      if (query.reach() == Item.Query.REACH_MAX && pendingQueries.isOwn(query))
+        floods.noteEcho(from);
       responder.heard(query, from);
     } else if (context.isServer) {
       relayedSweeps.hasten(from);
