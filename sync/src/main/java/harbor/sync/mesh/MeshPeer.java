@@ -65,6 +65,7 @@ public final class MeshPeer {
   public void heard(Item item, Neighbour from) {
     if (item instanceof Item.Have have) {
       for (int hint : have.hints()) noveltyRate.settle(hint, have.tone() == Item.Tone.THANKS);
+      if (have.tone() == Item.Tone.LIVE) mesh.treeForwarder.heardNamed(have.hints(), this);
     } else if (item instanceof Item.Want want) {
       for (int hint : want.hints()) noveltyRate.settle(hint, true);
     }

@@ -40,6 +40,9 @@ final class TreeForwarder {
   /** The last devices to enrol, whom few can know yet. */
   private final Map<DeviceId, Enrolment> newcomers = new BoundedMap<>(NEWCOMERS_MAX);
 
+  /** Talk that did not go up from here, with the peer that had a parent of its own for it. */
+  private final Map<Integer, Integer> leftToSource = new BoundedMap<>(64);
+
   private long caughtUpAt = Timers.LONG_AGO;
 
   private long fedAt = Timers.LONG_AGO;
@@ -240,7 +243,19 @@ final class TreeForwarder {
     } else if (source == null || !source.treePeer.heard().isInside() || !isSpanning) {
       Item.Tone tone = arrival.bulk() ? Item.Tone.BULK : Item.Tone.LIVE;
       parent.name(arrival.event().id().hint(), tone, 2L * parent.lane.roundTripMillis());
+    } else if (!arrival.bulk() && !tree.plan().airs(room)) {
+      leftToSource.put(arrival.event().id().hint(), source.step());
     }
+  }
+
+  /** A peer that has since become a child has no other way up for what it gave from the side. */
+  void heardNamed(List<Integer> hints, MeshPeer by) {
+    if (leftToSource.isEmpty() || !by.treePeer.isChild()) return;
+    List<Integer> stuck = new ArrayList<>(hints);
+    stuck.removeIf(hint -> !leftToSource.remove(hint, by.step()));
+    stuck.forEach(tree.upstreamLog::add);
+    MeshPeer parent = tree.parent();
+    if (parent != null) parent.nameSurely(stuck);
   }
 
   /** A second opinion, so that a parent cannot keep a room's talk back unnoticed. */
