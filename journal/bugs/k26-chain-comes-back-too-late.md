@@ -20,4 +20,6 @@
 
 The argument above still holds where only phones have her events, since their word may be false.
 
-At first that held after every start, and a guest who had said one thing on another device waited for minutes (ug2). It now takes a store that is known to be old (`CutGuardTest.afterAPlainRestartNoGuestWaitsBeyondTheBound`).
+At first that held after every start, and a guest who had said one thing on another device waited for minutes (ug2). It was then kept to a store that is known to be old, which left out a disk that is rolled back as a whole: the test's second case forked the chain.
+
+The poll now asks about the one device. A missing event of a device whose key is here proves a loss, so the poll runs in the first catch-up after any start, and refuses nobody else (`CutGuardTest.afterAPlainRestartNoGuestWaitsBeyondTheBound`).

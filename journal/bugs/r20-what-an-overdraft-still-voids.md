@@ -25,3 +25,5 @@ unless someone else retains them. A finer rule could drop only a retainer's heav
 Retaining each act as it comes was the other choice. It would leave no moment in which a deletion is undone, but costs 2.5 kB of the home server's allowance and an event on every phone for each honest deletion. This way honest use costs nothing. The price is that a node which learns of the overdraft first shows the deleted message until the `KEEP` comes, and that her earlier talk in that room is retained too.
 
 **Gateways now retain them too,** so it is enough that any server had the act. A gateway leaves to the home server what came from there, and retains at most 1 MiB of weight for one badge. Without that bound, a moderator who fed fifty gateways while they were apart would cost every node fifty allowances. What is left is what the proof above covers.
+
+Two limits on that left deletions out ([vb1](vb1-overdraft-undoes-what-home-had.md)).

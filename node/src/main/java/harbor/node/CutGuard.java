@@ -13,7 +13,6 @@ import harbor.room.event.JoinRule;
 import harbor.sync.Progress;
 import harbor.sync.Sync;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class CutGuard {
   /** What has come and is not placed yet takes less than this, unless it is a flood. */
   private static final long BACKLOG_WAIT_MILLIS = 3_000;
-
-  /** By then a gateway that has dialled has said how much it holds. */
-  private static final long GREETING_MILLIS = 5_000;
 
   /** Why an act may not be signed now. */
   enum Doubt {
@@ -47,8 +43,8 @@ final class CutGuard {
   private final WholeVenueNote wholeVenue;
   private final Siblings siblings;
   private final Stopwatch cutsWait;
-  private final Stopwatch withGateway;
   private final Map<CutScope, CutProof> proofs = new HashMap<>();
+  private boolean wasLevelWithHome;
 
   CutGuard(
       StoredHistory storage,
@@ -67,7 +63,6 @@ final class CutGuard {
     this.poll = poll;
     this.wholeVenue = new WholeVenueNote(storage, progress);
     this.siblings = standing.siblings();
-    this.withGateway = new Stopwatch(clock);
     this.cutsWait = new Stopwatch(clock);
     if (!storage.isHost) storage.backfill.blindCuts.load(storage);
   }
@@ -109,27 +104,38 @@ final class CutGuard {
     return null;
   }
 
-  /** Seeks the servers' word on its author's own events in its room. Returns whether it is due. */
+  /** Seeks the servers' word on its device's own events in its room. Returns whether it is due. */
   boolean awaitsWordOnAuthor(Request request, long sinceMillis) {
-    if (!isBehindAServer()) return false;
+    if (!mayLackOwnGuestsEvents()) return false;
     CutProof proof = proofOfAuthor(request);
     proof.seek(sinceMillis);
     return proof.best() == null;
   }
 
-  /** Whether a server may hold later events of its author in its room, or has said that it does. */
+  /**
+   * Whether a server has said that it holds later events of its device in its room. After a known
+   * loss, it is enough that one has yet to answer.
+   */
   boolean lacksEventsOfAuthor(Request request) {
-    return isBehindAServer() && proofOfAuthor(request).best() == null;
+    if (!mayLackOwnGuestsEvents()) return false;
+    CutProof proof = proofOfAuthor(request);
+    return proof.best() == null && (hasLostEvents() || proof.hasShownLack());
   }
 
-  private boolean isBehindAServer() {
-    return (state.knowsOfLoss() || loss.awaitsAServer())
-        && (state.awaitsHome() || !state.serversAhead().isEmpty());
+  /** A disk that is rolled back as a whole leaves no sign, so any start is in doubt. */
+  private boolean mayLackOwnGuestsEvents() {
+    if (!state.awaitsHome() && state.serversAhead().isEmpty()) return false;
+    boolean hasAServerToAsk = progress.homeLag().hearsHome() || sync.outlook().hasGateway();
+    boolean isInDoubt = storage.isHome ? state.doubtsHostedChains() : !wasLevelWithHome;
+    return hasLostEvents() || (isInDoubt && hasAServerToAsk);
+  }
+
+  private boolean hasLostEvents() {
+    return state.knowsOfLoss() || loss.awaitsAServer();
   }
 
   private CutProof proofOfAuthor(Request request) {
-    return proofOf(
-        new CutScope(CutScope.Extent.CHAINS, request.room(), List.of(request.author().user())));
+    return proofOf(CutScope.ofDevice(request.author().id(), request.room()));
   }
 
   /**
@@ -157,10 +163,8 @@ final class CutGuard {
 
   void write() {
     wholeVenue.write();
-    boolean hasGateway = storage.isHome && sync.outlook().hasGateway();
-    if (!hasGateway) withGateway.reset();
-    withGateway.runIf(hasGateway);
-    loss.write(siblings, withGateway.millis() >= GREETING_MILLIS, clock.steadyMillis());
+    wasLevelWithHome |= progress.homeLag().hearsHome() && !state.awaitsHome();
+    loss.write(siblings, sync.sideChannel(), clock.steadyMillis());
     if (!storage.isHost) storage.backfill.blindCuts.write(storage);
   }
 

@@ -99,6 +99,10 @@ final class CutProof {
     return gains >= GAINS_MAX;
   }
 
+  boolean hasShownLack() {
+    return rounds.stream().anyMatch(TipPoll.Round::hasShownLack);
+  }
+
   boolean isAsking() {
     return !rounds.getLast().hasEnded();
   }

@@ -11,6 +11,7 @@ import harbor.room.event.Right;
 import harbor.room.graph.CutBuilder;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
@@ -28,8 +29,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param room {@link EventId#VENUE} for every room
  * @param subjects none if it {@link #spansRoom}
+ * @param device the one device of its subject that counts, if not all do
  */
-record CutScope(Extent extent, EventId room, List<UserId> subjects) {
+record CutScope(Extent extent, EventId room, List<UserId> subjects, @Nullable DeviceId device) {
   /** A question about so many fits the smallest frame. */
   private static final int SUBJECTS_MAX = 16;
 
@@ -45,6 +47,15 @@ record CutScope(Extent extent, EventId room, List<UserId> subjects) {
     STATE,
     /** Anybody's events, since the subjects are too many to name. */
     ROOM
+  }
+
+  CutScope(Extent extent, EventId room, List<UserId> subjects) {
+    this(extent, room, subjects, null);
+  }
+
+  /** What the device's next event in the room must follow. */
+  static CutScope ofDevice(DeviceId device, EventId room) {
+    return new CutScope(Extent.CHAINS, room, List.of(device.user()), device);
   }
 
   /** Null if the act has no cut. */
@@ -69,12 +80,16 @@ record CutScope(Extent extent, EventId room, List<UserId> subjects) {
 
   static CutScope read(WireReader in) {
     return new CutScope(
-        in.choice(Extent.values()), EventId.read(in), in.list(SUBJECTS_MAX, UserId::read));
+        in.choice(Extent.values()),
+        EventId.read(in),
+        in.list(SUBJECTS_MAX, UserId::read),
+        in.remaining() == 0 ? null : DeviceId.read(in));
   }
 
   void write(WireWriter out) {
     room.write(out.u8(extent.ordinal()));
     out.list(subjects, UserId::write);
+    if (device != null) device.write(out);
   }
 
   boolean spansVenue() {
@@ -130,8 +145,10 @@ record CutScope(Extent extent, EventId room, List<UserId> subjects) {
     for (UserId subject : subjects) {
       List<EventId> rooms = new ArrayList<>(List.of(room));
       if (spansVenue()) rooms.addAll(history.roomsConcerning(subject));
-      for (Enrolment enrolment : store.enrolmentsOf(subject))
+      for (Enrolment enrolment : store.enrolmentsOf(subject)) {
+        if (device != null && !device.equals(enrolment.device())) continue;
         for (EventId each : rooms) ends.addAll(history.chainEndsOf(each, enrolment.device()));
+      }
     }
     return ends;
   }

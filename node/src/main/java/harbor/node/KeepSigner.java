@@ -13,6 +13,7 @@ import harbor.room.graph.Relation;
 import harbor.room.identity.Badge;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
+import harbor.room.limit.Allowance;
 import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
@@ -178,7 +179,12 @@ final class KeepSigner {
     if (paid.events() < listed.size()) warn(waiter, SPENT);
   }
 
+  /** A badge overdraws only once, so its account binds only once half of the share is spent. */
   void retain(EventId room, UserId moderator, List<EventId> acts) {
+    long share =
+        storage.isHome ? Allowance.USUAL.honestStaffShare() : Allowance.USUAL.honestShare();
+    if (storage.history().affords(device.user(), share / 2))
+      storage.store.putNote(MODERATION + moderator, null);
     sign(room, MODERATION, moderator, List.of(), none -> List.of(new Action.Keep(none, acts)));
   }
 

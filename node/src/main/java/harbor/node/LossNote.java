@@ -1,22 +1,15 @@
 package harbor.node;
 
 import harbor.node.siblings.Siblings;
-import harbor.room.History;
-import harbor.room.event.Kind;
-import harbor.room.graph.Placed;
-import harbor.room.identity.Badge;
-import harbor.room.identity.Role;
-import harbor.room.identity.UserId;
+import harbor.sync.SideChannel;
 import harbor.sync.reconcile.HomeLag;
-import harbor.sync.time.Timers;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers that a server has lost events, until it has been level with another: a gateway with the
- * home server, and a home server with any. Phones can end a {@link Recovery}, but they hold only
- * their own rooms.
+ * Remembers that a server has lost events, until it has been level with all who may hold them: a
+ * gateway with the home server, and a home server with another one or with every gateway. Phones
+ * can end a {@link Recovery}, but they hold only their own rooms.
  */
 final class LossNote {
   private static final String NOTE = "recovering.until.home";
@@ -25,29 +18,32 @@ final class LossNote {
   /** One of several home servers cannot tell its first start from the loss of its whole folder. */
   private static final String NEW = "new";
 
-  /** How long the only home server waits, in one run. Its gateways may have been packed away. */
+  /** A home server has been level with some of its gateways. */
+  private static final String REFILLED = "refilled";
+
+  /** How long a home server waits for gateways, in one run. They may have been packed away. */
   private static final long GATEWAY_WAIT_MILLIS = 900_000;
 
   private final StoredHistory storage;
   private final CatchUpState state;
   private final HomeLag homeLag;
-  private boolean isNoted;
-  private long openSince = Timers.NEVER;
+  private final AwaitedGateways gateways;
+  private @Nullable String noted;
   private boolean isNew;
   private boolean wasCounted;
+  private boolean isRefilled;
   private boolean isMadeGood;
 
   /** A venue needs only one server, and that one waits for none. */
   private boolean expectsAnother;
 
-  /** Those that a home server knows of. Null until it has had reason to look. */
-  private @Nullable Set<UserId> gateways;
-
   LossNote(StoredHistory storage, CatchUpState state, HomeLag homeLag) {
     this.storage = storage;
     this.state = state;
     this.homeLag = homeLag;
-    this.isNoted = storage.store.note(NOTE) != null;
+    this.gateways = new AwaitedGateways(storage);
+    this.noted = storage.store.note(NOTE);
+    this.isRefilled = REFILLED.equals(noted) && !state.knowsOfLoss();
   }
 
   static boolean isCertain(StoredHistory storage) {
@@ -62,14 +58,16 @@ final class LossNote {
     return expectsAnother && isOpen();
   }
 
-  private boolean isOpen() {
-    return !isMadeGood && (isNoted || isNew || state.knowsOfLoss());
+  /** Whether it has not been level with any. */
+  boolean awaitsItsFirstServer() {
+    return awaitsAServer() && !isRefilled;
   }
 
-  /**
-   * @param hasMetAGateway one has been in reach for long enough to show what it holds
-   */
-  void write(Siblings siblings, boolean hasMetAGateway, long now) {
+  private boolean isOpen() {
+    return !isMadeGood && (noted != null || isNew || state.knowsOfLoss());
+  }
+
+  void write(Siblings siblings, SideChannel side, long now) {
     isNew |= siblings.areExpected() && state.storeAge() == StoreAge.NEW;
     if (storage.history().end() != null) {
       isMadeGood = true;
@@ -78,29 +76,26 @@ final class LossNote {
       wasCounted |= homeLag.isBehind();
       isMadeGood |= (wasCounted || homeLag.hearsHome()) && !state.awaitsHome();
     } else if (isOpen()) {
-      expectsAnother = siblings.areExpected() || knowsOfAGateway();
+      gateways.review(side.neighbours(), state, now);
+      expectsAnother = siblings.areExpected() || gateways.areAnyValid();
+      isRefilled |= gateways.hasMetAny();
       boolean hasJoined = siblings.areServing() && !siblings.isBehind();
-      boolean isLevel = hasMetAGateway && state.serversAhead().isEmpty();
-      openSince = Math.min(openSince, now);
-      boolean givesUp = !siblings.areExpected() && now - openSince >= GATEWAY_WAIT_MILLIS;
-      isMadeGood = givesUp || (!state.knowsOfLoss() && (hasJoined || isLevel));
+      boolean givesUp =
+          (isRefilled || !siblings.areExpected())
+              && now - gateways.awaitedSince() >= GATEWAY_WAIT_MILLIS;
+      isMadeGood =
+          givesUp || (!state.knowsOfLoss() && (hasJoined || (isRefilled && gateways.hasMetAll())));
     }
-    boolean isDue = isOpen();
-    if (isDue == isNoted || !expectsAnother) return;
-    storage.store.putNote(NOTE, !isDue ? null : state.knowsOfLoss() ? LOST : NEW);
-    storage.group().answers.add(() -> isNoted = isDue);
+    String due = dueNote();
+    if (Objects.equals(due, noted) || !expectsAnother) return;
+    storage.store.putNote(NOTE, due);
+    storage.group().answers.add(() -> noted = due);
   }
 
-  private boolean knowsOfAGateway() {
-    History history = storage.history();
-    Set<UserId> news = gateways == null ? new HashSet<>(history.users()) : new HashSet<>();
-    if (gateways == null) gateways = new HashSet<>();
-    for (Placed each : storage.group().placed)
-      if (each.kind() == Kind.ENROLMENT) news.add(each.id().author());
-    for (UserId user : news) {
-      Badge badge = history.badgeOf(user);
-      if (badge != null && badge.role() == Role.GATEWAY) gateways.add(user);
-    }
-    return !gateways.stream().allMatch(history::isBadgeRevoked);
+  private @Nullable String dueNote() {
+    if (!isOpen()) return null;
+    if (isRefilled) return REFILLED;
+    if (noted != null) return noted;
+    return state.knowsOfLoss() ? LOST : NEW;
   }
 }

@@ -81,14 +81,17 @@ final class ModerationRetainer implements BackgroundWriter {
       List<EventId> acts =
           withdrawn == null ? List.of() : withdrawn.lastVoidedModerationBy(moderator);
       List<EventId> some = new ArrayList<>();
-      for (EventId act : acts.subList(0, Math.min(acts.size(), Citations.AFTER_MAX))) {
+      for (EventId act : acts) {
         if (cameFromHome(act)) continue;
         long weight = weightUpTo(act);
         if (weight > left) continue;
         left -= weight;
         some.add(act);
       }
-      if (!some.isEmpty()) signer.retain(room, moderator, some);
+      for (int from = 0; from < some.size(); from += Citations.AFTER_MAX) {
+        int to = Math.min(some.size(), from + Citations.AFTER_MAX);
+        signer.retain(room, moderator, some.subList(from, to));
+      }
     }
   }
 

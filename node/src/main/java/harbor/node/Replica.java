@@ -218,7 +218,7 @@ public final class Replica {
    */
   public boolean isStarting() {
     return readiness.state.isStarting()
-        || (siblings.areExpected() && standing.loss().awaitsAServer());
+        || (siblings.areExpected() && standing.loss().awaitsItsFirstServer());
   }
 
   /**

@@ -42,6 +42,8 @@ record Standing(
   Word word() {
     if (!disk.canStore() && siblings.areServing()) return Word.FULL;
     if (siblings.isBehind()) return Word.BEHIND;
-    return state.isGathering(disk) || siblings.areGathering() ? Word.GATHERING : Word.LEVEL;
+    boolean isGathering =
+        state.isGathering(disk) || siblings.areGathering() || loss.awaitsAServer();
+    return isGathering ? Word.GATHERING : Word.LEVEL;
   }
 }

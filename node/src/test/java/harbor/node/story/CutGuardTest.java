@@ -287,19 +287,104 @@ class CutGuardTest {
     assertThat(home.held().containsAll(gateway.held())).isEqualTo(fate.equals("back"));
   }
 
-  @Test
-  @ExpectedToFail("It does not wait for every gateway that it knows of")
-  void norDoesAGatewayThatHasNothing() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesAGatewayThatHasNothing(boolean comesBack) {
     Conference venue = new Conference(1);
     Peer home = venue.home();
     Peer gateway = venue.gateway("gateway");
     venue.meet(home, gateway);
     loseAMessage(venue, home, gateway);
+    Peer spare = venue.gateway("spare");
 
-    venue.internet.connect(venue.gateway("spare"));
+    venue.internet.connect(spare);
     venue.pass(5 * MINUTE);
 
     assertThat(home.replica().status().catchingUp()).isTrue();
+    assertThat(Lag.of(spare.replica())).isEqualTo(Lag.BEHIND);
+    home.restart();
+    venue.pass(5 * MINUTE);
+    assertThat(home.replica().status().catchingUp()).isTrue();
+
+    if (comesBack) venue.internet.connect(gateway);
+    else venue.pass(10 * MINUTE);
+
+    venue.within(MINUTE, () -> !home.replica().status().catchingUp());
+    venue.within(MINUTE, () -> Lag.of(spare.replica()) == Lag.LEVEL);
+  }
+
+  @Test
+  void norDoesOneHallOfTwoWhileTheOtherHomeServerIsAway() {
+    TwoHalls story = joined();
+    story.lines.cutOff(story.south);
+    story.lines.cutOff(story.west);
+    story.lines.restart(story.north, () -> story.north.restartWith(new MemoryStore()));
+    story.venue.pass(5 * MINUTE);
+
+    assertThat(story.north.replica().status().catchingUp()).isTrue();
+    assertThat(story.north.replica().isStarting()).isFalse();
+    assertThat(story.north.replica().siblings().state()).isEqualTo(Siblings.State.SERVING);
+    story.lines.mend();
+    story.venue.within(MINUTE, () -> !story.north.replica().status().catchingUp());
+  }
+
+  /** The quarter of an hour then begins anew. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20_000})
+  void norDoesAGatewayThatShowsThatItHasMoreAndGoes(int staysMillis) {
+    Conference venue = new Conference(1);
+    Peer home = venue.home();
+    Peer gateway = venue.gateway("gateway");
+    venue.meet(home, gateway);
+    loseAMessage(venue, home, gateway);
+    for (int i = 0; i < 300; i++) {
+      String text = new BigInteger(30_000, venue.random).toString(36);
+      gateway.publish(venue.organisersMessage(text, venue.wallMillis(), 0));
+    }
+    venue.internet.connect(venue.member("ana"));
+    venue.pass(10 * MINUTE);
+    venue.internet.throttle(gateway, THIN_LINE);
+    venue.internet.connect(gateway);
+    venue.within(MINUTE, () -> home.replica().status().eventsMissing() > 0);
+
+    venue.pass(staysMillis);
+    gateway.switchOff();
+    venue.pass(10 * MINUTE);
+
+    assertThat(home.held()).hasSizeLessThan(300);
+    assertThat(home.replica().status().catchingUp()).isTrue();
+    venue.within(7 * MINUTE, () -> !home.replica().status().catchingUp());
+  }
+
+  @Test
+  @ExpectedToFail("It has the same bytes as an old copy that was put back")
+  void aHomeServerWhoseFolderWasOnlyMovedWaitsForNoGateway() {
+    Conference venue = new Conference(1);
+    Peer home = withAMovedFolder(venue);
+
+    venue.pass(2 * MINUTE);
+
+    assertThat(home.replica().status().catchingUp()).isFalse();
+  }
+
+  @Test
+  void orOnlyOnce() {
+    Conference venue = new Conference(1);
+    Peer home = withAMovedFolder(venue);
+    venue.pass(16 * MINUTE);
+    assertThat(home.replica().status().catchingUp()).isFalse();
+
+    home.restart();
+
+    venue.within(MINUTE, () -> !home.replica().status().catchingUp());
+  }
+
+  private static Peer withAMovedFolder(Conference venue) {
+    Peer home = venue.home();
+    venue.meet(home, venue.gateway("packed away"));
+    home.restartInACopyOfItsFolder();
+    venue.internet.connect(venue.member("ana"));
+    return home;
   }
 
   private static void loseAMessage(Conference venue, Peer home, Peer gateway) {
@@ -328,13 +413,16 @@ class CutGuardTest {
     story.ask(story.east, here, story.room, TALK).event();
   }
 
-  @Test
-  void aGuestOfARestoredGatewayWaitsForHerOwnChainHoweverLongAndNobodyElseDoes() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGuestOfARestoredGatewayWaitsForHerOwnChainHoweverLongAndNobodyElseDoes(
+      boolean leavesNoSign) {
     TwoHalls story = joined();
     Device sam = story.guest(story.east, story.sam);
     story.act(story.east, sam, story.room, new Action.Join());
     story.settle();
     MemoryStore old = story.east.disk.copy();
+    Runnable rollBack = leavesNoSign ? story.east.snapshot() : () -> story.east.restartWith(old);
     Device rita = story.guest(story.north, story.venue.print("chatter", Role.ORGANISER));
     story.act(story.north, rita, story.room, new Action.Join());
     for (int i = 0; i < 1_500; i++) {
@@ -347,7 +435,7 @@ class CutGuardTest {
     story.settle();
     story.venue.pass(20 * MINUTE);
     story.lines.bitsPerSecond = THIN_LINE;
-    story.lines.restart(story.east, () -> story.east.restartWith(old));
+    story.lines.restart(story.east, rollBack);
     story.venue.pass(160_000);
     RoomEvent last = story.made.get(0);
 

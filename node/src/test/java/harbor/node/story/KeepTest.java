@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.History;
+import harbor.room.Refused;
 import harbor.room.event.Body;
 import harbor.room.event.Citations;
 import harbor.room.event.Cut;
@@ -24,7 +25,9 @@ import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
 import harbor.room.graph.Relation;
 import harbor.room.identity.DeviceId;
+import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
+import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import harbor.room.state.Verdict;
 import java.util.ArrayList;
@@ -619,10 +622,7 @@ class KeepTest {
     Event ban = mod.act(new Action.Ban(ben.device.user()));
     venue.meet(mod, reachedHome ? home : gateway);
 
-    for (long i = 0; !home.replica().history().hasOverdrafts(); i++) {
-      Body heavy = new Body.Setting("", "x".repeat(8_000));
-      home.publish(raw.sign(mod.device, null, venue.wallMillis() + i, 0, heavy));
-    }
+    overdrawAtHome(mod.device);
     venue.internet.connect(gateway);
     venue.within(10 * MINUTE, () -> gateway.replica().history().hasOverdrafts());
     venue.pass(2 * MINUTE);
@@ -632,6 +632,47 @@ class KeepTest {
         Placed placed = requireNonNull(each.replica().history().placed(act.id()));
         assertThat(each.replica().history().verdict(placed).isAccepted()).isTrue();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, 1", "1, 40"})
+  void norThoseInManyRoomsOrFromManyDevices(int rooms, int devices) throws Refused {
+    List<Device> own = new ArrayList<>();
+    PrintedBadge badge = venue.print("mod", Role.ATTENDEE);
+    for (int i = 0; i < devices; i++)
+      own.add(Device.enrol(badge, SigningKey.generate(venue.random)));
+    for (Device each : own) home.publish(each.enrolment());
+    home.publish(ana.device.enrolment());
+    Action create =
+        new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL.with(own.get(0).user(), 50));
+    List<Event> deletions = new ArrayList<>();
+    for (int i = 0; i < rooms; i++) {
+      EventId room = signAtHome(ana.device, EventId.VENUE, create).id();
+      for (Device mod : own) {
+        signAtHome(mod, room, new Action.Join());
+        Event spam = signAtHome(ana.device, room, new Action.Post("Spam", null));
+        deletions.add(signAtHome(mod, room, new Action.Redact(spam.id())));
+      }
+    }
+
+    overdrawAtHome(own.get(0));
+    venue.pass(2 * MINUTE);
+
+    assertThat(deletions)
+        .allMatch(each -> home.replica().history().verdict(placedAtHome(each)).isAccepted());
+  }
+
+  private Event signAtHome(Device author, EventId room, Action action) throws Refused {
+    Event event = home.replica().history().compose(author, room, action, venue.wallMillis());
+    home.publish(event);
+    return event;
+  }
+
+  private void overdrawAtHome(Device author) {
+    for (long i = 0; !home.replica().history().hasOverdrafts(); i++) {
+      Body heavy = new Body.Setting("", "x".repeat(8_000));
+      home.publish(raw.sign(author, null, venue.wallMillis() + i, 0, heavy));
     }
   }
 

@@ -38,6 +38,12 @@ import org.jspecify.annotations.Nullable;
 final class Peer implements Clock {
   private static final class Marks extends OrderMarks {
     final Map<EventId, Long> written = new HashMap<>();
+    boolean isCopy;
+
+    @Override
+    public long changedLaterByMillis() {
+      return isCopy ? Long.MAX_VALUE : 0;
+    }
 
     @Override
     public void put(EventId key, long value) {
@@ -97,6 +103,12 @@ final class Peer implements Clock {
   /** As {@link #restart}, and the store is replaced meanwhile. */
   void restartProcessWith(MemoryStore otherDisk) {
     start(otherDisk, false);
+  }
+
+  void restartInACopyOfItsFolder() {
+    marks.isCopy = true;
+    restart();
+    marks.isCopy = false;
   }
 
   /** Returns what rolls the whole data folder back to this moment, and restarts the process. */

@@ -55,7 +55,7 @@ public final class HomeLag {
     this.pull = pull;
     this.context = context;
     this.sweep = sweep;
-    this.leads = new ServerLeads(context.timers);
+    this.leads = new ServerLeads(context);
     this.review = context.timers.alarm(this::review);
     this.atHome = context.device.enrolment().badge().role() == Role.HOME;
   }

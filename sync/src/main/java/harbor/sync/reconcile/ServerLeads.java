@@ -1,5 +1,7 @@
 package harbor.sync.reconcile;
 
+import harbor.sync.held.SyncContext;
+import harbor.room.identity.Role;
 import harbor.room.identity.DeviceId;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.time.BoundedMap;
@@ -15,11 +17,13 @@ import java.util.Set;
 public final class ServerLeads {
   private static final long MEMORY_MILLIS = 60_000;
 
+  private final SyncContext context;
   private final Timers timers;
   private final Map<DeviceId, Long> shownAt = new BoundedMap<>(256);
 
-  ServerLeads(Timers timers) {
-    this.timers = timers;
+  ServerLeads(SyncContext context) {
+    this.context = context;
+    this.timers = context.timers;
   }
 
   public Set<DeviceId> recent() {
@@ -28,7 +32,15 @@ public final class ServerLeads {
   }
 
   void shownBy(Neighbour speaker) {
-    if (speaker.saysServer()) shownAt.put(speaker.device, timers.now());
+    if (speaker.saysServer() || hasDialledAsGateway(speaker))
+      shownAt.put(speaker.device, timers.now());
+  }
+
+  /** While it sends a backlog it sends no summary, and so may not have said what it is. */
+  private boolean hasDialledAsGateway(Neighbour speaker) {
+    return speaker.lane.isStream()
+        && context.holdings.trustedEnrolments(speaker.device).stream()
+            .anyMatch(each -> each.badge().role() == Role.GATEWAY);
   }
 
   void madeGood(Neighbour speaker) {
