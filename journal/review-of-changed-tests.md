@@ -13,19 +13,20 @@ Where a test looked weaker, its strictness was put back and it was run. No audit
 | `Shell` | Every command got ten minutes, because one benchmark needed more than 90 s | Only benchmarks do |
 | The audit's "stock marks are true" | It did not ask when the mark comes | Within 1 s of its message, with a forgery. Two recorded runs of `rough` pass, and the forgery is caught in both |
 | The audit's `rough` | After a gateway said at rest that it was catching up, the judge began to wait up to 120 s for that to end. `audit/run` damaged as many frames, and did not wait | The wait is gone. A damaged count could stand that long, which is mended (`DamagedNameTest`) |
+| `HeldUpTalkTest`, a ban ahead of its subject's talk, and `BrowserKeyTest` | The one let it hide under 100 of 3,000 messages, and the other checked only the end | None is hidden at any step, since [the kept lists are back](bugs/r83-ban-of-a-heavy-talker-hides-a-few-events.md) |
+| `LimitsTest`, pages among rejected events | It ran in version 2 only | It runs in both. New talk is rejected for resting on a join that a ban has ended |
+| `ConvergenceTest` | Three pinned seeds, since the stories are drawn differently | The three stories were recorded with the generator of `97b06091`, and pass every present check (`RecordedStory`) |
+| The merged audit | [Five checks](one-audit.md) | They are in `rough` |
+| The audit's revocations | One that was refused eight times was forced | None is forced |
 
 ## Still weaker
 
 | Test | How | Why it stays |
 | --- | --- | --- |
-| `OverdraftTest` | It first gives the node both enrolments of a number that was issued twice, to an attendee and to a home server | Without that it fails at the 15th of 1,000 histories. Once that badge overdraws, whether talk waits for its link depends on which enrolment a node has, and when it came. Section 4 of the protocol forbids such a number, but `97b06091` converged with one |
-| The merged audit | Each of the old program's checks has a counterpart, but [five things did not carry over](one-audit.md). Above all, a skip in a sync is now looked for at the end, and not after each reading | It needs new runs on real processes |
-| The audit's revocations and replies | A revocation that is refused eight times is forced, and that breaks no check. A reply may lack its target between two pages of a reading | Both are older than the new rules. The first is a gap: nothing asks that a revocation go through unforced |
+| `OverdraftTest` | If a number that was issued twice, to an attendee and to a home server, is overdrawn, it first gives the node both enrolments. The history that fails without that is pinned, and expected to fail | Once that badge overdraws, whether talk waits for its link depends on which enrolment a node has. To store the other after all would pass the test and mend nothing, since no comparison covers a void id. It takes a new marker in sync. Section 4 of the protocol forbids such a number, but `97b06091` converged with one |
+| The audit's replies | A reply may lack its target between two pages of a reading | That is older than the new rules |
 | `SummitIT` | Its 600 s leave out the time for which other programs kept it from a core | It is the same on a quiet machine, and the suite now gives it only six cores |
-| `RetentionTest`, memory | New talk may take 160 bytes for each retained event. Old talk is still held to 80 | A link is a second id. It doubles the bound of [R68](bugs/r68-retention-can-fill-a-heap.md) |
-| `HeldUpTalkTest`, a ban ahead of its subject's talk | It may hide under 100 of 3,000 messages for a time, where it hid none. `BrowserKeyTest` now checks only the end | The new rules have no kept lists. `docs/guarantees.md` says so |
-| `LimitsTest`, pages among rejected events | It runs in version 2 only | Its rejected messages rest on no join, and version 3 has no such form. `FloodedRoomTest` reads past rejected new talk |
-| `ConvergenceTest` | Three pinned seeds are gone | The stories are drawn differently, so those seeds no longer tell them. Nothing directed replaces them |
+| `RetentionTest`, memory | New talk may take 160 bytes for each retained event. The test of 80 is expected to fail | A link is a second id, which is known before its event and can mean several. It doubles the bound of [R68](bugs/r68-retention-can-fill-a-heap.md) |
 
 ## As strict, or rightly changed
 

@@ -5,10 +5,12 @@ import static org.junit.jupiter.api.Assertions.fail;
 import harbor.room.event.Event;
 import harbor.room.event.Kind;
 import harbor.room.state.Verdict;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
@@ -24,7 +26,25 @@ class ConvergenceTest {
 
   @Property(tries = 10_000, seed = "1")
   void anyOrderAnySubsetAndAnyRestartGiveWhatTheReferenceDoes(@ForAll("seeds") long seed) {
-    Story story = Storyteller.mixed(seed);
+    check(Storyteller.mixed(seed), seed);
+  }
+
+  @Example
+  void aSeniorsKickMayOutlastTheInvitationThatItsJoinRestsOn() throws IOException {
+    check(RecordedStory.named("seniors-kick"), 4432071479198319712L);
+  }
+
+  @Example
+  void aRevokedClosingShutsNobodyOut() throws IOException {
+    check(RecordedStory.named("revoked-closing"), 2956958023192923597L);
+  }
+
+  @Example
+  void aDefaultThatIsInForceCanBeUsed() throws IOException {
+    check(RecordedStory.named("default-in-force"), -1664329452525485320L);
+  }
+
+  private static void check(Story story, long seed) {
     Dice dice = new Dice(~seed);
     Reference whole = new Reference(story.events, story.witness);
 

@@ -17,7 +17,11 @@ final class Witness implements Notary {
   private final Map<Event, VerifyingKey> signers = new HashMap<>();
 
   void saw(Event event, SigningKey signer) {
-    signers.put(event, signer.verifyingKey());
+    saw(event, signer.verifyingKey());
+  }
+
+  void saw(Event event, VerifyingKey signer) {
+    signers.put(event, signer);
   }
 
   @Override

@@ -30,6 +30,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The limits of section 3.2 of the protocol: where they bind, and that honest use is far from it.
@@ -252,20 +254,27 @@ class LimitsTest extends Story {
   }
 
   /** Runs of rejected events form, grow, merge and are split, and each page must still be right. */
-  @Test
-  void pagesHoldExactlyTheAcceptedEventsHoweverTheRejectedLie() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void pagesHoldExactlyTheAcceptedEventsHoweverTheRejectedLie(int version) throws Refused {
     Random random = new Random(1);
+    Citations rejected = Citations.INHERITED;
     long start = hall.room.creation().time();
-    Citations joined =
-        new Citations(null, requireNonNull(hall.room.member(ben.user())).since().id(), List.of());
+    if (version == 3) {
+      // Such talk must rest on a join, so the rejected rests on one that a ban has ended.
+      rejected = bensJoin();
+      hall.act(mod, new Action.Ban(ben.user()));
+      hall.act(mod, new Action.Unban(ben.user(), ""));
+      start = requireNonNull(hall.history.placed(hall.act(ben, new Action.Join()).id())).time() + 1;
+    }
+    Citations joined = bensJoin();
     for (int i = 0; i < 3_000; i++) {
-      Citations cited = random.nextInt(40) == 0 ? joined : Citations.INHERITED;
+      Citations cited = random.nextInt(40) == 0 ? joined : rejected;
       long clock = start + random.nextInt(1_000_000);
-      hall.add(
-          Version2.sign(
-              ben,
-              new Draft(
-                  hall.roomId, 0, null, clock, null, cited, List.of(), new Body.Message("" + i))));
+      Draft draft =
+          new Draft(hall.roomId, 0, null, clock, null, cited, List.of(), new Body.Message("" + i));
+      Event added = hall.add(version == 3 ? ben.sign(draft) : Version2.sign(ben, draft));
+      assertThat(hall.verdict(added).isAccepted()).isEqualTo(cited.equals(joined));
       if (i % 10 != 0) continue;
 
       boolean backwards = random.nextBoolean();
@@ -275,6 +284,11 @@ class LimitsTest extends Story {
       assertThat(hall.room.acceptedPage(backwards, from, 5))
           .isEqualTo(all.stream().filter(each -> each.verdict().isAccepted()).limit(5).toList());
     }
+  }
+
+  private Citations bensJoin() {
+    return new Citations(
+        null, requireNonNull(hall.room.member(ben.user())).since().id(), List.of());
   }
 
   private History historyOver(EventStore store) {

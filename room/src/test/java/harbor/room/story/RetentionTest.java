@@ -163,6 +163,16 @@ class RetentionTest extends Story {
 
   @Test
   void retainedTalkTakesAsMuchAgainForItsLink() throws Exception {
+    retainedTalkTakesUnder(2 * 80L);
+  }
+
+  @Test
+  @ExpectedToFail("A link and the event that it means are numbered apart")
+  void orNoMoreThanInVersion2() throws Exception {
+    retainedTalkTakesUnder(80L);
+  }
+
+  private void retainedTalkTakesUnder(long bytesEach) throws Exception {
     hall.overdraw(ben);
     List<Event> flood = chainOf(ben, 10_000, new Body.Message(""));
     long before = Footprint.bytesOf(hall.history);
@@ -171,7 +181,7 @@ class RetentionTest extends Story {
     hall.forge(mod, new Body.SetMembership(Kind.BAN, ben.user(), null, cut));
     flood.forEach(hall.history::add);
 
-    assertThat(Footprint.bytesOf(hall.history) - before).isLessThan(2 * 80L * flood.size());
+    assertThat(Footprint.bytesOf(hall.history) - before).isLessThan(bytesEach * flood.size());
     assertThat(flood).extracting(hall::verdict).containsOnly(Verdict.ACCEPTED);
   }
 
