@@ -250,6 +250,11 @@ final class CatchUpState {
         : progress.homeLag().isComparing();
   }
 
+  /** A phone that has lost nothing has its user's own joins, whatever else it lacks. */
+  boolean lacksWhatHomeCounted() {
+    return (isServer || lostDisk) && homeCount.isUnmet() && awaitsHome();
+  }
+
   /** An empty store has lost its guests' keys too, so only an old one can fork their chains. */
   boolean regainsHistory() {
     return startedOld

@@ -218,6 +218,25 @@ class CutGuardTest {
   }
 
   @Test
+  void norDoesItDenyAJoinOrAMessageThatItHasLost() {
+    TwoHalls story = withAnOldDiskInTheEast();
+    Device sam = story.guest(story.east, story.sam);
+    Action reply = new Action.Post("Yes", story.made.get(story.made.size() - 1).id());
+
+    assertThat(story.ask(story.east, sam, story.room, TALK).refusal())
+        .isEqualTo(Refused.Reason.CATCHING_UP);
+    assertThat(story.ask(story.east, story.olgaAt(story.east), story.room, reply).refusal())
+        .isEqualTo(Refused.Reason.CATCHING_UP);
+
+    story.lines.mend();
+    story.settle();
+    story.ask(story.east, sam, story.room, TALK).event();
+    Device stranger = story.guest(story.east, story.venue.print("stranger", Role.ATTENDEE));
+    assertThat(story.ask(story.east, stranger, story.room, TALK).refusal())
+        .isEqualTo(Refused.Reason.FORBIDDEN);
+  }
+
+  @Test
   void andSaysThatItIsCatchingUp() {
     assertThat(withAnOldDiskInTheEast().east.replica().status().catchingUp()).isTrue();
   }
