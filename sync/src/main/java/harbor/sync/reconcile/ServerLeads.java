@@ -1,8 +1,8 @@
 package harbor.sync.reconcile;
 
-import harbor.sync.held.SyncContext;
-import harbor.room.identity.Role;
 import harbor.room.identity.DeviceId;
+import harbor.room.identity.Role;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
