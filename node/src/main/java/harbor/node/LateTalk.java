@@ -30,15 +30,18 @@ record LateTalk(
   /** By then a cut's tips have followed it over a slow line, or are lost. */
   private static final long TIPS_FOLLOW_MILLIS = 900_000;
 
+  /**
+   * @param isLater the acts that were made after it had come, and so are no reason to withhold it
+   */
+  record Candidate(Placed talk, Predicate<Placed> isLater) {}
+
   /** Not where only some may post, since a false announcement is worse than a late one. */
-  List<Placed> afterAKick(List<Placed> late) {
+  List<Placed> afterAKick(List<Candidate> late) {
     PowerLevels levels = requireNonNull(storage.history().room(room)).levels();
     Placed kick = withdrawn.lastOf(Kind.KICK, author);
     if (kick == null
         || !kick.event().cut().isMarkedIn(room)
-        || withdrawn.banInForce(author) != null
-        || Math.min(levels.usersDefault(), levels.of(author)) < levels.neededFor(Right.POST))
-      return List.of();
+        || levels.usersDefault() < levels.neededFor(Right.POST)) return List.of();
     return first(
         AFTER_A_KICK_MAX,
         late,
@@ -48,7 +51,7 @@ record LateTalk(
   }
 
   /** The act's author had seen talk beyond the last tip that has come, and meant to keep it. */
-  List<Placed> beforeALostTip(List<Placed> late) {
+  List<Placed> beforeALostTip(List<Candidate> late) {
     Placed act = storage.isHome ? withdrawn.lastAwaitingTipsOf(author) : null;
     return act == null
         ? List.of()
@@ -63,7 +66,7 @@ record LateTalk(
 
   /** What any server has restored since the act counts, or each would add its own share. */
   private List<Placed> first(
-      int limit, List<Placed> late, Placed act, long withinMillis, Predicate<Placed> isExcused) {
+      int limit, List<Candidate> late, Placed act, long withinMillis, Predicate<Placed> isExcused) {
     List<Placed> chosen = new ArrayList<>();
     if (late.isEmpty()) return chosen;
     History history = storage.history();
@@ -71,12 +74,14 @@ record LateTalk(
     long left = limit;
     for (Placed each : history.lastOfSender(room, author, WithdrawnTalk.EVENTS_READ_MAX))
       if (history.isRestored(each) && cameAt(each) >= since) left--;
-    for (Placed talk : late) {
+    for (Candidate candidate : late) {
       if (chosen.size() >= left) break;
+      Placed talk = candidate.talk();
+      Predicate<Placed> isLeftOut =
+          isExcused.and(each -> each.time() > talk.time()).or(candidate.isLater());
       if (cameAt(talk) - knownSince(act) < withinMillis
           && !rewritesOlderTalk(talk, chosen)
-          && withdrawn.wasAcceptedBefore(talk, isExcused.and(each -> each.time() > talk.time())))
-        chosen.add(talk);
+          && withdrawn.wasAcceptedBefore(talk, isLeftOut)) chosen.add(talk);
     }
     return chosen;
   }

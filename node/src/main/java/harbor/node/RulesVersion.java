@@ -11,6 +11,7 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
+import harbor.room.graph.KeptLists;
 import harbor.room.graph.Placed;
 import harbor.room.graph.WholeCut;
 import harbor.room.identity.Role;
@@ -46,6 +47,7 @@ final class RulesVersion implements BackgroundWriter {
 
   private boolean needsUpgrade;
   private boolean mayOweAnnouncement;
+  private boolean holdsNewList;
 
   RulesVersion(StoredHistory storage, Device device, Readiness readiness, Clock clock) {
     this.storage = storage;
@@ -87,9 +89,11 @@ final class RulesVersion implements BackgroundWriter {
     for (Placed placed : storage.group().placed) {
       if (placed.kind() == Kind.RULES) note(placed);
       changed |= placed.kind() == Kind.RULES || placed.kind().revokes();
+      holdsNewList |= isNewList(placed);
       mayOweAnnouncement |=
           storage.isHost
               && (isPart(placed)
+                  || isNewList(placed)
                   || (placed.kind() == Kind.CREATE && placed.event().version() < Event.VERSION));
     }
     if (!changed) return;
@@ -130,7 +134,8 @@ final class RulesVersion implements BackgroundWriter {
   /** It is no news in a venue that began with these rules, when they were the first. */
   private void announceIfNews() {
     mayOweAnnouncement = false;
-    if (storage.store.events().revocations().stream().anyMatch(RulesVersion::isPart)) announce();
+    if (holdsNewList
+        || storage.store.events().revocations().stream().anyMatch(RulesVersion::isPart)) announce();
     if (announced() >= Event.VERSION) return;
     int oldest = FIRST_ANNOUNCED;
     for (Placed room : storage.store.events().creations())
@@ -155,6 +160,11 @@ final class RulesVersion implements BackgroundWriter {
   /** Earlier rules take a revocation that has parts to keep nothing. */
   private static boolean isPart(Placed placed) {
     return placed.event() instanceof Revocation revocation && WholeCut.isPart(revocation);
+  }
+
+  /** Earlier rules read only the kept lists of version 2. */
+  private static boolean isNewList(Placed placed) {
+    return placed.event().version() == Event.VERSION && KeptLists.isList(placed.event());
   }
 
   private boolean counts(Placed announcement) {

@@ -190,7 +190,7 @@ final class TalkRestorer implements BackgroundWriter {
     Map<EventId, ArrivalLog.@Nullable Entry> arrivals = new HashMap<>();
     List<Placed> chosen = new ArrayList<>();
     List<Placed> readmitted = new ArrayList<>();
-    List<Placed> late = new ArrayList<>();
+    List<LateTalk.Candidate> late = new ArrayList<>();
     Map<EventId, ArrivalLog.Entry> firstSigns = firstSignsOf(author, talk);
     for (Placed each : talk) {
       ArrivalLog.Entry came = firstSigns.get(each.id());
@@ -202,7 +202,8 @@ final class TalkRestorer implements BackgroundWriter {
       } else {
         boolean wasDueAPardon =
             withdrawn.wasAllowedBefore(each, isLater) && !wasSaidUnderABan(each, came, withdrawn);
-        (wasDueAPardon ? chosen : late).add(each);
+        if (wasDueAPardon) chosen.add(each);
+        else late.add(new LateTalk.Candidate(each, isLater));
       }
     }
     chosen.addAll(lateTalk.afterAKick(late));

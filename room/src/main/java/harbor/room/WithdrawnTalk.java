@@ -200,7 +200,7 @@ public final class WithdrawnTalk {
     if (then == null) return false;
     if (then.accepts(talk) || then.wouldPardon(talk)) return true;
     UserId author = talk.id().author();
-    return !wasBannedBefore(author, isLater)
+    return !wasBannedBefore(author, act -> act.time() > talk.time())
         && actsAgainst(author)
             .filter(isLater)
             .limit(LATER_SANCTIONS_READ_MAX)

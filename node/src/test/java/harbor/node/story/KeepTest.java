@@ -474,6 +474,20 @@ class KeepTest {
         Revocation.ofDevice(venue.venueKey, nobody, Revocation.Reason.ENDED, Cut.KEEPS_NOTHING, 0));
     venue.pass(MINUTE);
 
+    assertVersion4IsAnnounced();
+  }
+
+  @Test
+  void soDoesAKeptList() {
+    split();
+    for (int i = 0; i < 50; i++) sayAt(home, "Message " + i);
+    takeAnasRight(Loss.DEMOTION);
+    venue.pass(MINUTE);
+
+    assertVersion4IsAnnounced();
+  }
+
+  private void assertVersion4IsAnnounced() {
     assertThat(home.disk.events().pageAfter(EventId.VENUE, null, 99))
         .filteredOn(each -> each.kind() == Kind.RULES)
         .extracting(each -> each.roomEvent().body())
@@ -724,6 +738,31 @@ class KeepTest {
     venue.pass(3 * MINUTE);
 
     heal();
+
+    assertThat(home.timeline()).containsExactly(said);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BAN, BAN", "KICK_FROM_A_CLOSED_ROOM, BAN", "KICK_FROM_A_CLOSED_ROOM, DEMOTION"})
+  void soDoesWhatCameLateAndWasRestoredAfterAKickOrAnUnban(Loss first, Loss second) {
+    Peer wes = secondModerator();
+    UserId user = ana.device.user();
+    Event said = ana.post("Only on her phone");
+    venue.pass(MINUTE);
+    takeAnasRight(first);
+    venue.pass(MINUTE);
+    home.publish(said);
+    venue.pass(MINUTE);
+    if (first == Loss.BAN) olga.act(new Action.Unban(user, ""));
+    venue.pass(MINUTE);
+    assertThat(home.timeline()).containsExactly(said);
+    wes.act(
+        second == Loss.BAN
+            ? new Action.Ban(user)
+            : new Action.SetPower(PowerLevels.USUAL.with(user, -1)));
+
+    venue.internet.connect(wes);
+    venue.pass(3 * MINUTE);
 
     assertThat(home.timeline()).containsExactly(said);
   }
