@@ -8,7 +8,8 @@ import java.util.Deque;
 /**
  * Times the wait before an erasure, which is final. It counts only time that is known to have
  * passed, so no correction of any clock shortens the wait. The time for which the machine was off
- * counts once others have borne out the venue time, before and after.
+ * counts once the home server's time has borne out the venue time, before and after. Neighbours
+ * alone may share an error.
  */
 final class ErasureClock {
   /** A power cut loses no more than this of what was counted. */
@@ -66,7 +67,7 @@ final class ErasureClock {
   long millisSince(long millis) {
     Reading now = read();
     long counted = now.millis() - millis;
-    if (time.agreesWithOthers())
+    if (time.agreesWithOthers() && !time.isProvisional())
       for (Reading stop : stops)
         if (millis <= stop.millis()) return counted + Math.max(0, now.lag() - stop.lag());
     return counted;
@@ -74,7 +75,8 @@ final class ErasureClock {
 
   private Reading read() {
     long venueMillis = time.venueMillis();
-    return new Reading(time.elapsedMillis() + offset, venueMillis, time.isConfirmed());
+    return new Reading(
+        time.elapsedMillis() + offset, venueMillis, time.isConfirmed() && !time.isProvisional());
   }
 
   /** Part of each commit while anything is being timed. */

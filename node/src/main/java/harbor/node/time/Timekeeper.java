@@ -67,6 +67,11 @@ public final class Timekeeper {
     return venueClock.agreesWithOthers();
   }
 
+  /** Whether it rests on neighbours' clocks alone, and does not go back to the home server. */
+  public boolean isProvisional() {
+    return venueClock.isProvisional();
+  }
+
   /** Whether phones have answered a gateway's poll, and nobody has borne out its time. */
   public boolean isContradicted() {
     return venueClock.isContradicted();

@@ -283,8 +283,9 @@ class ErasureTest {
     assertThat(has(ana, "walrus")).isFalse();
   }
 
-  @Test
-  void clocksThatWereEquallyWrongShortenNoDayAfterARestartEither() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clocksThatWereEquallyWrongShortenNoDayAfterARestartEither(boolean reboots) {
     List<Peer> halls = new ArrayList<>();
     for (String name : List.of("east", "west", "north"))
       halls.add(new Peer(venue, venue.enrol(name, Role.GATEWAY), -72 * HOUR));
@@ -295,7 +296,8 @@ class ErasureTest {
     hall.publish(ana.device.enrolment());
     ana.timeline().forEach(hall::publish);
 
-    hall.restart();
+    if (reboots) halls.forEach(Peer::reboot);
+    else hall.restart();
     venue.home();
     halls.forEach(venue.internet::connect);
     venue.pass(120_000);
