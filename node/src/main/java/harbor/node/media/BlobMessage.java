@@ -47,6 +47,9 @@ sealed interface BlobMessage {
   /** A home server's {@link Kept}, which another server passes on. */
   record KeptAtHome(DeviceId home, EventId message, byte[] signature) implements BlobMessage {}
 
+  /** A server's answer to a search: each message of this blob is deleted, erased or withdrawn. */
+  record Removed(BlobId blob, byte[] signature) implements BlobMessage {}
+
   static int blockCount(int bytes) {
     return (bytes + BLOCK_BYTES - 1) / BLOCK_BYTES;
   }
@@ -70,6 +73,7 @@ sealed interface BlobMessage {
           case 8 ->
               new KeptAtHome(
                   DeviceId.read(in), EventId.read(in), in.bytes(VerifyingKey.SIGNATURE_BYTES));
+          case 9 -> new Removed(BlobId.read(in), in.bytes(VerifyingKey.SIGNATURE_BYTES));
           default -> throw new Malformed(Flaw.BAD_SHAPE);
         };
     in.expectEnd();
@@ -104,6 +108,8 @@ sealed interface BlobMessage {
       kept.home().write(out.u8(8));
       kept.message().write(out);
       out.bytes(kept.signature());
+    } else if (this instanceof Removed removed) {
+      removed.blob().write(out.u8(9)).bytes(removed.signature());
     }
     return out.toBytes();
   }

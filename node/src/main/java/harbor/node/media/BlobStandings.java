@@ -39,6 +39,18 @@ final class BlobStandings {
     return history.end() != null || (placed != null && BlobId.in(placed.event()) == null);
   }
 
+  /**
+   * The tombstone is left a day early. At the erasure a phone may no longer know the message's
+   * blob, and a kill may come before the note.
+   */
+  void noteIfDeleted(EventId message) {
+    Placed placed = replica.history().placed(message);
+    BlobId blob = placed == null ? null : BlobId.in(placed.event());
+    if (blob == null || !replica.history().erasures().isDeleted(message)) return;
+    messages.add(message, blob);
+    leaveTombstone(blob);
+  }
+
   void leaveTombstone(BlobId blob) {
     if (replica.history().end() == null && unsaved.add(blob)) save(blob);
   }

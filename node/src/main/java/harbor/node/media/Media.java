@@ -10,6 +10,7 @@ import harbor.node.media.BlobMessage.Inquiry;
 import harbor.node.media.BlobMessage.Kept;
 import harbor.node.media.BlobMessage.KeptAtHome;
 import harbor.node.media.BlobMessage.Offer;
+import harbor.node.media.BlobMessage.Removed;
 import harbor.node.media.BlobMessage.Seek;
 import harbor.node.media.BlobMessage.Started;
 import harbor.node.media.BlobStore.Pin;
@@ -18,6 +19,7 @@ import harbor.node.store.Delivery;
 import harbor.node.time.Clock;
 import harbor.room.event.BlobId;
 import harbor.room.event.EventId;
+import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
@@ -26,6 +28,7 @@ import harbor.room.wire.Malformed;
 import harbor.sync.SideChannel;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Power;
+import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,7 +61,9 @@ public final class Media implements Listener {
   private final BlobCustody custody;
   private final BlobSweeper sweeper;
   private final BlobStandings standings;
+  private final RemovalNotices notices;
   private final Map<BlobId, Set<Waiter>> waiters = new HashMap<>();
+  private final Map<BlobId, Boolean> fetchedUnnamed = new BoundedMap<>(1_024);
 
   /**
    * @param writer one thread, which may block
@@ -73,9 +78,10 @@ public final class Media implements Listener {
     this.disk = new Disk(writer, node);
     Keepers keepers = new Keepers(channel, replica::history);
     this.discovery = new RouteDiscovery(channel, store, keepers, random);
+    this.notices = new RemovalNotices(replica.device(), keepers, discovery);
     this.custody =
         new BlobCustody(replica, store, disk, marks, keepers, discovery, this::fetchToKeep);
-    this.downloads = new Downloads(timers, discovery, this::save, custody::failedToFetch);
+    this.downloads = new Downloads(timers, discovery, this::completed, custody::failedToFetch);
     this.uploads = new Uploads(timers, store, blob -> store.has(blob) ? null : downloads.of(blob));
     this.sweeper = new BlobSweeper(replica, store, disk, custody::review, this::erased);
     this.standings = new BlobStandings(replica, custody.messages, sweeper);
@@ -118,6 +124,8 @@ public final class Media implements Listener {
     marks.placed(placed);
     custody.placed(placed);
     if (placed.event().isStub()) erased(placed.id());
+    if (placed.kind() == Kind.REDACTION && placed.target() != null)
+      standings.noteIfDeleted(placed.target());
   }
 
   @Override
@@ -130,11 +138,19 @@ public final class Media implements Listener {
     Pin pin = store.pinOf(message);
     BlobId blob = pin != null ? pin.blob() : custody.messages.blobOf(message);
     if (blob != null) erase(blob, message);
+    else dropUnnamed();
+  }
+
+  /** A stub may be that of any of their messages. They can be fetched again. */
+  private void dropUnnamed() {
+    for (BlobId blob : fetchedUnnamed.keySet())
+      if (isUnnamed(blob)) disk.write(() -> store.uncache(blob), () -> {});
+    fetchedUnnamed.clear();
   }
 
   private void erase(BlobId blob, EventId message) {
     custody.messages.remove(message);
-    if (custody.messages.naming(blob).isEmpty()) {
+    if (isUnnamed(blob)) {
       standings.leaveTombstone(blob);
       downloads.remove(blob);
       custody.failedToFetch(blob);
@@ -263,7 +279,8 @@ public final class Media implements Listener {
                 return;
               }
               await(blob, waitMillis, received);
-              if (!standings.isErased(blob)) downloads.seek(blob, reader, overBluetooth);
+              if (!standings.isErased(blob) && standings.of(blob) != Standing.REMOVED)
+                downloads.seek(blob, reader, overBluetooth);
             });
     return received;
   }
@@ -290,7 +307,11 @@ public final class Media implements Listener {
       return;
     }
     if (message instanceof Seek seek) {
+      if (notices.areGivenHere() && standings.of(seek.blob()) == Standing.REMOVED)
+        notices.give(seek.blob(), from.lane);
       if (!isWithheld(seek.blob())) discovery.heard(seek, from.lane);
+    } else if (message instanceof Removed notice) {
+      heard(notice, from);
     } else if (message instanceof Have have) {
       discovery.heard(have, from);
       downloads.found(have.blob(), new Route(from, have.distance()));
@@ -311,6 +332,20 @@ public final class Media implements Listener {
     } else if (message instanceof Started) {
       custody.audit.heardStartOf(from);
     }
+  }
+
+  /** A node that has a message of the blob judges by that. */
+  private void heard(Removed notice, Neighbour from) {
+    BlobId blob = notice.blob();
+    if (!isUnnamed(blob) || (downloads.of(blob) == null && !store.has(blob))) return;
+    if (!notices.isGenuine(notice, from)) return;
+    standings.leaveTombstone(blob);
+    downloads.remove(blob);
+    disk.write(() -> store.uncache(blob), () -> {});
+  }
+
+  private boolean isUnnamed(BlobId blob) {
+    return custody.messages.naming(blob).isEmpty();
   }
 
   /** The asker may not know of the deletion. Offers go on, since that can still be undone. */
@@ -335,6 +370,12 @@ public final class Media implements Listener {
     downloads.keep(blob, route);
   }
 
+  private void completed(Download download) {
+    long waitMillis = isUnnamed(download.blob) ? notices.waitMillis() : 0;
+    if (waitMillis == 0) save(download);
+    else timers.alarm(() -> save(download)).after(waitMillis);
+  }
+
   private void save(Download download) {
     BlobId blob = download.blob;
     if (standings.isErased(blob)) {
@@ -347,6 +388,7 @@ public final class Media implements Listener {
         () -> {
           if (store.has(blob)) {
             arrived(blob);
+            if (isUnnamed(blob)) fetchedUnnamed.put(blob, true);
             return;
           }
           downloads.suspend(download);
@@ -356,6 +398,7 @@ public final class Media implements Listener {
   }
 
   private void arrived(BlobId blob) {
+    fetchedUnnamed.remove(blob);
     downloads.remove(blob);
     if (standings.isErased(blob)) {
       disk.write(() -> store.uncache(blob), () -> {});

@@ -164,7 +164,7 @@ final class RouteDiscovery {
     return seek.hops() + (seek.overBluetooth() ? HOPS_MAX + 1 : 0);
   }
 
-  private boolean affords(Lane lane) {
+  boolean affords(Lane lane) {
     DecayingCounter sent = isBluetooth(lane) ? sentOverBluetooth : sentOtherwise;
     if (sent.count() >= (isBluetooth(lane) ? BLUETOOTH_DATAGRAMS_MAX : OTHER_DATAGRAMS_MAX))
       return false;

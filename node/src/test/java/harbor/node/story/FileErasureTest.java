@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A file goes with its message, and comes back only with that. */
 class FileErasureTest extends FileStory {
@@ -79,16 +78,55 @@ class FileErasureTest extends FileStory {
     assertThat(standingAt(home)).isEqualTo(Standing.REMOVED);
   }
 
-  @Test
-  @ExpectedToFail("journal/bugs/uc1b-node-without-a-tombstone.md")
-  void aNodeThatHasOnlyEverHadTheStubTakesNoFileFromOneThatKnowsOfNoDeletion() {
-    Peer stranger = dialling(open(conference.bystander("stranger")), home);
-    millisToFetch(stranger, blob, false);
-    stranger.disk.setFull(true);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatHasOnlyEverHadTheStubTakesNoFileFromOneThatKnowsOfNoDeletion(boolean isNeighbour) {
+    Peer stranger = holderThatHearsNoMore();
+    lines.get(1).cut();
     deleteBy(hall);
+    kill(home);
+    Peer late = dialling(open(conference.gateway("late")), home);
+
+    dialling(stranger, isNeighbour ? late : home);
+
+    assertThat(standingAt(late)).isEqualTo(Standing.IN_USE);
+    requireInVain(late, () -> tap(late, blob));
+    assertThat(standingAt(late)).isEqualTo(Standing.REMOVED);
+  }
+
+  @Test
+  void norDoesOneThatCameWhileThatHolderWasInReach() {
+    holderThatHearsNoMore();
+    deleteBy(hall);
+
     Peer late = dialling(open(conference.gateway("late")), home);
 
     requireInVain(late, () -> tap(late, blob));
+  }
+
+  @Test
+  void norDoesAPhoneThatRestartedBeforeTheErasureAndReachesNoServer() {
+    Peer stranger = holderThatHearsNoMore();
+    lines.get(1).cut();
+    Peer ben = dialling(open(conference.member("ben")), home);
+    deleteBy(hall);
+    conference.within(60_000, () -> standingAt(ben) == Standing.REMOVED);
+    conference.pass(1_000);
+    kill(ben);
+    lines.get(2).cut();
+    eraseAfter(0, ben);
+
+    conference.air.hall(ben, stranger);
+    conference.pass(60_000);
+
+    requireInVain(ben, () -> tap(ben, blob));
+  }
+
+  private Peer holderThatHearsNoMore() {
+    Peer stranger = dialling(open(conference.bystander("stranger")), home);
+    millisToFetch(stranger, blob, false);
+    stranger.disk.setFull(true);
+    return stranger;
   }
 
   @Test
