@@ -292,9 +292,10 @@ class ErasureTest {
     venue.air.hall(halls.toArray(new Peer[0]));
     venue.pass(120_000);
     Peer hall = halls.get(0);
-    ana.act(new Action.Redact(ana.post("walrus").id()));
-    hall.publish(ana.device.enrolment());
-    ana.timeline().forEach(hall::publish);
+    RoomEvent deletion = ana.act(new Action.Redact(ana.post("walrus").id()));
+    ana.replica().arrivals().placedAfter(0, 1_000).forEach(each -> hall.publish(each.event()));
+    venue.pass(1_000);
+    assertThat(hall.replica().history().placed(deletion.id())).isNotNull();
 
     if (reboots) halls.forEach(Peer::reboot);
     else hall.restart();
