@@ -12,6 +12,7 @@ import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
+import harbor.room.limit.Allowance;
 import harbor.room.seal.KeyNeeds.Need;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
@@ -34,10 +35,13 @@ public final class KeyGrants {
   private static final int EPOCHS_PER_AUTHOR_MAX = 256;
 
   /**
-   * After so many grants in a room, a device grants only what it wrote under. Or a member could use
-   * up its allowance, by making epochs.
+   * After so many of one member's epochs, a device grants only those that it wrote under. Or she
+   * could use up its allowance, by making epochs.
    */
   static final int FAVOURS_MAX = 32;
+
+  /** Beyond as many grants in a room, favours leave a badge this much. */
+  private static final long WEIGHT_RESERVED = Allowance.USUAL.honestShare() / 2;
 
   /** The rest are due once these are signed. */
   private static final int POST_KEYS_AT_ONCE = 16;
@@ -116,11 +120,23 @@ public final class KeyGrants {
       return List.of();
     if (survey.audience.isTooDearFor(granter.user(), history)) return List.of();
     List<Due> due = new ArrayList<>();
-    int favoursLeft = FAVOURS_MAX - shares.grantsBy(granter, room.id()).size();
+    Set<EventId> granted = new HashSet<>();
+    for (ShareSummary grant : shares.grantsBy(granter, room.id())) granted.add(grant.epoch);
+    Map<UserId, Integer> favours = new HashMap<>();
+    for (KeyNeeds.OfEpoch epoch : survey.epochs())
+      if (granted.contains(epoch.last().epoch))
+        favours.merge(epoch.last().author.user(), 1, Integer::sum);
+    int favoursLeft = FAVOURS_MAX;
+    if (!history.affords(granter.user(), WEIGHT_RESERVED))
+      favoursLeft -= shares.grantsBy(granter, room.id()).size();
     Set<EventId> followed = new HashSet<>();
     for (KeyNeeds.OfEpoch epoch : survey.epochs()) {
       ShareSummary last = epoch.last();
-      boolean isOptional = followed.contains(last.id) || due.size() >= favoursLeft;
+      UserId maker = last.author.user();
+      boolean isOptional =
+          followed.contains(last.id)
+              || due.size() >= favoursLeft
+              || favours.getOrDefault(maker, 0) >= FAVOURS_MAX;
       for (ShareSummary part : epoch.parts()) followed.add(part.id);
       boolean isVoid = history.isVoid(last.id);
       if (epoch.needs().isEmpty() && !isVoid) continue;

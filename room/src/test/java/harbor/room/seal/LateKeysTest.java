@@ -227,6 +227,24 @@ class LateKeysTest {
   }
 
   @Test
+  void theLastOfThemReadsWhatEarlierOnesWroteBeforeTheyLeft() throws Refused {
+    List<Device> crowd = invite(30);
+    List<RoomEvent> hellos = new ArrayList<>();
+    for (Device each : crowd.subList(0, 29)) {
+      hall.act(each, new Action.Join());
+      hellos.add(hall.post(each, "hello"));
+      hall.grant(ana);
+      hall.post(ana, "welcome");
+    }
+    for (Device each : crowd.subList(0, 6)) hall.act(each, new Action.Leave());
+
+    hall.act(crowd.get(29), new Action.Join());
+    hall.grant(ana);
+
+    for (RoomEvent each : hellos) assertThat(hall.read(crowd.get(29), each)).isEqualTo("hello");
+  }
+
+  @Test
   void inviteesWhoSignInOnlyAsTheyJoinCostSharesInProportionToTheirNumber() throws Refused {
     List<Device> crowd = invite(20);
     for (Device each : crowd) {
