@@ -15,3 +15,5 @@
 An account for each pair of creator and author would let a few badges spend the server's whole allowance, which it needs for receipts too.
 
 **The clock that ran ahead has no fix.** A gateway that is cut off accepts a message at 10:05, and later gets a kick that is dated 10:10, from a moderator who is gone. Either her clock was right, or it was ten minutes fast. The gateway holds the same bytes and has seen the same, so it restores in both cases or in neither. Losing delivered talk is the worse error, and a moderator can delete what came back.
+
+The fuzzer's seeds 910087, 911059 and 911313 show it with bans. In each, the clocks had not yet agreed, and the ban is dated minutes or more ahead of the gateway's time. To go by the talk's own date as well would mend only a part of the first, since the rest is dated before its ban.
