@@ -4,7 +4,7 @@
 - **Found by:** an outside diagnosis of rushes, in the simulator
 - **Test:** `AcceptanceTest` (`keynote`, `keynote-narrow`, `keynote-hall`), `CrowdOfStrangersTest`; expected to fail: `CrowdOfStrangersTest.thoseWhoArriveOneByOneLeaveHalfOfANarrowChannelFree`
 - **Cost:** a crowd of strangers is sent about 250 bytes for each of its members, again every two minutes while it grows, and each phone stores that. In a crowd of 500 a query can wait 12 s for its turn, more while many ask, and 45 s more in a heavy rush
-- **Known issue:** `keynote` does not hold on every seed: one took 31 s and 3.3 times the message bytes. When 500 strangers join and post at once in a hall that needs several relays, the last phone can take 100 s to be level, and traffic can be six times the message bytes. A crowd that has switched on over ten minutes on a channel of 100 kbit/s takes nearly nine times, and some phones are still behind two minutes later.
+- **Known issue:** When 500 strangers join and post at once in a hall that needs several relays, the last phone can take 100 s to be level, and traffic can be six times the message bytes. A crowd that has switched on over ten minutes on a channel of 100 kbit/s keeps it full meanwhile, and its rush takes four times. If a fifth of them come in the last minute, that channel can stay jammed for minutes.
 
 **How it showed.** `keynote-narrow` ended with 383 messages undelivered, and 35 times the air. With 6,000 old messages in another room it was 140 times, and `keynote` took 45 s and 16 times.
 
@@ -50,7 +50,19 @@ What the failures taught:
 | An orphan's first beacon is ignored | 1 or 2 | Not by the end: 1 view differs | 11.1 |
 | And a newcomer sweeps no other leaf | 1 or 2 | 36 | 3.6 |
 
-With it and other changes to sync, the test of this still took 8.2 kB/s, for a limit of 6.25.
+The test of this still takes 8.2 kB/s, for a limit of 6.25. Each newcomer sweeps the hub for the crowd's enrolments. That spends the reserve for answers within a minute, after which nothing goes in parcels and requests have to pay.
+So the channel is full for as long as people come. But that endless airing is also why nearly all hold the enrolments when the rush begins.
+
+| Trial, in [a patch](rs1-slow-crowd-trials.patch) | The test, kB/s | `keynote-narrow` after ten minutes, seed 9101 |
+| --- | --- | --- |
+| None | 8.2 | 41 s, 4.0 times, equal views |
+| No long sweep of a store once half the reserve is spent | 2.1 to 3.3 | Not run |
+| And overheard pieces are not chased, and the roll call is refunded | 1.7 to 2.5 | 249 messages undelivered, 33 times |
+| And a leaf that lacks many enrolments waits for the queue, and asks its hub; the refund comes first; no long sweep after a roll call | Not run | Two views differ, 7.8 times |
+
+None was kept: they pass the test, and make the keynote worse. All who have come since the last roll call then lack every enrolment. They can check no talk, so their brake is off.
+The same happens if 100 of the 500 come in the last minute, and there all the trials ended with messages undelivered. Seven helpers of a newcomer's sweep overran the channel, and 69 phones took office.
+Next to try: name no helpers where the channel is not known to be wider than one radio, and let talk that cannot be checked yet turn the brake on.
 
 **What is left.** The table's figures are from before the last two of those trials narrowed the rules.
 `keynote-hall` holds on the build's seed, but missed there in two earlier forms of the fix, and on seed 2027010901 it took 95 s. There the enrolments cross the floor by name, hub by hub and over connections, and are not all there when the rush begins. That traffic also spoils the measuring of links, so five to eight hubs stay and each parcels the rush.

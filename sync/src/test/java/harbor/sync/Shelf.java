@@ -23,13 +23,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Holdings with no rooms behind them: a test says what is placed, and who is revoked. */
 public final class Shelf implements Holdings {
   public final Set<EventId> unplaced = new HashSet<>();
   public final Set<DeviceId> revoked = new HashSet<>();
+
+  /** The devices whose enrolments it knows. */
+  final List<Device> known =
+      new ArrayList<>(List.of(Samples.ANA, Samples.BEN, Samples.CY, Samples.HOME, Samples.GATEWAY));
+
   public final List<EventId> rooms = new ArrayList<>();
 
   /** The rooms of this node's user. */
@@ -159,10 +163,7 @@ public final class Shelf implements Holdings {
 
   @Override
   public List<Enrolment> enrolments(DeviceId device) {
-    return Stream.of(Samples.ANA, Samples.BEN, Samples.CY, Samples.HOME, Samples.GATEWAY)
-        .filter(each -> each.id().equals(device))
-        .map(Device::enrolment)
-        .toList();
+    return known.stream().filter(each -> each.id().equals(device)).map(Device::enrolment).toList();
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Range;
 import harbor.sync.link.Link;
 import java.util.List;
 import java.util.Random;
@@ -25,6 +26,19 @@ class TrickleTest {
   void oneThatIsFedBrisklyKeepsQuiet() {
     feed(50);
 
+    assertThat(tap.storeQueries()).isEmpty();
+  }
+
+  /** The whole crowd would notice the trickle in the same second. */
+  @Test
+  void soDoesOneThatHasSinceFoundItselfAmongStrangers() {
+    hear(Samples.hubsBeacon(), new Item.Summary(0, List.of(new Item.Digest(Range.ALL, 500, 1))));
+    for (int i = 0; i < 120; i++) {
+      List<Item> start = List.of(new Item.Recall(0));
+      Frame frame = new Frame(Frame.tagOf(Samples.BEN.venue()), Bench.device(i % 60), false, start);
+      rig.sync.heard(tap, Rig.PEER, frame.encode());
+    }
+    feed(5);
     assertThat(tap.storeQueries()).isEmpty();
   }
 
