@@ -75,10 +75,19 @@ final class RollCall {
         && strangers.size() >= STRANGERS_MIN
         && lane.isInACrowd()
         && !review.isSet()) review.after(0);
+    if (item instanceof Item.Presence && isRushAfterARollCall())
+      lane.budget.restoreForRush(lane.neighbourTable.size());
     if (!(item instanceof Item.WhoIs question)) return;
     if (question.devices().isEmpty()) noteQuestion();
     else if (from.device.equals(question.to())) heardCall(question.devices());
     else if (question.devices().size() == DEVICES_PER_CALL && turn.isSet()) leaveToAnother();
+  }
+
+  /** A server knows everyone, and learns of strangers only by their questions. */
+  private boolean isRushAfterARollCall() {
+    return (askedAt != Timers.LONG_AGO || lane.isAmongStrangers())
+        && lane.isInACrowd()
+        && lane.rush.isHeavy();
   }
 
   private void meet(Neighbour neighbour) {
