@@ -4,7 +4,7 @@
 - **Found by:** a developer, while simulating the largest venue
 - **Test:** `AcceptanceTest` (`small-rooms`); expected to fail: `AcceptanceTest.latecomersAmongStrangersSoonShowTheNewestTalk`, `AcceptanceTest.soDoPhonesThatWereOffOvernight`
 - **Cost:** in a dense crowd with a server in reach, cargo waits for one more offer, 15 s or more, before a neighbour fetches it
-- **Known issue:** When many phones with only Bluetooth come late to a hall, they can wait two to four minutes for the newest talk. A post can be refused meanwhile, and new talk can take a minute. Nothing is lost.
+- **Known issue:** When many phones with only Bluetooth come late to a hall, they can wait two to five minutes for the newest talk, and longer for a whole room. A post can be refused meanwhile, and new talk can take a minute. Nothing is lost.
 
 **How it showed.** The newest talk took 80 to 222 s, posts were refused, and views differed at the end.
 
@@ -24,3 +24,6 @@ On seed 1 that still left 10.3 s. Each hop of a tree lacked the author's enrolme
 **What is left.** In `overnight`, nearly all that is stored after the start is of the phones' own rooms. Every page and all backfill now cross several hops from one gateway, and fill its air for minutes. No fix was tried.
 Backfill takes about twice as many events as the pages do while others still wait for theirs, so holding it back is the first thing to try.
 But the floor is full for 210 s, and the scenario allows only 200 s after the last start to catch up, so the copies would have to become fewer too.
+
+On [three new seeds](../scenarios-on-new-seeds.md) both scenarios missed, and no post was refused. One run of `overnight` ended with a phone still fetching a room.
+That phone got about 20 frames of events in two minutes from a jammed parent, and then none for a minute and a half. On the empty floor afterwards it still got under ten a second, which was not traced.

@@ -4,7 +4,7 @@
 - **Found by:** an outside diagnosis of rushes, in the simulator
 - **Test:** `AcceptanceTest` (`keynote`, `keynote-narrow`, `keynote-hall`), `CrowdOfStrangersTest`; expected to fail: `CrowdOfStrangersTest.thoseWhoArriveOneByOneLeaveHalfOfANarrowChannelFree`
 - **Cost:** a crowd of strangers is sent about 250 bytes for each of its members, again every two minutes while it grows, and each phone stores that. In a crowd of 500 a query can wait 12 s for its turn, more while many ask, and 45 s more in a heavy rush
-- **Known issue:** When 500 strangers join and post at once in a hall that needs several relays, the last phone can take 100 s to be level, and traffic can be six times the message bytes. A crowd that has switched on over ten minutes on a channel of 100 kbit/s keeps it full meanwhile, and its rush takes four times. If a fifth of them come in the last minute, that channel can stay jammed for minutes.
+- **Known issue:** When 500 strangers join and post at once in a hall that needs several relays, the last phone can take over a minute to be level, and traffic can be over four times the message bytes. A crowd that has switched on over ten minutes on a channel of 100 kbit/s keeps it full meanwhile, and its rush takes up to 82 s and six times. If a fifth of them come in the last minute, that channel can stay jammed for minutes.
 
 **How it showed.** `keynote-narrow` ended with 383 messages undelivered, and 35 times the air. With 6,000 old messages in another room it was 140 times, and `keynote` took 45 s and 16 times.
 
@@ -62,7 +62,9 @@ So the channel is full for as long as people come. But that endless airing is al
 
 None was kept: they pass the test, and make the keynote worse. All who have come since the last roll call then lack every enrolment. They can check no talk, so their brake is off.
 The same happens if 100 of the 500 come in the last minute, and there all the trials ended with messages undelivered. Seven helpers of a newcomer's sweep overran the channel, and 69 phones took office.
-Next to try: name no helpers where the channel is not known to be wider than one radio, and let talk that cannot be checked yet turn the brake on.
+Without any trial that case ends with 4 views unequal and 11.5 times the air, and to name no helpers changes nothing.
+[A second patch](rs1-late-crowd-trials.patch) also has a leaf wait and ask its hub, lets talk that cannot be checked yet turn the brake on, and refunds enrolments. All views were then equal, after 76 s and with 6.2 times the air.
+It is the one to go on from. It was not kept, since it gave the crowd of ten minutes 90 s for 82 s, and a forger could turn that brake on.
 
 **What is left.** The table's figures are from before the last two of those trials narrowed the rules.
 `keynote-hall` holds on the build's seed, but missed there in two earlier forms of the fix, and on seed 2027010901 it took 95 s. There the enrolments cross the floor by name, hub by hub and over connections, and are not all there when the rush begins. That traffic also spoils the measuring of links, so five to eight hubs stay and each parcels the rush.
