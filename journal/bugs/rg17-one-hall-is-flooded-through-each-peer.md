@@ -4,7 +4,7 @@
 - **Found by:** the project's own tests, after a change to sync had redrawn them
 - **Test:** `ExtrasTest.venuesWithAllExtrasKeepEveryPromise`, seed 4
 - **Cost:** if an answer from beyond such a peer comes too late by the longer way, it is missed until the next flood
-- **Known issue:** In a silent hall with no server in reach, one late event can raise the idle traffic to 1.4 kB a second for two minutes.
+- **Known issue:** In a silent hall, one late event can raise the idle traffic to 1.4 kB a second for two minutes.
 
 **How it showed.** A floor of 30 took 1,564 bytes a second when idle, for a limit of 1,240. One phone had gained old events, and its alert set off 49 flooded queries, which became 978.
 

@@ -1,0 +1,13 @@
+# KB23. A rush jams a channel of 250 kbit/s that has several hubs
+
+- **Status:** open
+- **Found by:** a developer, while working on rushes
+- **Test:** none
+- **Cost:** none so far
+- **Known issue:** When hundreds post at once in a hall that needs several relays, on a channel of 250 kbit/s, some phones can still be behind a minute later.
+
+**How it showed.** Three runs of four were not level after a minute. [The journal of rushes](../broadcasting-a-rush.md) has them.
+
+**Cause.** Not traced. Each hub airs the whole rush, so the load grows with their number.
+
+It has not been measured again, and no fix was tried.
