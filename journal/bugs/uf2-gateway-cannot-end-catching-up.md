@@ -1,6 +1,6 @@
 # uf2. A phone whose line failed in a catch-up stayed "catching up", though a gateway had given it all
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** an outside test of sync, on real processes
 - **Test:** `PartialPhoneTest.onlyALevelGatewayEndsACatchUpThatTheLineBrokeOff`
 - **Cost:** such a phone now believes a gateway for rooms that the home server had not yet counted, as a phone that was never online does
@@ -11,4 +11,4 @@
 
 **Fix.** It also ends once each of the phone's topics has been settled with a server in reach, after the home server last spoke, and holds as many events as the home server counted. Without that count, a gateway that is itself behind would end it.
 
-**What is left.** With this change alone the story passes, but the outside test still failed in its one run, and that was not traced. It passed in 32 s together with [the fix for pl5](pl5-matching-phones-all-lack-the-same.md), in which a server's first digest has every topic swept again.
+**It took two changes.** With this one alone the story passed, but the outside test still failed in its one run, and that was not traced. It passed in 32 s together with [the fix for pl5](pl5-matching-phones-all-lack-the-same.md), in which a server's first digest has every topic swept again.

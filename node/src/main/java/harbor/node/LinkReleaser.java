@@ -10,6 +10,7 @@ import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.sync.Sync;
 import harbor.sync.lane.Arrival;
+import harbor.sync.lane.Neighbour;
 import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has a server release a message whose link cannot be fetched, if another person's talk waits on
@@ -40,6 +42,9 @@ final class LinkReleaser implements BackgroundWriter {
   /** For the last part of the wait, each review asks the neighbours for what is missing. */
   private static final long ASKING_MILLIS = 40_000;
 
+  /** For the last part of that, the room's members are asked too. */
+  private static final long SEARCHING_MILLIS = 30_000;
+
   private static final int ASKED_MAX = 16;
   private static final int WAITERS_PER_AUTHOR = 16;
   private static final int STEPS_MAX = 64;
@@ -53,6 +58,9 @@ final class LinkReleaser implements BackgroundWriter {
 
   /** By author, the talk that needs another's and is not placed, and {@link #caughtUp} then. */
   private final Map<UserId, Map<EventId, Long>> waiters = new LinkedHashMap<>();
+
+  /** By author, the neighbour from which the last of that talk came. */
+  private final Map<UserId, Neighbour> bringers = new HashMap<>();
 
   private boolean hasReadStore;
   private long reviewedAt;
@@ -79,9 +87,9 @@ final class LinkReleaser implements BackgroundWriter {
 
   @Override
   public void write(boolean maySign) {
-    if (!hasReadStore) storage.store.events().forEachWaiting(this::note);
+    if (!hasReadStore) storage.store.events().forEachWaiting(event -> note(event, null));
     hasReadStore = true;
-    for (Arrival each : storage.group().stored) note(each.event());
+    for (Arrival each : storage.group().stored) note(each.event(), each.from());
     if (!maySign || dueAt() > clock.steadyMillis()) return;
     reviewedAt = clock.steadyMillis();
     caughtUp.runIf(!readiness.expectsMore());
@@ -90,15 +98,17 @@ final class LinkReleaser implements BackgroundWriter {
     List<Integer> hints = sought.stream().limit(ASKED_MAX).collect(Collectors.toList());
     if (!hints.isEmpty()) storage.group().answers.add(() -> sync.askFor(hints));
     waiters.values().removeIf(Map::isEmpty);
+    bringers.keySet().retainAll(waiters.keySet());
     if (waiters.isEmpty()) caughtUp.runIf(false);
   }
 
-  private void note(Event event) {
+  private void note(Event event, @Nullable Neighbour from) {
     UserId author = event.id().author();
     if (!event.isTalk() || !answersAnother((RoomEvent) event)) return;
     if (storage.history().placed(event.id()) != null) return;
     Map<EventId, Long> own = waiters.computeIfAbsent(author, same -> new LinkedHashMap<>());
     if (own.size() < WAITERS_PER_AUTHOR) own.putIfAbsent(event.id(), caughtUp.millis());
+    if (from != null) bringers.put(author, from);
   }
 
   private static boolean answersAnother(RoomEvent talk) {
@@ -117,7 +127,12 @@ final class LinkReleaser implements BackgroundWriter {
         for (Placed stuck : stuckUnder(waiter.getKey()))
           byRoom.computeIfAbsent(stuck.room(), same -> new ArrayList<>()).add(stuck.id());
       } else if (caughtUp.millis() - waiter.getValue() >= wait - ASKING_MILLIS) {
-        for (Placed stuck : stuckUnder(waiter.getKey())) sought.addAll(missingBefore(stuck));
+        boolean asksMembers = caughtUp.millis() - waiter.getValue() >= wait - SEARCHING_MILLIS;
+        for (Placed stuck : stuckUnder(waiter.getKey())) {
+          sought.addAll(missingBefore(stuck));
+          if (asksMembers)
+            storage.group().answers.add(() -> sync.seekLinksIn(stuck.room(), bringers.get(author)));
+        }
       }
     }
     byRoom.forEach((room, ids) -> signer.release(room, author, ids));

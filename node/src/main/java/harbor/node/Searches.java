@@ -21,11 +21,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +90,7 @@ public final class Searches implements Catalogue {
   private final Map<Integer, Integer> toldCounts = new BoundedMap<>(COUNTS_MAX);
 
   private BiFunction<String, Integer, List<UserId>> people = (term, limit) -> List.of();
-  private Function<UserId, Optional<UserId>> namesakes = user -> Optional.empty();
+  private Function<UserId, Stream<UserId>> namesakes = user -> Stream.empty();
 
   Searches(StoredHistory storage, Clock clock) {
     this.storage = storage;
@@ -102,12 +102,12 @@ public final class Searches implements Catalogue {
     this.people = people;
   }
 
-  public void findNamesakesBy(Function<UserId, Optional<UserId>> namesakes) {
+  public void findNamesakesBy(Function<UserId, Stream<UserId>> namesakes) {
     this.namesakes = namesakes;
   }
 
   @Override
-  public Optional<UserId> namesakeOf(UserId user) {
+  public Stream<UserId> namesakesOf(UserId user) {
     return namesakes.apply(user);
   }
 

@@ -355,6 +355,11 @@ public final class Sync {
     }
   }
 
+  /** Has a server compare a room with its members, by way of whoever brought its waiting talk. */
+  public void seekLinksIn(EventId room, @Nullable Neighbour bringer) {
+    pull.seekLinksIn(room.hint(), bringer);
+  }
+
   /** A held event has stopped being void, so comparisons must list it. */
   public void retained(EventId id) {
     for (Event event : context.holdings.withHint(id.hint())) {

@@ -20,11 +20,11 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,15 +99,14 @@ public final class Names implements Listener {
         .collect(Collectors.toList());
   }
 
-  /** One other whose name looks like the user's, even if that has changed in this very commit. */
-  public Optional<UserId> namesakeOf(UserId user) {
+  /** By number, the others whose names look like the user's, even if that has only just changed. */
+  public Stream<UserId> namesakesOf(UserId user) {
     load();
     String name = replica.history().displayName(user);
-    if (name == null || Confusables.tidy(name).isEmpty()) return Optional.empty();
+    if (name == null || Confusables.tidy(name).isEmpty()) return Stream.empty();
     return bySkeleton.getOrDefault(Confusables.skeleton(name), List.of()).stream()
         .map(Bearer::user)
-        .filter(other -> !other.equals(user))
-        .findFirst();
+        .filter(other -> !other.equals(user));
   }
 
   private boolean isReachablePerson(UserId user) {
@@ -182,7 +181,8 @@ public final class Names implements Listener {
     bearers.put(user, bearer);
     if (bearer.staff()) staff.add(user);
     else staff.remove(user);
-    bySkeleton.computeIfAbsent(bearer.skeleton(), key -> new ArrayList<>(1)).add(bearer);
+    List<Bearer> alike = bySkeleton.computeIfAbsent(bearer.skeleton(), key -> new ArrayList<>(1));
+    alike.add(~Collections.binarySearch(alike, bearer, Comparator.comparing(Bearer::user)), bearer);
   }
 
   private void renumber(List<Bearer> namesakes) {

@@ -69,7 +69,7 @@ public final class ReadCache implements Listener {
           cache.names = new Names(replica);
           replica.listen(cache.names);
           replica.searches().findPeopleBy(cache.names()::find);
-          replica.searches().findNamesakesBy(cache.names()::namesakeOf);
+          replica.searches().findNamesakesBy(cache.names()::namesakesOf);
           replica.listen(cache);
         });
     return cache;

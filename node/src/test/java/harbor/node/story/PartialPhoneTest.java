@@ -3,17 +3,25 @@ package harbor.node.story;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.Action;
+import harbor.room.History;
+import harbor.room.event.Body;
+import harbor.room.event.Citations;
 import harbor.room.event.Device;
+import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation.Reason;
 import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
 import harbor.sync.frame.Item;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -290,15 +298,7 @@ class PartialPhoneTest {
   void andWhoElseBearsTheNameOfSomeoneInItsRooms(boolean isOnlineAtTheTime) {
     Device zoe = venue.enrol("Zoe Okafor", Role.ATTENDEE);
     home.publish(zoe.enrolment());
-    home.tell(
-        replica ->
-            replica
-                .searches()
-                .findNamesakesBy(
-                    user ->
-                        Optional.of(zoe.user())
-                            .filter(
-                                it -> "Zoe Okafor".equals(replica.history().displayName(user)))));
+    findNamesakesOn(home);
     venue.pass(600_000);
     Peer mal = venue.member("mal");
     goOnline(mal);
@@ -311,6 +311,87 @@ class PartialPhoneTest {
     if (!isOnlineAtTheTime) goOnline(ana);
 
     assertThat(ana.holds(zoe.enrolment())).isTrue();
+  }
+
+  @ParameterizedTest(name = "after {0} other names")
+  @ValueSource(ints = {0, 1, 20})
+  void evenIfItWasOffWhenAnOutsiderTookThatName(int earlierNames) {
+    findNamesakesOn(home);
+    Peer ben = venue.member("ben");
+    Peer outsider = venue.bystander("outsider");
+    goOnline(ben);
+    goOnline(ana);
+    ana.switchOff();
+    for (int i = 0; i < earlierNames; i++)
+      outsider.actIn(EventId.VENUE, new Action.Rename("name " + i));
+    outsider.actIn(EventId.VENUE, new Action.Rename("ben"));
+    goOnline(outsider);
+    venue.pass(600_000);
+    venue.internet.jam(item -> item instanceof Item.Query query && query.ofStore() != null);
+
+    ana.restart();
+    findNamesakesOn(ana);
+
+    venue.within(
+        120_000, () -> "ben".equals(ana.replica().history().displayName(outsider.device.user())));
+  }
+
+  private static void findNamesakesOn(Peer node) {
+    History history = node.replica().history();
+    BiPredicate<UserId, UserId> areAlike =
+        (one, other) ->
+            !one.equals(other)
+                && Objects.equals(history.displayName(one), history.displayName(other));
+    Function<UserId, Stream<UserId>> finder =
+        user -> history.users().stream().filter(other -> areAlike.test(user, other)).sorted();
+    node.tell(replica -> replica.searches().findNamesakesBy(finder));
+  }
+
+  @Test
+  void aJoinThatRestsOnAnotherRoomsEventsIsPlacedThoughItComesUnasked() {
+    Peer mal = venue.bystander("mal");
+    EventId other = newRoom(mal);
+    for (int i = 0; i < 3; i++) mal.actIn(other, new Action.Configure("topic", "number " + i));
+    Event elsewhere = mal.actIn(other, new Action.Configure("topic", "the last"));
+    goOnline(mal);
+    venue.pass(600_000);
+    goOnline(ana);
+    venue.pass(600_000);
+    Citations after = new Citations(null, null, List.of(elsewhere.id()));
+    Body body = venue.bystander("sam").act(new Action.Join()).body();
+    Event join =
+        mal.device.sign(
+            new Draft(
+                venue.creation.id(), 0, null, venue.wallMillis(), null, after, List.of(), body));
+
+    home.publish(join);
+
+    assertThat(isPlaced(home, join)).isTrue();
+    venue.within(60_000, () -> isPlaced(ana, join));
+  }
+
+  @Test
+  void aGatewayWhoseLineBrokeOffACatchUpEndsThatThroughAnOnlinePhone() {
+    Peer gateway = venue.gateway("hall");
+    venue.internet.connect(gateway);
+    venue.pass(120_000);
+    gateway.switchOff();
+    EventId lunch = newRoom(home);
+    for (int i = 0; i < 400; i++) say(home, lunch);
+    venue.pass(600_000);
+    venue.internet.jam(item -> item instanceof Item.Get || item instanceof Item.Want);
+    gateway.restart();
+    venue.pass(8_000);
+    Peer offline = withoutItsLine(gateway);
+    offline.publish(venue.enrol("guest", Role.ATTENDEE).enrolment());
+    venue.internet.jam(item -> false);
+    goOnline(ana);
+    assertThat(offline.replica().status().catchingUp()).isTrue();
+
+    venue.air.hall(offline, ana);
+
+    venue.within(300_000, () -> !offline.replica().status().catchingUp());
+    assertThat(offline.held()).containsAll(home.held());
   }
 
   @Test

@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harbor.room.Action;
 import harbor.room.event.Event;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Question;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A server releases a message from its sender's earlier ones only if no neighbour has them. */
+/** A server releases a message from its sender's earlier ones only if nobody in reach has them. */
 class SlowLinkTest {
   private final Conference venue = new Conference(1);
 
-  @Test
-  void aGatewayAsksForALinkBeforeItGivesUpOnIt() {
+  @ParameterizedTest(name = "through a stranger: {0}")
+  @ValueSource(booleans = {false, true})
+  void aGatewayAsksForALinkBeforeItGivesUpOnIt(boolean throughAStranger) {
     Peer ana = venue.member("ana");
     Peer ben = venue.member("ben");
     Peer gateway = venue.gateway("gateway");
@@ -28,10 +31,15 @@ class SlowLinkTest {
     venue.air.jam(
         item ->
             item instanceof Item.Summary
-                || item instanceof Item.Query
+                || (item instanceof Item.Query query
+                    && (!throughAStranger
+                        || query.ofStore() != null
+                        || query.question() instanceof Question.Surplus))
                 || item instanceof Item.Cargo
                 || item instanceof Item.Span);
-    venue.air.hall(ben, gateway);
+    Peer next = throughAStranger ? venue.bystander("stranger") : ben;
+    if (throughAStranger) venue.air.hall(ben, next);
+    venue.air.hall(next, gateway);
     venue.pass(300_000);
     assertThat(gateway.timeline()).isEmpty();
 

@@ -4,7 +4,7 @@ import harbor.room.identity.UserId;
 import harbor.sync.frame.Question;
 import harbor.sync.frame.SearchHit;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What sync needs of its node to find rooms and people, for the node's users and for others. */
 public interface Catalogue {
@@ -14,9 +14,9 @@ public interface Catalogue {
   /** Among what this node holds, in order: at most {@link SearchHit#PER_ANSWER_MAX}. */
   List<SearchHit> find(Question.Search search);
 
-  /** One other, of those whom this node holds, whose name looks like the user's. */
-  default Optional<UserId> namesakeOf(UserId user) {
-    return Optional.empty();
+  /** By number, the others whom this node holds and whose names look like the user's. */
+  default Stream<UserId> namesakesOf(UserId user) {
+    return Stream.empty();
   }
 
   /** What users are waiting for, the latest first. */

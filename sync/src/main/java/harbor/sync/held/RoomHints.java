@@ -65,10 +65,6 @@ public class RoomHints {
     blocks.clear();
   }
 
-  boolean contains(long position, int hint) {
-    return in(new Range(position, position)).contains(hint);
-  }
-
   public int size() {
     return size;
   }

@@ -162,7 +162,7 @@ final class MemberSync {
 
   /** Each of the two is made known in the other's rooms. */
   private void introduceNamesakes(UserId user, @Nullable Neighbour from) {
-    UserId other = context.holdings.catalogue().namesakeOf(user).orElse(null);
+    UserId other = context.holdings.catalogue().namesakesOf(user).findFirst().orElse(null);
     if (other == null) return;
     introduce(context.rooms.names.ofPerson(other), context.holdings.membershipsOf(user), from);
     introduce(context.rooms.names.ofPerson(user), context.holdings.membershipsOf(other), from);

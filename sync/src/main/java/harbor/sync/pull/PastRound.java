@@ -14,28 +14,29 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** One try at fetching all that some waiting sanctions need, in whatever rooms that is. */
+/** One try at fetching all that some waiting events need, in whatever rooms that is. */
 final class PastRound extends Round {
   private static final int READS_AT_ONCE = 128;
-  private static final int LISTINGS_MAX = 4;
+  static final int LISTINGS_MAX = 4;
 
   private final ArrayDeque<Integer> unread = new ArrayDeque<>();
   private final Set<Integer> seen = new HashSet<>();
   private final Set<Integer> ordered = new LinkedHashSet<>();
 
-  PastRound(Means means, Neighbour source, Collection<Event> sanctions) {
-    super(means, source, 0);
-    for (Event sanction : sanctions) {
-      if (unread.size() < LISTINGS_MAX) askForNeedsOf(sanction);
-      unread.add(sanction.id().hint());
+  PastRound(Means means, Neighbour source, int reach, Collection<Event> waiting) {
+    super(means, source, reach);
+    for (Event event : waiting) {
+      if (unread.size() < LISTINGS_MAX) askForNeedsOf(event);
+      unread.add(event.id().hint());
     }
   }
 
   /** A listing names a long past at once, where the walk takes a round trip for each step. */
-  private void askForNeedsOf(Event sanction) {
-    long position = Range.positionOf(sanction.clock(), sanction.id().hint());
+  private void askForNeedsOf(Event event) {
+    long position = Range.positionOf(event.clock(), event.id().hint());
     ask(
-        new Question.Compare(HeldRooms.VENUE, new Range(position, position), 0, List.of(0), 1),
+        new Question.Compare(
+            HeldRooms.topicOf(event), new Range(position, position), 0, List.of(0), 1),
         false,
         answer -> fetchJob.addLacking(answer.needs(), source, false, false));
   }

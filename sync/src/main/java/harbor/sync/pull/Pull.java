@@ -69,11 +69,13 @@ public final class Pull {
   private final Ferry ferry;
   private final FloodedSweeps floods;
   private final RelayedSweeps relayedSweeps;
+  private final LinkSearch linkSearch;
   private final Round.Means means;
   private final Timers.Alarm tick;
   private final Timers.Alarm tidy;
   private final MemberSync memberSync;
   private final WaitingSanctions sanctions;
+  private final StrandedEvents stranded;
   private final SearchRelay searchRelay;
   private final OwnSearches searches;
 
@@ -121,8 +123,10 @@ public final class Pull {
     this.tidy = context.timers.alarm(this::tidy);
     this.memberSync = new MemberSync(means, () -> tick.within(BUSY_TICK_MILLIS));
     this.sanctions = new WaitingSanctions(means);
+    this.stranded = new StrandedEvents(means);
     this.floods = new FloodedSweeps(means);
     this.relayedSweeps = new RelayedSweeps(means);
+    this.linkSearch = new LinkSearch(means);
     this.searchRelay = new SearchRelay(means);
     this.searches = new OwnSearches(means, searchRelay);
     this.mine = new Interest(means, HeldRooms.PEOPLE, null, this::askForMine);
@@ -240,6 +244,12 @@ public final class Pull {
     tick.within(BUSY_TICK_MILLIS);
   }
 
+  /** See {@link LinkSearch}. */
+  public void seekLinksIn(int room, @Nullable Neighbour bringer) {
+    linkSearch.start(room, bringer);
+    tick.within(0);
+  }
+
   /** The node is far behind, so its own rooms must not wait for the rest. */
   public void compareAll() {
     for (Interest interest : interests) if (!interest.isRunning()) interest.doubt();
@@ -271,6 +281,7 @@ public final class Pull {
           && !context.holdings.isPlaced(event.id())) mine.prompt();
     }
     Interest interest = topics.get(HeldRooms.topicOf(event));
+    if (interest != null) stranded.note(event);
     Neighbour from = arrival.from();
     if (from != null && interest != null && !wasPulled(event) && pullContext.isPartial())
       interest.heard(event, from.lane, arrival.bulk() || context.eventAges.isOld(event));
@@ -318,6 +329,11 @@ public final class Pull {
   /** As {@link #isSettledSince}, by servers, and with as much as the home server has counted. */
   public boolean isLevelWithServersSince(long millis) {
     return interests.stream().allMatch(interest -> interest.isLevelWithServersSince(millis));
+  }
+
+  /** See {@link RelayedSweeps#hasProvedSince}. */
+  public boolean wasLevelledThroughPhonesSince(long millis, long count) {
+    return relayedSweeps.hasProvedSince(millis, count);
   }
 
   /** Whether a sweep of a room that it wants has ever been settled by a keeper. */
@@ -420,6 +436,7 @@ public final class Pull {
       Interest interest = keep(room.hint(), room);
       if (isInDoubt || interest.isUnfetched()) interest.doubt();
       memberSync.keep(room);
+      stranded.noteNewRoom();
     }
   }
 
@@ -438,6 +455,7 @@ public final class Pull {
     responder.review();
     transfers.review();
     advanceStoreSweeps();
+    linkSearch.advance();
     if (context.isServer) relayedSweeps.advance();
     else pursue();
     boolean isBusy =
@@ -447,6 +465,7 @@ public final class Pull {
             || !pages.isIdle()
             || searches.isBusy()
             || floods.isRunning()
+            || linkSearch.isRunning()
             || (sanctions.isRunning() && pullContext.isPartial())
             || !storeSweeps.isEmpty();
     boolean isWatchful = !context.isServer && (mayBeAmongPartial() || isBehind());
@@ -496,6 +515,7 @@ public final class Pull {
         (pullContext.isPartial() && upstream == null)
             || (mayBeAmongPartial() && mine.lacksKeeper()));
     searches.advance();
+    if (mayBeAmongPartial()) stranded.advance(topics);
     memberSync.advance(room -> Objects.requireNonNull(topics.get(room)).isWhole());
     topics.forEach(
         (topic, interest) -> {

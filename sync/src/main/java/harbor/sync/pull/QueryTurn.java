@@ -62,6 +62,8 @@ final class QueryTurn {
         || query.hops() > 0
         || !(query.question() instanceof Question.Compare old)
         || old.topic() == Question.STORE) return query;
+    // One for a single event is for its needs, which are named only to one who lacks it.
+    if (old.range().from() == old.range().to()) return query;
     RoomHints mine = context.rooms.of(old.topic());
     if (mine == null || mine.count(old.range()) == old.count()) return query;
     int sums = Math.max(old.sums().size(), SUMS_MIN);

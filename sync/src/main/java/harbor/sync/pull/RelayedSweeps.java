@@ -26,6 +26,8 @@ final class RelayedSweeps implements StoreSweep.Owner {
   private @Nullable Neighbour lastPartial;
   private long dueAt = Timers.NEVER;
   private long begunAt = Timers.LONG_AGO;
+  private long provedAt = Timers.LONG_AGO;
+  private int provedCount;
   private long gapMillis = GAP_MIN_MILLIS;
 
   RelayedSweeps(Round.Means means) {
@@ -93,6 +95,17 @@ final class RelayedSweeps implements StoreSweep.Owner {
   @Override
   public void ended(StoreSweep last) {
     boolean hasFoundServer = last.sourceCount() > 0;
-    if (hasFoundServer && !(last.hasProved() && last.isVouchedFor())) repeatSoon();
+    if (!hasFoundServer) return;
+    if (last.hasProved() && last.isVouchedFor()) {
+      provedAt = last.beganAt();
+      provedCount = last.sourceCount();
+    } else {
+      repeatSoon();
+    }
+  }
+
+  /** Whether one that began since then has brought all of a store of so many events, or more. */
+  boolean hasProvedSince(long millis, long count) {
+    return provedAt >= millis && provedCount >= count;
   }
 }

@@ -78,7 +78,7 @@ final class WaitingSanctions {
     Neighbour source = means.sourceForTry(triesInVain);
     if (source == null || !context.canStore()) return;
     waiting.keySet().removeIf(this::isSettled);
-    round = new PastRound(means, source, List.copyOf(waiting.values()));
+    round = new PastRound(means, source, 0, List.copyOf(waiting.values()));
   }
 
   private void end(PastRound last) {

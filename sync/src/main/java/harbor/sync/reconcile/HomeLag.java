@@ -206,7 +206,15 @@ public final class HomeLag {
     return context.held.hasHint(hint) || context.refusedIds.contains(hint);
   }
 
+  /** The server behind the phones may be a gateway that is behind too, so the count must be met. */
+  private boolean wasLevelledThroughPhones() {
+    return !hearsHome()
+        && pull.wasLevelledThroughPhonesSince(doubtedAt, tally.events())
+        && !lacksNamedEvents();
+  }
+
   private boolean isPending() {
+    isProved = isProved || wasLevelledThroughPhones();
     if (!isProved || awaitsPull()) return true;
     if (behind || isLeftToPull) clear();
     return false;

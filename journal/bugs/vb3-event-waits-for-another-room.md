@@ -1,0 +1,13 @@
+# vb3. An event that rested on another room's was never placed on a partial phone
+
+- **Status:** fixed
+- **Found by:** an outside test of the core, on real processes
+- **Test:** `PartialPhoneTest.aJoinThatRestsOnAnotherRoomsEventsIsPlacedThoughItComesUnasked`
+- **Cost:** such an event is placed 15 to 30 s late, with no mark meanwhile. One that cites what nobody has costs a query at gaps that double to 16 minutes. While any event of its rooms waits, a phone reads its waiting events every 15 s
+
+**How it showed.** An attendee's join cited her own acts in another room. A phone that got it as news never placed it, nor the moderator's reply, his mute or any of his later talk, and said that it lacked nothing.
+
+**Cause.** A partial phone follows no references of another room's events. A sweep counts a waiting event as held, so the keeper answered "the same", and never named its needs. [co1](co1-sanction-never-binds.md) was the same mistake, and was mended only for sanctions.
+
+**Fix.** For any event of its rooms that waits for more than its link, the phone asks a keeper to name its needs, and fetches those from whatever rooms (`StrandedEvents`).
+To follow all references at once would have failed behind a relay, which holds none of them.
