@@ -26,7 +26,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** So much has been said elsewhere that phones hold only their own rooms. */
 class PartialPhoneTest {
@@ -395,7 +394,6 @@ class PartialPhoneTest {
   }
 
   @Test
-  @ExpectedToFail("Only the room's later events could show that the kick is withdrawn")
   void aPhoneStopsFetchingARoomLongAfterItsUserWasKicked() {
     EventId lunch = newRoom(home);
     goOnline(ana);
@@ -405,6 +403,8 @@ class PartialPhoneTest {
     venue.pass(60_000);
     ana.switchOff();
     venue.pass(2 * 3_600_000);
+    // Or the server would ask Ana to hold the second copy.
+    goOnline(venue.bystander("ben"));
     Event said = say(home, lunch);
     venue.pass(600_000);
 

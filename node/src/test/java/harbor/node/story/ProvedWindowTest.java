@@ -141,6 +141,26 @@ class ProvedWindowTest {
     assertThat(backfill().wanted()).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail("A loose end is sought for a minute, whoever says that it cannot be tied")
+  void aMessageThatAServerLacksTooHoldsNoWindowUpForLong() {
+    talk(speakers, 100);
+    Peer wiped = member("dee");
+    speakers.forEach(each -> copy(wiped, each));
+    conference.pass(5_000);
+    speakers.get(0).publish(wiped.post("lost"));
+    talk(speakers, 10);
+    Peer gateway = conference.gateway("gateway");
+    copy(keeper, gateway);
+    fetch(newest());
+
+    conference.pass(45_000);
+    for (PageQuery query : backfill().wanted())
+      take(query, requireNonNull(gateway.replica().backfill().page(query)), true);
+
+    assertThat(window()).hasSize(60);
+  }
+
   @ParameterizedTest(name = "the holder has one post in {0}")
   @ValueSource(ints = {2, 100})
   void aPhonesPageOfARushMovesNoWindowAndAServersDoes(int oneIn) {

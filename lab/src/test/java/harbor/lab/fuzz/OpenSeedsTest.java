@@ -1,0 +1,42 @@
+package harbor.lab.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.lab.scenario.Scenario;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The fuzzer's seeds that still fail, by kind: see journal/bugs/kb11-seeds-that-still-fail.md. */
+class OpenSeedsTest {
+  @Test
+  @ExpectedToFail(value = "A join needs its room's creation", withExceptions = AssertionError.class)
+  void aRoomThatThePhoneHasNeverSeenIsJoinedInTime() {
+    assertHold(Generator::scenario, 5440, 70248, 910237, 910502, 911311);
+    assertHold(Strangers::scenario, 920043);
+  }
+
+  @Test
+  @ExpectedToFail(value = "It waits, or refuses", withExceptions = AssertionError.class)
+  void aServerSoonTakesABanOrAKick() {
+    assertHold(Generator::scenario, 5054, 910044, 910401, 910574);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Some of it is shown in the end", withExceptions = AssertionError.class)
+  void talkFromAfterABanIsRejected() {
+    assertHold(Generator::scenario, 910087, 911059, 911313);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Each fails in its own way", withExceptions = AssertionError.class)
+  void theOtherSeedsKeepEveryPromise() {
+    assertHold(Generator::scenario, 911358, 910713, 911162);
+    assertHold(ThirdDay::scenario, 70068);
+  }
+
+  private static void assertHold(LongFunction<String> scenarios, long... seeds) {
+    for (long seed : seeds)
+      assertThat(Trial.findings(Scenario.parse(scenarios.apply(seed)))).as("%d", seed).isEmpty();
+  }
+}
