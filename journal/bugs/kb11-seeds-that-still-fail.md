@@ -5,14 +5,14 @@
 - **Test:** `OpenSeedsTest`, expected to fail
 - **Cost:** none
 
-**How it shows.** Of the 1,500 plain seeds from 910001, 12 fail. The first finds, in which a phone did not say that it was catching up, are [mended](rs4-wide-count-hides-a-gap.md). The third day's 70032 and 70089 pass, but by a new draw and not by a fix.
+**How it shows.** Of the 1,500 plain seeds from 910001, 12 fail, and one of the 150 halls of strangers from 920001. The first finds, in which a phone did not say that it was catching up, are [mended](rs4-wide-count-hides-a-gap.md). The third day's 70032 and 70089 pass, but by a new draw and not by a fix.
 
 | Seeds | What breaks | Cause |
 | --- | --- | --- |
 | 90, 5440, 70248, 910237, 910502, 911311; 920043 of the strangers | A join of a room that the phone has never seen is refused, or is unanswered when the phone goes down | On the first three, [nobody in reach holds the room](pl7-join-of-a-room-out-of-reach.md). The others were not traced |
 | 5054, 910401, 910574 | A server has not taken a ban when it goes down, 6 to 13 s later | Most likely the guard on cuts, which waits for other nodes' word |
 | 910044 | A gateway refuses a kick | Not traced |
-| 910087, 911059, 911313 | Talk from after a ban is shown in the end | Not traced |
+| 910087, 911059, 911313 | Talk from after a ban is shown in the end | The ban is dated ahead of the restoring server's time: [KB34](kb34-a-creator-spends-what-a-server-restores.md) |
 | 911358 | A phone stays alone, so its message reaches nobody | On a Wi-Fi without multicast, it and its only neighbour have both lost their disks, and do not meet again |
 | 910713 | For a second, a window starts at a message that is not in the room's final view | Not traced |
 | 911162 | An idle cell carries 151 bytes a second, for a limit of 120 | Not traced |

@@ -11,3 +11,5 @@
 
 **Fix.** For any event of its rooms that waits for more than its link, the phone asks a keeper to name its needs, and fetches those from whatever rooms (`StrandedEvents`).
 To follow all references at once would have failed behind a relay, which holds none of them.
+
+**Tried and dropped.** With a gap for each event alone, many hopeless events kept every phone asking, and an idle hall carried 1,367 bytes a second (the fuzzer's seed 159). So fruitless rounds grow rare too, and after those a real case can wait eight minutes.

@@ -2,6 +2,7 @@ package harbor.sync.pull;
 
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.identity.UserId;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
@@ -25,6 +26,9 @@ final class StrandedEvents {
   /** Anyone can cite what does not exist. */
   private static final int DOUBLINGS_MAX = 6;
 
+  /** However many do, the phone then makes one round in four minutes. */
+  private static final int REST_DOUBLINGS_MAX = 4;
+
   private record Tries(int count, long dueAt) {}
 
   private final Round.Means means;
@@ -36,6 +40,7 @@ final class StrandedEvents {
 
   private boolean mayHaveAny = true;
   private @Nullable PastRound round;
+  private int roundsInVain;
   private long reviewedAt = Timers.LONG_AGO;
 
   StrandedEvents(Round.Means means) {
@@ -58,8 +63,10 @@ final class StrandedEvents {
    */
   void advance(Map<Integer, Interest> topics) {
     if (round != null && !round.advance()) return;
+    if (round != null) roundsInVain = round.fetchJob.gained() > 0 ? 0 : roundsInVain + 1;
     round = null;
-    if (context.timers.since(reviewedAt) < REVIEW_MILLIS) return;
+    long restMillis = REVIEW_MILLIS << Math.min(roundsInVain, REST_DOUBLINGS_MAX);
+    if (context.timers.since(reviewedAt) < restMillis) return;
     reviewedAt = context.timers.now();
     mayHaveAny |= !storedUnplaced.stream().allMatch(context.holdings::isPlaced);
     storedUnplaced.clear();
@@ -74,7 +81,7 @@ final class StrandedEvents {
     round = new PastRound(means, source, 1, due);
   }
 
-  /** Those that have been tried least come first, so hopeless ones hold up no others. */
+  /** Authors who have been tried least come first, so hopeless ones hold up no others. */
   private List<Event> findDue(Map<Integer, Interest> topics) {
     Map<EventId, Event> waiting = new LinkedHashMap<>();
     context.holdings.forEachWaiting(
@@ -83,6 +90,7 @@ final class StrandedEvents {
           if (topic != HeldRooms.VENUE && topics.containsKey(topic)) waiting.put(event.id(), event);
         });
     mayHaveAny = !waiting.isEmpty();
+    if (!mayHaveAny) roundsInVain = 0;
     tries.keySet().retainAll(waiting.keySet());
     List<Event> due = new ArrayList<>();
     for (Event event : waiting.values()) {
@@ -94,7 +102,11 @@ final class StrandedEvents {
           && !context.holdings.isVoid(event.id())
           && triesFor(event).dueAt <= reviewedAt) due.add(event);
     }
-    due.sort(Comparator.comparingInt(each -> triesFor(each).count));
+    Map<UserId, Integer> triesByAuthor = new HashMap<>();
+    tries.forEach((id, own) -> triesByAuthor.merge(id.author(), own.count, Integer::sum));
+    due.sort(
+        Comparator.comparingInt((Event each) -> triesByAuthor.getOrDefault(each.id().author(), 0))
+            .thenComparingInt(each -> triesFor(each).count));
     return due.subList(0, Math.min(due.size(), PastRound.LISTINGS_MAX));
   }
 
