@@ -89,8 +89,8 @@ With both, a phone under its bound sends what it did before: over 300 fuzzed rec
 
 - **A receipt still covers the whole past,** though a server has nearly all of it. A stranger in a busy room must fetch much, or else the author waits for a member or a server. A receipt for one event would be far cheaper, and would make the planned quota exact.
 - **The bound is not one against an attacker.** A phone keeps the proof of every overdraft, anyone's events in the venue's own room, and any room to which it is invited.
-- A room that was left is no longer fetched, but is never evicted, since receipts in it had no pledges. One from which the user was kicked or banned is still fetched.
-- Where the undelivered talk is larger than the caches, the air may not fall quiet.
+- What was fetched of a room before its user left is never evicted ([KB25](bugs/kb25-phone-keeps-rooms-it-is-out-of.md)).
+- Where the undelivered talk is larger than the caches, the air may be slow to fall quiet. [KB8](bugs/kb8-fuzzing-with-eviction.md) traces the fuzzer's failures.
 - The log's positions are never used again, so an evicted event still costs about 20 bytes of memory. That is 40 MB for a phone that has overheard all of 2 million.
 - A client whose sync token names an evicted event is treated, after the phone's next restart, as after a lost disk: it reads its rooms again.
 - After an eviction SQLite may have moved neighbouring rows, and left copies of their texts in a page's unused part.

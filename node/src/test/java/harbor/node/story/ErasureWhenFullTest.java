@@ -9,6 +9,9 @@ import harbor.room.event.Event;
 import harbor.room.event.Revocation.Reason;
 import harbor.room.identity.Role;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store that takes no more events must still give up what is erased. */
 class ErasureWhenFullTest {
@@ -88,8 +91,58 @@ class ErasureWhenFullTest {
     assertThat(requireNonNull(ana.disk.events().held(message.id())).isStub()).isFalse();
   }
 
+  @ParameterizedTest(name = "over a stream: {0}")
+  @ValueSource(booleans = {false, true})
+  void aFullNodeHearsOfADeletion(boolean overAStream) {
+    Peer full = fullGateway(overAStream);
+
+    ana.act(new Action.Redact(message.id()));
+    venue.pass(120_000);
+
+    assertThat(full.replica().status().storageFull()).isTrue();
+    assertThat(requireNonNull(full.disk.events().held(message.id())).isStub()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("A deletion is judged only with its author's earlier talk, which takes room")
+  void soItDoesIfTheAuthorHasSaidMoreMeanwhile() {
+    Peer full = fullGateway(true);
+
+    ana.post("more");
+    ana.act(new Action.Redact(message.id()));
+    venue.pass(120_000);
+
+    assertThat(requireNonNull(full.disk.events().held(message.id())).isStub()).isTrue();
+  }
+
+  @ParameterizedTest(name = "over a stream: {0}")
+  @ValueSource(booleans = {false, true})
+  void aFullNodeHearsOfAnErasure(boolean overAStream) {
+    Peer full = fullGateway(overAStream);
+
+    ana.publish(venue.revoke(ana.device.user(), Reason.ERASED, Cut.KEEPS_NOTHING));
+    venue.pass(120_000);
+
+    assertThat(requireNonNull(full.disk.events().held(message.id())).isStub()).isTrue();
+  }
+
+  private Peer fullGateway(boolean overAStream) {
+    Peer gateway = venue.gateway("gateway");
+    venue.air.hall(ana, overAStream ? venue.home() : gateway);
+    if (overAStream) venue.internet.connect(gateway);
+    venue.pass(120_000);
+    gateway.replica().eraser().setDelay(60_000);
+    fill(gateway);
+    venue.pass(60_000);
+    return gateway;
+  }
+
   private void fill() {
-    ana.disk.setFull(true);
-    ana.tell(replica -> replica.putNote("more", "than fits", refusal -> {}));
+    fill(ana);
+  }
+
+  private static void fill(Peer node) {
+    node.disk.setFull(true);
+    node.tell(replica -> replica.putNote("more", "than fits", refusal -> {}));
   }
 }
