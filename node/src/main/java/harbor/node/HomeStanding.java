@@ -1,12 +1,16 @@
 package harbor.node;
 
+import harbor.room.identity.UserId;
 import harbor.sync.SideChannel;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.reconcile.HomeLag;
 import harbor.sync.time.Timers;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +23,9 @@ final class HomeStanding {
 
   /** The other home server may be out of this node's reach. */
   private static final long MOVE_GAP_MILLIS = 60_000;
+
+  /** In place of a word. The badges' numbers follow. */
+  private static final byte OTHER_HOMES = 64;
 
   /** The ordinal is sent. */
   enum Word {
@@ -75,8 +82,27 @@ final class HomeStanding {
     told.entrySet().removeIf(each -> each.getValue() == Word.LEVEL || !each.getKey().isOpen());
   }
 
+  /** A gateway goes back to its own home server only if that is among these. */
+  static void tellOfOtherHomes(SideChannel side, Set<UserId> homes) {
+    ByteBuffer datagram = ByteBuffer.allocate(1 + Integer.BYTES * homes.size()).put(OTHER_HOMES);
+    for (UserId home : homes) datagram.putInt(home.number());
+    for (Lane lane : side.streams()) {
+      Neighbour other = lane.neighbourTable.lastHeard();
+      if (other != null && other.saysServer() && !lane.link.joinsHomes())
+        SideChannel.send(SideChannel.Topic.STANDING, lane, datagram.array());
+    }
+  }
+
+  private static Set<Integer> otherHomesIn(byte[] datagram) {
+    Set<Integer> badges = new HashSet<>();
+    ByteBuffer numbers = ByteBuffer.wrap(datagram, 1, datagram.length - 1);
+    while (numbers.remaining() >= Integer.BYTES) badges.add(numbers.getInt());
+    return badges;
+  }
+
   private void heard(byte[] datagram, Neighbour from) {
     int number = datagram.length == 0 ? -1 : datagram[0];
+    if (number == OTHER_HOMES) from.lane.link.setOtherHomes(otherHomesIn(datagram));
     if (!from.lane.isStream() || number < 0 || number >= Word.values().length) return;
     heard = Word.values()[number];
     heardOn = from.lane;

@@ -62,6 +62,11 @@ record SiblingsHost(
   }
 
   @Override
+  public void noteServing(Set<UserId> siblings) {
+    HomeStanding.tellOfOtherHomes(sync.sideChannel(), siblings);
+  }
+
+  @Override
   public boolean isWhole() {
     return state.isWhole();
   }

@@ -4,6 +4,7 @@ import harbor.sync.link.Link;
 import harbor.sync.link.Link.Medium;
 import harbor.sync.link.Link.Mode;
 import java.util.OptionalInt;
+import java.util.Set;
 
 /** Passes every call on, so that a subclass shows only what it changes. */
 public abstract class ForwardingLink implements Link {
@@ -101,5 +102,10 @@ public abstract class ForwardingLink implements Link {
   @Override
   public void hangUp(long peer) {
     link.hangUp(peer);
+  }
+
+  @Override
+  public void setOtherHomes(Set<Integer> badges) {
+    link.setOtherHomes(badges);
   }
 }

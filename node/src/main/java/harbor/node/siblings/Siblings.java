@@ -67,6 +67,9 @@ public final class Siblings {
 
     /** The node holds all that a home server does which is whole. */
     void provedWhole();
+
+    /** It is told every ten seconds which others take clients. */
+    default void noteServing(Set<UserId> siblings) {}
   }
 
   /** Whether clients are served. */
@@ -150,6 +153,9 @@ public final class Siblings {
     if (now >= saveAt) {
       saveAt = now + SAVE_GAP_MILLIS;
       byPeer.values().forEach(this::save);
+      Set<UserId> serving = new TreeSet<>();
+      for (Sibling each : byPeer.values()) if (each.serves(now)) serving.add(each.user);
+      host.noteServing(serving);
     }
     return dueAt;
   }

@@ -2,6 +2,7 @@ package harbor.sync.link;
 
 import harbor.sync.frame.Fragments;
 import java.util.OptionalInt;
+import java.util.Set;
 
 /**
  * One radio or network interface, as the protocol sees it. Frames may be lost, doubled and
@@ -142,4 +143,7 @@ public interface Link {
 
   /** Closes a stream that has gone silent. Its peer need not be reported as gone. */
   default void hangUp(long peer) {}
+
+  /** The other home servers that serve, and that the one at the stream's end is in touch with. */
+  default void setOtherHomes(Set<Integer> badges) {}
 }

@@ -10,6 +10,7 @@ import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,7 @@ public final class HomeDialler extends InternetLink {
 
   private static final long FAILBACK_GAP_MILLIS = 30_000;
 
-  private record Current(
-      HomeAddress address, DeviceId home, Channel channel, IdleTimeout silence) {}
+  private record Current(HomeAddress address, Channel channel, IdleTimeout silence) {}
 
   private final EventLoop loop;
   private final Tls tls;
@@ -40,6 +40,9 @@ public final class HomeDialler extends InternetLink {
   private final List<HomeAddress> addresses = new ArrayList<>();
   private @Nullable Current current;
   private @Nullable HomeAddress shunned;
+
+  /** To go back to any other would part this gateway from the present server's people. */
+  private Set<Integer> otherHomes = Set.of();
 
   /** Attempts that were planned in an earlier round are not begun. */
   private int round;
@@ -101,6 +104,11 @@ public final class HomeDialler extends InternetLink {
         });
   }
 
+  @Override
+  public void setOtherHomes(Set<Integer> badges) {
+    loop.execute(() -> otherHomes = badges);
+  }
+
   /** A server that is hung up on while it speaks is full or revoked, so the others come first. */
   @Override
   void hangingUp() {
@@ -137,7 +145,7 @@ public final class HomeDialler extends InternetLink {
     if (current != null
         && current.channel().isActive()
         && !current.silence().isSilent()
-        && (home.equals(current.home()) || !failback.movesTo(address))) {
+        && !(otherHomes.contains(home.user().number()) && failback.movesTo(address))) {
       round++;
       Stream.cut(channel);
       return;
@@ -149,7 +157,8 @@ public final class HomeDialler extends InternetLink {
     IdleTimeout idleTimeout = new IdleTimeout(patienceMillis, () -> attemptAllBut(address));
     channel.pipeline().addFirst(idleTimeout);
     shunned = null;
-    current = new Current(address, home, channel, idleTimeout);
+    otherHomes = Set.of();
+    current = new Current(address, channel, idleTimeout);
     // A phone dials often enough anyway, and calls would cost it battery.
     if (isGateway) failback.watch(channel, addresses.subList(0, addresses.indexOf(address)));
     adopt(channel, home);

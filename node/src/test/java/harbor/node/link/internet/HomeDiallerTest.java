@@ -18,6 +18,8 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
@@ -165,10 +167,13 @@ class HomeDiallerTest {
     InetSocketAddress own = new InetSocketAddress("127.0.0.2", other.port());
     List<InetSocketAddress> homes = List.of(own, new InetSocketAddress(HERE, other.port()));
     List<InetSocketAddress> ownFirst = HomeDialler.inOrderFor(gateway.user().number(), homes);
-    new HomeDialler(network, atGateway, gateway, ownFirst, 500).dial();
+    HomeDialler dialler = new HomeDialler(network, atGateway, gateway, ownFirst, 500);
+    dialler.dial();
     assertThat(List.of(atGateway.next(), atOther.next())).containsOnly("0 came");
 
-    new HomeListener(network, atOwn, organiser.device(Role.HOME), own).start();
+    Device returned = organiser.device(Role.HOME);
+    new HomeListener(network, atOwn, returned, own).start();
+    dialler.setOtherHomes(Set.of(returned.user().number()));
 
     // A silent server would be left anyway.
     do {
@@ -177,6 +182,28 @@ class HomeDiallerTest {
     } while (!atGateway.next().equals("1 came"));
     assertThat(atOther.next()).isEqualTo("0 left");
     assertThat(atOwn.next()).isEqualTo("0 came");
+  }
+
+  @Test
+  void butNotToOneThatIsCutOffFromItsPresentOne() throws Exception {
+    Recorder atOwn = new Recorder();
+    HomeListener other =
+        new HomeListener(network, new Recorder(), home, new InetSocketAddress(HERE, 0));
+    other.start();
+    var unused =
+        network
+            .loop()
+            .scheduleWithFixedDelay(
+                () -> other.send(0, new byte[1]), 0, 100, TimeUnit.MILLISECONDS);
+    InetSocketAddress own = new InetSocketAddress("127.0.0.2", other.port());
+    List<InetSocketAddress> homes = List.of(own, new InetSocketAddress(HERE, other.port()));
+    List<InetSocketAddress> ownFirst = HomeDialler.inOrderFor(gateway.user().number(), homes);
+    new HomeDialler(network, atGateway, gateway, ownFirst, 300).dial();
+    assertThat(atGateway.next()).isEqualTo("0 came");
+
+    new HomeListener(network, atOwn, organiser.device(Role.HOME), own).start();
+
+    for (int frames = 0; frames < 30; frames++) assertThat(atGateway.next()).startsWith("0:");
   }
 
   @Test
