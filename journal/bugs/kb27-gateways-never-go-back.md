@@ -10,6 +10,7 @@
 **Cause.** The badge's order of the addresses counted only when a gateway dialled, and a sound stream was never left.
 
 **Fix.** A gateway calls the servers that it prefers, and moves to one that has answered twice in a row (`Failback`). The first answer is not enough, since a server that has just started is still catching up, or may be about to crash again.
-Only sync can tell that a server is full or revoked, and it then hangs up. So the gap doubles, up to 32 minutes, after each return that does not last five minutes. A second name of the present server is no reason to move.
+Only sync can tell that a server is full or revoked, and it then hangs up. So the gap doubles, up to 32 minutes, after each return that does not last five minutes.
+The present server must also be [in touch with that one](vd4-gateway-goes-back-to-a-cut-off-home.md).
 
 Phones stay where they are. They dial whenever their network changes, and calls would cost them battery.

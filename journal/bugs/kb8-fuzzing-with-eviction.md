@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** the project's own fuzzer, with patched constants
-- **Test:** `EvictingPhonesTest`, `PledgesTest.aReceiptForAnEnrolmentKeepsItToo`; expected to fail: `EvictingPhonesTest.soDoesEveryVenue`
+- **Test:** `FullOfCargoTest`, `PledgesTest.aReceiptForAnEnrolmentKeepsItToo`; expected to fail: `EvictingPhonesTest.everyVenueFallsQuiet`
 - **Cost:** a receipt for an enrolment takes a pledge
 - **Known issue:** With no server, phones that have evicted can use up to eight times the air of an idle venue, for ten minutes after the talk or more.
 
@@ -10,9 +10,9 @@
 
 | Kind | Seeds | Cause | Now |
 | --- | --- | --- | --- |
-| Unequal views | 164, 188 | In 188, a hub that was a stranger to the room passed no query to its other members (KB8b). 164 looks alike, but was not traced to its end | See KB8b |
+| Unequal views | 164, 188 | In 188, a hub that was a stranger to the room passed no query to its other members. 164 looks alike, but was not traced to its end | Fixed: [KB8b](kb8b-hub-knows-no-member.md) |
 | A false receipt | 62 | A receipt for an enrolment took no pledge, and the enrolment was evicted before the receipt had left | Fixed |
-| The air never fell quiet | 95 and about 20 more | A full phone refused more cargo only with no network in reach. On a Wi-Fi with no server, phones fetched and evicted the same cargo for ever | Fixed |
+| The air never fell quiet | 23, 95 and about ten more | A full phone refused more cargo only with no network in reach. On a Wi-Fi with no server, phones fetched and evicted the same cargo for ever | Fixed |
 | The air was slow to fall quiet | 1, 35, 70, 83 and about 10 more | Phones that have evicted are partial, and with no server they flood their sweeps | Open |
 | A message got no receipt | 10 | Its only neighbour's pledges were full. At this size a badge's quota is 75 bytes. All 13 such seeds among the first 500 get their receipts once pledges are free | The stated limit: see [KB35](kb35-hostile-badges-fill-a-phone.md) |
 | A step had no answer | 124, 195 | A join or a kick was waiting on a partial phone, which was killed or wiped 15 s later. Nothing had been confirmed | Not traced further |

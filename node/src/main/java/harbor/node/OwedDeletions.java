@@ -14,7 +14,7 @@ import java.util.Map;
  * The deletions of held texts that a full node has heard, until they go into its store's reserve.
  */
 final class OwedDeletions {
-  private static final int AT_ONCE_MAX = 16;
+  private static final int AT_ONCE_MAX = 256;
 
   /** The reserve is needed for erasing too. */
   private static final int BYTES_WHILE_FULL_MAX = 64_000;

@@ -442,6 +442,9 @@ public final class Replica {
     storeWiper.write(false);
     owedDeletions.writeWhileFull();
     eraser.writeWhileFull();
+    // No duty is shown these events again.
+    if (!storage.group().stored.isEmpty())
+      for (BackgroundWriter duty : duties) if (!duty.equals(eraser)) duty.write(false);
   }
 
   private void write(List<Write> writes) {

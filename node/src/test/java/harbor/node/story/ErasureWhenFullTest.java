@@ -8,6 +8,8 @@ import harbor.room.event.Cut;
 import harbor.room.event.Event;
 import harbor.room.event.Revocation.Reason;
 import harbor.room.identity.Role;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -124,6 +126,21 @@ class ErasureWhenFullTest {
     venue.pass(120_000);
 
     assertThat(requireNonNull(full.disk.events().held(message.id())).isStub()).isTrue();
+  }
+
+  @Test
+  void aFullNodeHearsOfSixtyDeletionsAtOnce() {
+    List<Event> spam = Stream.<Event>generate(() -> ana.post("spam")).limit(60).toList();
+    Peer full = fullGateway(true);
+    venue.internet.connect(ana);
+    venue.pass(60_000);
+
+    for (Event each : spam)
+      ana.tell(
+          replica -> replica.submit(ana.request(new Action.Redact(each.id()), null), new Reply()));
+    venue.pass(120_000);
+
+    assertThat(spam).allMatch(each -> requireNonNull(full.disk.events().held(each.id())).isStub());
   }
 
   private Peer fullGateway(boolean overAStream) {
