@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import harbor.lab.record.Line;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,41 @@ class FerryTest {
 
     assertThat(plan.lines(Line.Shown.class).filter(shown -> shown.node().startsWith("f")))
         .allMatch(shown -> shown.t() < 720);
+  }
+
+  @ParameterizedTest(name = "{0} in the field, seed {1}")
+  @CsvSource({"40, 1", "8, 1", "8, 2"})
+  void oneOfTheGroupWhoWalksToTheVenueBringsTheAnswersBack(int campers, int seed) {
+    Plan plan = new Plan(1_200, seed);
+    layOut(plan, campers);
+    plan.walk(700, List.of("'f0'"), 8);
+    plan.walk(900, List.of("'f0'"), 300);
+    plan.expectCaughtUp(900, 250);
+    plan.assertHolds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Any Wi-Fi passes for a way to a server",
+      withExceptions = AssertionError.class)
+  void aGroupWithAWifiOfItsOwnIsServedToo() {
+    for (int campers : List.of(8, 40))
+      for (String mode : List.of("broadcast", "unicast"))
+        for (boolean joins : List.of(true, false)) visitTwice(mode, campers, joins);
+  }
+
+  private static void visitTwice(String mode, int campers, boolean joins) {
+    Plan plan = new Plan(1_500);
+    List<String> walkers = layOut(plan, campers);
+    List<String> field = IntStream.range(0, campers).mapToObj(i -> "'f" + i + "'").toList();
+    plan.cell("tent", Plan.GUEST_WIFI.replace("unicast", mode), field);
+    for (int leg = 0; leg < 3; leg++) {
+      plan.walk(520 + 300 * leg, walkers, leg == 1 ? 8 : 300);
+      String move = "'do': '%s', 'cell': 'tent', 'nodes': %s";
+      if (joins) plan.step(525 + 300 * leg, move.formatted(leg == 1 ? "exit" : "enter", walkers));
+    }
+    plan.expectCaughtUp(1_120, 300);
+    plan.assertHolds();
   }
 
   /** Returns the walkers. */

@@ -14,6 +14,7 @@ import harbor.sync.link.Demand;
 import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * ferry</em> (Zhao, Ammar and Zegura, 2004).
  *
  * <p>In the group it takes the root's cargo and the list of rooms that are wanted there, and offers
- * each of those rooms what it holds of it. Near a server it fetches what has been said in them.
+ * each of those rooms what it holds of it. Near a server it fetches what has been said in them. One
+ * of the group who walks out has no list, and goes by the rooms of the cargo that she carries.
  */
 final class Ferry {
   private static final long IDLE_TICK_MILLIS = 5_000;
@@ -78,6 +80,7 @@ final class Ferry {
   private final Round.Means means;
   private final SyncContext context;
   private final FerryService service;
+  private final Outing outing;
   private final Runnable wake;
   private final Timers.Alarm tick;
   private final Deque<Task> tasks = new ArrayDeque<>();
@@ -104,6 +107,7 @@ final class Ferry {
     this.means = means;
     this.context = means.local();
     this.service = service;
+    this.outing = new Outing(context, means.routes());
     this.wake = wake;
     this.tick = context.timers.alarm(this::tick);
   }
@@ -117,6 +121,11 @@ final class Ferry {
   private void tick() {
     long now = context.timers.now();
     boolean isNear = service.look();
+    Outing.Errand errand = outing.look(means.host().isPartial());
+    if (errand != null) {
+      addRooms(errand.rooms(), FerryService.positionWellBefore(errand.sinceClock()));
+      arrive(isNear, 0);
+    }
     // A phone that holds everything brings it along anyway.
     boolean mayVisit = service.hasMetServers() && means.host().isPartial();
     if (isIdle() && (isNear ? rooms.isEmpty() : !mayVisit)) {
@@ -172,7 +181,8 @@ final class Ferry {
     if (stay > STAY_MAX_MILLIS) rooms = List.of();
     else if (!isNearServers
         && service.hasMetServers()
-        && service.hasChangedCompany()
+        // Word of a network outlasts the walk, so the group may pass for those near the servers.
+        && (service.hasChangedCompany() || !rooms.isEmpty())
         && !means.routes().roots().equals(companions))
       tasks.add(new Task(new Question.Wanted(context.self(), service.secondsCutOff()), TRIES_MAX));
     for (int at = 0; isNearServers && at < rooms.size(); at += Question.Mail.ROOMS_MAX) {
@@ -183,18 +193,24 @@ final class Ferry {
 
   private void visit(Answer list) {
     if (list.form() == Answer.Form.SAME) companions = means.routes().roots();
-    if (list.lacks().isEmpty()) return;
-    from = rooms.isEmpty() ? list.from() : Math.min(from, list.from());
-    Set<Integer> all = new LinkedHashSet<>(list.lacks());
-    all.addAll(rooms);
-    rooms = new ArrayList<>(all).subList(0, Math.min(all.size(), Demand.ROOMS_MAX));
+    if (!list.lacks().isEmpty()) addRooms(list.lacks(), list.from());
+    // A root that has caught that word from this phone takes it for a companion.
+    List<Integer> wanted = list.form() == Answer.Form.SAME ? rooms : list.lacks();
+    if (wanted.isEmpty()) return;
     // An earlier list may have been that of a few phones at the group's edge.
-    if (list.lacks().size() > roomsOffered * 5 / 4) passesLeft = PASSES;
+    if (wanted.size() > roomsOffered * 5 / 4) passesLeft = PASSES;
     if (passesLeft == 0) return;
     passesLeft--;
-    roomsOffered = list.lacks().size();
+    roomsOffered = wanted.size();
     roomsToOffer.clear();
-    roomsToOffer.addAll(list.lacks());
+    roomsToOffer.addAll(wanted);
+  }
+
+  private void addRooms(Collection<Integer> wanted, long wantedFrom) {
+    from = rooms.isEmpty() ? wantedFrom : Math.min(from, wantedFrom);
+    Set<Integer> all = new LinkedHashSet<>(wanted);
+    all.addAll(rooms);
+    rooms = new ArrayList<>(all).subList(0, Math.min(all.size(), Demand.ROOMS_MAX));
   }
 
   private void offer() {

@@ -113,10 +113,12 @@ final class FerryService {
     List<Integer> rooms = new ArrayList<>(demand.rooms());
     rooms.removeIf(HeldRooms::isOfTheVenue);
     rooms.sort(Comparator.comparingInt(demand::readersOf));
-    List<Integer> cargo = context.held.cargo(Range.ALL);
-    long clock = context.eventAges.nowMillis() - 1_000L * secondsCutOff() - MARGIN_MILLIS;
-    return listing(
-        cargo, rooms, Range.positionOf(Math.max(0, Math.min(clock, Event.CLOCK_MAX)), 0));
+    long cutAt = context.eventAges.nowMillis() - 1_000L * secondsCutOff();
+    return listing(context.held.cargo(Range.ALL), rooms, positionWellBefore(cutAt));
+  }
+
+  static long positionWellBefore(long clock) {
+    return Range.positionOf(Math.max(0, Math.min(clock - MARGIN_MILLIS, Event.CLOCK_MAX)), 0);
   }
 
   private @Nullable Answer mailFor(Question.Mail question) {
