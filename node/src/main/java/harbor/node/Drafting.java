@@ -60,7 +60,7 @@ record Drafting(
         draft.complete(placed);
       };
     } catch (Refused refusal) {
-      throw readiness.qualify(refusal, request.action());
+      throw readiness.qualify(refusal, request, archive.history());
     }
   }
 

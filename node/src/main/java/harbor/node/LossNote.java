@@ -63,6 +63,11 @@ final class LossNote {
     return awaitsAServer() && !isRefilled;
   }
 
+  /** Whether it has been level with some gateways, which would take that for the whole. */
+  boolean awaitsMoreGateways() {
+    return awaitsAServer() && isRefilled;
+  }
+
   private boolean isOpen() {
     return !isMadeGood && (noted != null || isNew || state.knowsOfLoss());
   }

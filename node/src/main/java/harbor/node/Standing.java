@@ -43,7 +43,7 @@ record Standing(
     if (!disk.canStore() && siblings.areServing()) return Word.FULL;
     if (siblings.isBehind()) return Word.BEHIND;
     boolean isGathering =
-        state.isGathering(disk) || siblings.areGathering() || loss.awaitsAServer();
+        state.isGathering(disk) || siblings.areGathering() || loss.awaitsMoreGateways();
     return isGathering ? Word.GATHERING : Word.LEVEL;
   }
 }

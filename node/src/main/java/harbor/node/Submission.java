@@ -51,7 +51,7 @@ record Submission(
     if (followed != null && needsNoJoin && request.action() instanceof Action.Join)
       return followed.creation().roomEvent();
     if (needsNoJoin && !(request.action() instanceof Action.Leave))
-      throw readiness.qualify(new Refused(Verdict.LEVEL_TOO_LOW), request.action());
+      throw readiness.qualify(new Refused(Verdict.LEVEL_TOO_LOW), request, archive.history());
     readiness.check(request);
     if (request.author().enrolment().badge().role() == Role.ORGANISER) prepareOrganiser();
     if (followed != null && !(request.action() instanceof Action.Join)) signJoin();
@@ -81,7 +81,7 @@ record Submission(
     try {
       return new Signing(archive, readiness, clock).sign(request);
     } catch (Refused refusal) {
-      throw readiness.qualify(refusal, request.action());
+      throw readiness.qualify(refusal, request, archive.history());
     }
   }
 }

@@ -15,6 +15,7 @@ import harbor.room.event.Cut;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
@@ -233,6 +234,20 @@ class CutGuardTest {
     story.ask(story.east, sam, story.room, TALK).event();
     Device stranger = story.guest(story.east, story.venue.print("stranger", Role.ATTENDEE));
     assertThat(story.ask(story.east, stranger, story.room, TALK).refusal())
+        .isEqualTo(Refused.Reason.FORBIDDEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butWhomItHasKickedOrMutedIsToldSo(boolean isKicked) {
+    TwoHalls story = withAnOldDiskInTheEast();
+    Device heckler = story.guest(story.east, story.venue.print("heckler", Role.ATTENDEE));
+    story.act(story.east, heckler, story.room, new Action.Join());
+    Action mute = new Action.SetPower(PowerLevels.USUAL.with(heckler.user(), -1));
+    Action kick = new Action.Kick(heckler.user());
+    story.act(story.east, story.olgaAt(story.east), story.room, isKicked ? kick : mute);
+
+    assertThat(story.ask(story.east, heckler, story.room, TALK).refusal())
         .isEqualTo(Refused.Reason.FORBIDDEN);
   }
 
