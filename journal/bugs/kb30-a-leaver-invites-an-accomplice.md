@@ -1,6 +1,6 @@
 # KB30. Someone who has left a private room can invite an accomplice
 
-- **Status:** open
+- **Status:** no fix exists
 - **Found by:** a review of the code
 - **Test:** `LateKeysTest.someoneWhoHasLeftCannotInviteAnAccomplice`, which is expected to fail
 - **Cost:** none
@@ -22,3 +22,7 @@ Any rule gives Cleo keys in both or in neither. `LateKeysTest.aGuestReadsOnThoug
 | Count only the guests whom another member has already sealed to | It fails the first story, and shares are talk, which a phone's window may lack |
 
 None was built, since each trades a reader who is announced for talk that is lost in silence. Someone else must sign the cut: a kick or a ban ends it.
+
+**Read again.** One objection to the cut is weak. Whoever already runs a modified client when she leaves could simply invite first, so only an honest leave need be guarded, and a cut would do that. The proof does not rest on it. In both stories the leave is honest, has the same cut, and lacks the invitation. The cut would withdraw the honest Cleo's membership and confirmed talk, and all that is written until she is invited again would be lost to her.
+
+Refusing every post until a member vouches for Cleo or removes her would lose and leak nothing. But any leaver could then silence the room at will, and most members may not remove anyone.

@@ -1,6 +1,6 @@
 # KB31. An organiser can enter any room that was ever public
 
-- **Status:** open
+- **Status:** no fix exists
 - **Found by:** a review of the code
 - **Test:** `OfficialJoinTest.aRoomThatWasClosedLongAgoStaysShut`, which is expected to fail
 - **Cost:** none
@@ -15,3 +15,5 @@
 Stores hold the first, in which her join and her ban stand. A rule that ended her right at the closing's cut would reject both there, and would let any creator undo the staff's acts by a backdated closing. A new form of closing would bind only rooms that are closed from then on, and would give creators that same power.
 
 She gains no secret by it. A room that was ever public is not encrypted, and says "Not private", so any badge can read it. Her join is shown to its members.
+
+**Read again.** The two stories stay the same with a new form of closing, whose cut lacks her join in both. To refuse the second is to lift the ban in the first, in a room that was public when she entered it.

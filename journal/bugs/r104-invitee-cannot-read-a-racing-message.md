@@ -25,3 +25,5 @@
 **Its limits.** The writer's device must come back, and still be a member. Someone who had left and is invited back gets no such key, since a writer who has seen her go is promised to give her none.
 
 `WhoReadsTest` found one more at its seed 14: the writer had seen the inviter leave, and not her invitation. A key for that guest would give a leaver's accomplice all that was said since the leave ([KB30](kb30-a-leaver-invites-an-accomplice.md)). So none is given, and the test excuses a late invitation that leads through someone who has left.
+
+Neither limit can be lifted. In the first, the writer wrote in the belief that she had gone, and is promised that she gets no key. In the second, the honest guest and the accomplice leave the same events. One narrow case could be: a writer who had heard of neither her first stay nor its end. No event records what its writer had not seen, so that was not built.

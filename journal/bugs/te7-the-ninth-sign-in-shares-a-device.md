@@ -14,3 +14,5 @@
 Beyond the bound, a sign-in takes over a device that nobody uses, or else that of the oldest login but the first, whose sessions then end. So no two sign-ins share a device. The device has had no private talk, and so has none to give away.
 
 **What was weighed.** A new device for every sign-in spends a script's badge ([te5](te5-an-invitation-lets-sign-ins-spend-a-badge.md)). An enrolment that is held back until the first private talk would give one session two devices.
+
+The test that found this also counts the listed devices, and expects those that have logged out among them. They leave the list since [KB32](kb32-a-signed-out-device-gets-keys.md).
