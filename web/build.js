@@ -38,6 +38,26 @@ const { outputFiles } = await build({
   write: false,
 });
 
+// A private method's name is shortened if the sources use that word for nothing else.
+const textOf = (path) =>
+  fs.statSync(path).isDirectory()
+    ? fs
+        .readdirSync(path)
+        .map((name) => textOf(`${path}/${name}`))
+        .join("")
+    : fs.readFileSync(path, "utf8");
+const source = textOf(SOURCES);
+const PRIVATE_METHOD = /\bprivate (?:async )?(\w+)[(<]/g;
+const otherWords = new Set(
+  source
+    .replace(PRIVATE_METHOD, "")
+    .replace(/\bthis\.\w+/g, "")
+    .match(/\w+/g),
+);
+const privateNames = [...source.matchAll(PRIVATE_METHOD)]
+  .map(([, name]) => name)
+  .filter((name) => !otherWords.has(name));
+
 // What every guest loads is minified again, which takes seconds and saves 4% after gzip.
 const { minify } = await import("terser");
 const smallest = async ({ path, text, contents }) =>
@@ -47,6 +67,9 @@ const smallest = async ({ path, text, contents }) =>
           module: true,
           ecma: 2020,
           compress: { passes: 3, lhs_constants: false },
+          mangle: {
+            properties: { regex: new RegExp(`^(${privateNames.join("|")})$`), keep_quoted: true },
+          },
         })
       ).code
     : contents;

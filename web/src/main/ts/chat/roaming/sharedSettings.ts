@@ -78,23 +78,20 @@ function noteChoice(session: Session) {
   setChosenAt(session, Math.max(Date.now(), last + 1));
 }
 
-/** A user's further device asks each host once, since her other devices may have used any. */
+/** A user's further device asks each host at each visit, since her other devices may have used any. */
 async function gather(session: Session) {
-  const { hosts, shelf, user } = session;
+  const { hosts, user } = session;
   if (!hosts) return;
   const isFurtherDevice = session.rooms.value
     .flatMap((room) => room.state.roll.eventsOf([user]) as RoomEvent[])
     .some(({ sender, event_id }) => sender === user && !hosts.signer.log.nameOf(event_id));
-  const unanswered: string[] = [];
-  for (const address of shelf.get<string[]>("unasked") ??
-    (isFurtherDevice ? hosts.addresses() : [])) {
+  for (const address of isFurtherDevice ? hosts.addresses() : []) {
     await hosts
       .visitBriefly(address)
       .then((request) => (session.isStopped ? undefined : merge(session, request)))
-      .catch(() => unanswered.push(address));
+      .catch(() => {});
     if (session.isStopped) return;
   }
-  shelf.put("unasked", unanswered);
 }
 
 async function merge(session: Session, request = session.request) {

@@ -178,6 +178,18 @@ class RoamingIT extends BrowserTest {
 
     assertThat(laptop.find(LINK, "^Hall")).containsText("Not this");
     assertThat(laptop.find(IMG, "^1 unread")).isVisible();
+
+    ana.tab().find(LINK, "^Hall").click();
+    assertThat(ana.page()).hasTitle("Hall · Harbor");
+    ana.page().waitForResponse("**/account_data/chat.harbor.app", () -> ana.page().reload());
+    Shell.await(
+        "her laptop has heard of that too",
+        () -> {
+          laptop.page().reload();
+          laptop.find(LINK, "^Hall").getByText("Not this").waitFor();
+          laptop.page().waitForTimeout(3_000);
+          return laptop.find(IMG, "^1 unread").count() == 0;
+        });
   }
 
   @Test
