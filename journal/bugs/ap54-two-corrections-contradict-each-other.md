@@ -11,4 +11,6 @@
 
 **Fix.** The unpinning names the announcement that takes the place. A correction follows those names, and ends the last.
 
-**Limit.** Two corrections of which neither had reached the other's page, as across a split, both run until an organiser ends one.
+**Across a split** neither correction knows of the other, and both ran. Their two unpinnings have one key, so the later stands. A correction whose own unpinning has lost to another's now ends, on the banner, in pushes and on Android (`NotifierTest.ofTwoCorrectionsThatWereMadeApartTheLaterEndsTheEarlier`, `urgent.test.ts`). It stays in the list of pins.
+
+**Limit.** If the losing correction had itself been corrected before the sides met, its successor runs beside the winner until an organiser ends one.

@@ -14,3 +14,5 @@
 | After "Leave them withdrawn", the author still read "Waiting for a moderator" | That choice is only in one moderator's browser, and another may differ. So it says that a moderator can restore it |
 | An unban had no line in the timeline | It has one |
 | With three banners, a long one was cut off with no sign | A shadow shows while there is more to scroll to |
+
+The list of rooms later said "Your messages wait for a moderator" in the same case. It too now says that a moderator can restore them. A page also asks for such talk once after it opens, since it may have been withdrawn while the page was closed (vc4).

@@ -1,10 +1,9 @@
 # tb5b. What a ban has withdrawn shows again at a host that lacks the ban
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** reading, while fixing tb5
-- **Test:** `absent.test.ts`; after a reload, `openBugs.test.ts`, expected to fail
+- **Test:** `absent.test.ts`, `urgent.test.ts`, `WithdrawnByTest`
 - **Cost:** one request every 30 s for each such act, and for up to 20 reactions
-- **Known issue:** after a reload at a gateway that has not heard of a ban, a page shows again what the ban withdrew.
 
 **How it showed.** A page that moves to such a host shows the message again, and its banner if it is urgent. Others' reactions that the host lacks go. Both end when the host catches up.
 
@@ -14,4 +13,8 @@
 
 To keep it withdrawn until a host calls it restored was simpler, but would hide for good what a ban had only overtaken.
 
-**What is left.** A reload forgets what was withdrawn. So does an urgent banner that the page reads from the host, because its message is not loaded. If the withdrawing act is not the last that the page was told of, it believes a host that holds that one.
+**After a reload, and a ban from the venue (vc3).** The first fix forgot all this at a reload, and guessed the act from the room's own events. A sync now names the act, `/held` says whether a host holds one, and the page saves each room's last 200 withdrawals. For an urgent announcement `/urgent` names the act as its end, which the page already kept.
+
+Asking the host for that end before showing anything was tried first. It failed `urgent.test.ts`, since a new alarm then waited for a host that did not answer.
+
+**Its limit.** A page that never saw the withdrawal cannot know of it. If one sync has the effects of two acts, only the later is named.

@@ -19,4 +19,6 @@
 | List the secrets that have ended | The list has no bound, and the oldest of them are those that a copy has |
 | Mark a revoked device as signed out | A retirement can be taken back, and the mark would stay |
 
+**Logouts of `06b0d33a` (ve4).** A device with no session is now signed out only if it has the mark, since an older store may lack a later login. A logout of that release left no mark, and its user could come back with her badge and read on. She still can, and so can a copy that comes first ([cl2](cl2-a-copied-badge-reads-past-talk.md)). To sign such devices out at the upgrade would take stored talk from her.
+
 **Its limit.** A copy of the whole folder has an older ledger too. So has a standby that takes over an older dump. Only the sign-outs and revocations that other nodes hold come back then.

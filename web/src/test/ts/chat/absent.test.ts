@@ -112,12 +112,20 @@ for (const [host, answer, copy, expected] of [
   ["counts it despite the ban", BAN, eventAt(10), "message 10"],
   ["has restored it", CATCHING_UP, RESTORED, "message 10"],
 ] as const)
-  test(`what a ban has withdrawn, at a host that ${host}`, async () => {
-    const { room, sync } = await open([eventAt(10)], memoryStorage(), { $11: answer });
-    await sync(roomSync([BAN], { "chat.harbor.withdrawn": { [idAt(10)]: "banned" } }));
-    await sync(whole([copy]), MOVED);
-    assert.equal(room.message(idAt(10))!.text, expected);
-  });
+  for (const isNewVisit of [false, true])
+    for (const [ban, told] of [
+      ["a ban", roomSync([BAN])],
+      ["a ban from the venue", roomSync([], { "chat.harbor.withdrawn_by": idAt(11) })],
+    ] as const)
+      test(`what ${ban} has withdrawn, after a ${isNewVisit ? "reload at" : "move to"} a host that ${host}`, async () => {
+        const [storage, node] = [memoryStorage(), { $11: answer }];
+        let app = await open([eventAt(10)], storage, node);
+        await app.sync({ ...told, "chat.harbor.withdrawn": { [idAt(10)]: "banned" } });
+        app.session.saveHistory();
+        if (isNewVisit) app = await open([copy], storage, node);
+        else await app.sync(whole([copy]), MOVED);
+        assert.equal(app.room.message(idAt(10))!.text, expected);
+      });
 
 for (const [host, answer, expected] of [
   ["has only its message", CATCHING_UP, 1],

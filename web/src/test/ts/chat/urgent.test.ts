@@ -102,6 +102,33 @@ test("whoever has left the announcements still gets one, and its end", async (t)
   }
 });
 
+test("a withdrawn one stays away after a reload, until a host that holds the ban runs it", async (t) => {
+  const ends = { [idAt(10)]: { event_id: idAt(12), order: "~" } };
+  const { sync, storage } = await reader(t, { urgent: { chunk: [], ends } });
+  await sync(roomSync([], { "chat.harbor.withdrawn": { [idAt(10)]: "revoked" } }));
+  for (const [ban, expected] of [
+    [LACKED, 0],
+    [{}, 1],
+  ] as const) {
+    const node = { urgent: told("NORTH"), [idAt(12)]: ban };
+    const { session } = await open([], storage, node, announcements([eventAt(90)], [PIN]));
+    t.after(session.urgent.follow());
+    await settle();
+    assert.equal(session.urgent.shown.value.length, expected);
+  }
+});
+
+test("a correction that a later one has beaten ends, and stays ended", async (t) => {
+  const winner = settingAt(22, "pin.9", idAt(20));
+  const ends = { [idAt(10)]: { event_id: winner.event_id, order: orderOf(winner) } };
+  const { sync, banners } = await reader(t, { urgent: { chunk: [], ends } });
+  await sync(roomSync([eventAt(20), settingAt(21, "pin.20", "urgent")]));
+  await sync(roomSync([winner]));
+  assert.deepEqual(banners(), ["message 20"]);
+  await sync(roomSync([settingAt(23, "pin.20", "")]));
+  assert.deepEqual(banners(), []);
+});
+
 const MOVED = { "chat.harbor.afresh": true };
 const FIRE = eventAt(30, { content: { body: "FIRE" } });
 

@@ -442,6 +442,52 @@ class SignInKeysTest {
       assertThat(each.get("/sync").toString()).contains("run 199");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theHeirOfADeviceThatWasTakenOverReadsNoMoreThanThatDid(boolean losesTheStore) {
+    ana.post("/logout", "");
+    for (int run = 0; run < 120; run++) badge.signIn(gateway).post("/logout", "");
+    ben.say(room, "before");
+    badge.signIn(gateway);
+    long takenOverBy = System.currentTimeMillis();
+    while (System.currentTimeMillis() <= takenOverBy) Thread.onSpinWait();
+    ben.say(room, "after");
+    List<Event> elsewhere = gateway.eventsIn(room);
+
+    if (losesTheStore) gateway.wipe();
+    else gateway.restart();
+    gateway.receive(elsewhere);
+
+    assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY, NO_KEY, "after");
+  }
+
+  @Test
+  void aHalfSpentBadgeStillInherits() {
+    for (int run = 0; run < 100; run++) statusOf(badge.signIn(gateway));
+
+    gateway.restartWithAnotherPassword();
+    Client heir = badge.signIn(gateway);
+
+    assertThat(heir.texts(room)).containsExactly("walrus");
+    for (int run = 0; run < 100; run++) statusOf(badge.signIn(gateway));
+    assertThat(heir.texts(room)).containsExactly("walrus");
+  }
+
+  @Test
+  void andStillSignsOut() {
+    for (int run = 0; run < 90; run++) badge.signIn(gateway).post("/logout", "");
+
+    assertThat(deviceCount()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("the next sign-in would need a device that the badge cannot pay for without end")
+  void soDoesOneThatIsThreeQuartersSpent() {
+    for (int run = 0; run < 120; run++) badge.signIn(gateway).post("/logout", "");
+
+    assertThat(deviceCount()).isEqualTo(2);
+  }
+
   @Test
   void aBrowsersTokenFindsNoSealedTextBySearch() {
     String search = "{'search_categories': {'room_events': {'search_term': 'walrus'}}}";

@@ -2,7 +2,7 @@
  * What the page has shown stands until a host that holds it says otherwise. A host that lacks an
  * event is behind, and its silence takes nothing back. Such an event is called absent.
  */
-import { Refusal } from "../../common/api";
+import { HARBOR, Refusal } from "../../common/api";
 import type { RoomEvent } from "./events";
 import { type Request, roomPath } from "./requests";
 
@@ -25,6 +25,13 @@ export async function copyAtHost(request: Request, room: string, id: string) {
     throw failure;
   }
 }
+
+/** For an act that the user may have no right to read, such as a ban from the venue. */
+export const isHeldAtHost = (request: Request, id: string) =>
+  request("GET", `${HARBOR}/held/${id}`).then(
+    () => true,
+    (failure) => !isNotFound(failure) && Promise.reject(failure),
+  );
 
 /** A part of a room that goes on counting events which the host lacks. */
 export interface Keeper {

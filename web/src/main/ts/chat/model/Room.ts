@@ -2,6 +2,7 @@ import { computed, signal } from "@preact/signals";
 import type { Readers } from "../sealing/Readers";
 import { asConversation, REPORT_ROOM } from "../reports/report";
 import { hexOf, userOf } from "../roaming/intents";
+import type { SavedRoom } from "../roaming/savedHistory";
 import { Absences, copyAtHost } from "./Absences";
 import { Draft, type Fate } from "./Draft";
 import { EarlierMentions } from "./EarlierMentions";
@@ -161,9 +162,9 @@ export class Room {
   }
 
   /** Before a host's first sync, which may lack what is on show, or was at the last visit. */
-  remember(saved?: RoomSync) {
+  remember(saved?: SavedRoom) {
     this.state.remember(saved?.state.events);
-    this.timeline.remember(saved?.["chat.harbor.superseded"]);
+    this.timeline.remember(saved?.["chat.harbor.superseded"], saved?.withdrawals);
   }
 
   /** Returns the events that are news. */

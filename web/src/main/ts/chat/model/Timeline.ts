@@ -1,5 +1,5 @@
 import { batch, computed, signal } from "@preact/signals";
-import { copyAtHost, isAbsent, isNotFound, type Keeper } from "./Absences";
+import { copyAtHost, isAbsent, isHeldAtHost, isNotFound, type Keeper } from "./Absences";
 import {
   firstFrom,
   isEdit,
@@ -23,6 +23,8 @@ const LAZY = encodeURIComponent(JSON.stringify({ lazy_load_members: true }));
 
 /** The verdict on an event that was missing when the history was read again, until `explain`. */
 export const UNEXPLAINED = "unexplained";
+
+export type Withdrawal = [act: string, verdict: string];
 
 export interface TimelineListener {
   /** The node gave this copy of an event. */
@@ -55,8 +57,8 @@ export class Timeline implements Keeper {
   /** The edits, deletions and reactions that only another host is known to hold. */
   private fromElsewhere = new Set<string>();
   private lastAct: string | undefined;
-  /** For each withdrawn event, the last act that the host had told of by then. */
-  private readonly withdrawnBy = new Map<string, string>();
+  /** For each withdrawn event, the act that the host named, or else the last that it had told of. */
+  readonly withdrawals = new Map<string, Withdrawal>();
   /** Those acts, from a move until the new host is known to hold them. */
   private actsElsewhere = new Set<string | undefined>();
   /** The host's copies of the events that it counts, perhaps only for want of such an act. */
@@ -133,7 +135,7 @@ export class Timeline implements Keeper {
   get absentIds(): string[] {
     const reactions = this.absentAmendments.value.filter((event) => !rewords(event));
     return [
-      ...new Set([...this.disputed.keys()].map((id) => this.withdrawnBy.get(id)!)),
+      ...new Set([...this.disputed.keys()].map((id) => this.withdrawals.get(id)![0])),
       ...[
         ...this.absentAmendments.value.filter(rewords),
         ...reactions.slice(-REACTIONS_ASKED_MAX),
@@ -166,6 +168,7 @@ export class Timeline implements Keeper {
       for (const event of events) this.put(event, !limited);
       for (const act of [...sync.state.events, ...events].filter(isAct))
         this.lastAct = act.event_id;
+      this.lastAct = sync["chat.harbor.withdrawn_by"] ?? this.lastAct;
       for (const [id, verdict] of withdrawn) this.withdraw(id, verdict);
       const elsewhere = withdrawn.map(([id]) => id).filter((id) => !this.byId.has(id));
       if (elsewhere.length > 0)
@@ -191,11 +194,12 @@ export class Timeline implements Keeper {
   }
 
   /** Takes what an earlier visit has shown, or else what this one has at other hosts. */
-  remember(events?: readonly RoomEvent[]) {
+  remember(events?: readonly RoomEvent[], withdrawals: [string, Withdrawal][] = []) {
+    for (const [id, withdrawal] of withdrawals) this.withdrawals.set(id, withdrawal);
     if (events) this.remembered = events.filter((it) => amendedBy(it) || this.outlivesHost(it));
     const shown = [...this.remembered, ...this.byId.values()];
     this.fromElsewhere = new Set(shown.filter(amends).map((event) => event.event_id));
-    this.actsElsewhere = new Set(this.withdrawnBy.values());
+    this.actsElsewhere = new Set([...this.withdrawals.values()].map(([act]) => act));
     this.disputed.clear();
   }
 
@@ -292,8 +296,8 @@ export class Timeline implements Keeper {
 
   /** A host that holds an act, and counts an event all the same, knows better. */
   private askAboutAct(act: string): Promise<void> {
-    return this.unlessVoided(copyAtHost(this.request, this.room, act), (copy) => {
-      if (!copy) return;
+    return this.unlessVoided(isHeldAtHost(this.request, act), (isHeld) => {
+      if (!isHeld) return;
       this.actsElsewhere.delete(act);
       for (const event of [...this.disputed.values()]) this.put(event, false);
     });
@@ -346,10 +350,12 @@ export class Timeline implements Keeper {
 
   private put(event: RoomEvent, justAppeared: boolean) {
     const held = this.byId.get(event.event_id);
-    const act = this.withdrawnBy.get(event.event_id);
-    if (held && this.actsElsewhere.has(act) && !event.unsigned["chat.harbor.restored"])
+    const [act, verdict] = this.withdrawals.get(event.event_id) ?? [];
+    if (this.actsElsewhere.has(act) && !event.unsigned["chat.harbor.restored"]) {
+      this.byId.set(event.event_id, held ?? marker(event, verdict!));
       return void this.disputed.set(event.event_id, event);
-    if (!verdictOf(event)) this.withdrawnBy.delete(event.event_id);
+    }
+    if (!verdictOf(event)) this.withdrawals.delete(event.event_id);
     this.disputed.delete(event.event_id);
     this.byId.set(event.event_id, event);
     this.fromElsewhere.delete(event.event_id);
@@ -360,7 +366,8 @@ export class Timeline implements Keeper {
 
   private withdraw(id: string, verdict: string, held = this.byId.get(id)) {
     this.disputed.delete(id);
-    if (this.lastAct && verdict !== UNEXPLAINED) this.withdrawnBy.set(id, this.lastAct);
+    if (this.lastAct && verdict !== UNEXPLAINED && !this.withdrawals.has(id))
+      this.withdrawals.set(id, [this.lastAct, verdict]);
     if (held) this.byId.set(id, marker(held, verdict));
   }
 

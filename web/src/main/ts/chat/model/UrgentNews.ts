@@ -1,9 +1,9 @@
 import { computed, effect, signal, untracked } from "@preact/signals";
 import { HARBOR } from "../../common/api";
-import { copyAtHost } from "./Absences";
+import { isHeldAtHost, copyAtHost } from "./Absences";
 import { orderOf, type RoomEvent } from "./events";
 import { isReadable } from "./messages";
-import { pinEventOf, pinsIn } from "./pins";
+import { correctionsIn, pinEventOf, pinsIn } from "./pins";
 import { isFinal, keepTrying, roomPath } from "./requests";
 import { isAnnouncements, type Room } from "./Room";
 import type { Session } from "./Session";
@@ -35,7 +35,7 @@ export interface Announcement {
 /** A host's word on one room. */
 interface Told {
   chunk: Announcement[];
-  /** For those that were asked about, the unpinning or the deletion. */
+  /** For those that were asked about, the unpinning, the deletion or the withdrawing act. */
   ends?: Record<string, Step | undefined>;
 }
 
@@ -87,10 +87,15 @@ export class UrgentNews {
       const stop = untracked(() =>
         keepTrying(async () => {
           const rooms = joined();
-          const told = await (rooms.length > 0 ? this.readIn(rooms) : this.readOutside());
+          let told = await (rooms.length > 0 ? this.readIn(rooms) : this.readOutside());
           if (!isCurrent) return;
           // What is new shows first, whatever becomes of the questions about the old.
-          const disputed = this.take(told, new Set());
+          let disputed = this.take(told, new Set());
+          if (rooms.some((room) => disputed.length > 0 || correctionsIn(room).length > 0)) {
+            told = await this.withEnds(told, rooms);
+            if (!isCurrent) return;
+            disputed = this.take(told, new Set());
+          }
           const held = await Promise.all(disputed.map((each) => this.hostHoldsAllOf(each)));
           if (!isCurrent) return;
           const settled = disputed.filter((_, index) => held[index]).map((each) => each.event_id);
@@ -109,11 +114,13 @@ export class UrgentNews {
   }
 
   private async readIn(rooms: Room[]): Promise<Told> {
-    const all = await Promise.all(rooms.map((room) => loadedIn(room) ?? this.ask(room.id)));
-    return {
-      chunk: all.flatMap(({ chunk }) => chunk),
-      ends: Object.assign({}, ...all.map(({ ends }) => ends)),
-    };
+    return united(await Promise.all(rooms.map((room) => loadedIn(room) ?? this.ask(room.id))));
+  }
+
+  /** Only the host can name the act that has withdrawn one, or the correction that has beaten it. */
+  private async withEnds({ chunk }: Told, rooms: Room[]): Promise<Told> {
+    const { ends } = united(await Promise.all(rooms.map((room) => this.ask(room.id, chunk))));
+    return { chunk: chunk.filter((each) => !afterPin(each, ends?.[each.event_id])), ends };
   }
 
   private async readOutside(): Promise<Told> {
@@ -127,8 +134,10 @@ export class UrgentNews {
     }
   }
 
-  private ask(room: string): Promise<Told> {
-    const shown = this.kept.peek().flatMap((each) => (each.end ? [] : each.event_id));
+  private ask(room: string, others: Announcement[] = []): Promise<Told> {
+    const shown = [...others, ...this.kept.peek()].flatMap((each: Kept) =>
+      each.end ? [] : each.event_id,
+    );
     const query = shown.length > 0 ? `?shown=${shown.slice(0, ENDED_MAX).join()}` : "";
     return this.session.request<Told>("GET", HARBOR + roomPath(room, "urgent") + query);
   }
@@ -155,8 +164,9 @@ export class UrgentNews {
   }
 
   private async hostHoldsAllOf({ room_id, event_id, pin, edit, end }: Kept): Promise<boolean> {
-    const ids = end ? [end.event_id] : [pin.event_id, edit?.event_id ?? event_id];
     const { request } = this.session;
+    if (end) return isHeldAtHost(request, end.event_id);
+    const ids = [pin.event_id, edit?.event_id ?? event_id];
     return (await Promise.all(ids.map((id) => copyAtHost(request, room_id, id)))).every(Boolean);
   }
 
@@ -193,6 +203,11 @@ export class UrgentNews {
   }
 }
 
+const united = (all: Told[]): Told => ({
+  chunk: all.flatMap(({ chunk }) => chunk),
+  ends: Object.assign({}, ...all.map(({ ends }) => ends)),
+});
+
 const afterPin = ({ pin }: Announcement, end?: Step) =>
   end && end.order > pin.order ? end : undefined;
 
@@ -213,6 +228,7 @@ function groundsIn(room: Room) {
   const { timeline } = room;
   return [
     timeline.gaps.value,
+    correctionsIn(room),
     loadedIn(room) ??
       urgentPinsIn(room).map(({ message, event }) => [
         event.event_id,

@@ -76,6 +76,7 @@ export interface RoomSync {
   state: { events: RoomEvent[]; "chat.harbor.whole": boolean };
   timeline: { events: RoomEvent[]; limited: boolean; prev_batch?: string };
   "chat.harbor.withdrawn": Record<string, string>;
+  "chat.harbor.withdrawn_by"?: string;
   "chat.harbor.returned": string[];
   "chat.harbor.superseded": RoomEvent[];
 }

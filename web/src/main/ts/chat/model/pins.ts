@@ -44,8 +44,13 @@ export function replacementOf(room: Room, message: string): string | undefined {
   return value?.startsWith("$") ? value : undefined;
 }
 
-export const isReplacement = (room: Room, message: string) =>
-  room.state.settingsUnder(PREFIX).some(({ content }) => content.value === message);
+export const correctionsIn = (room: Room) =>
+  room.state
+    .settingsUnder(PREFIX)
+    .map(({ content }) => String(content.value))
+    .filter((value) => value.startsWith("$"));
+
+export const isReplacement = (room: Room, message: string) => correctionsIn(room).includes(message);
 
 /** Without a kind, it unpins. */
 export const setPin = (room: Room, message: string, kind?: PinKind) =>

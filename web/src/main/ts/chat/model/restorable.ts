@@ -23,16 +23,22 @@ export const waitingTalkIn = (room: Room) =>
   restorable.value[room.id]?.some((id) => !declinedIn(room).includes(id)) &&
   (mayRestore(room)
     ? "Messages wait for you to restore them"
-    : "Your messages wait for a moderator");
+    : "A moderator can restore your messages");
 
 /** Tells when talk begins to wait in a room. Returns the way to stop that. */
 export function followRestorable(session: Session, tell: (room: Room, words: string) => void) {
+  // Talk may have been withdrawn while the page was closed.
+  let hasAsked = false;
   const ask = async () => {
     const rooms = session.rooms.value;
     // Everyone moderates their direct chats, and should not all keep asking.
     if (
+      hasAsked &&
       !rooms.some(
-        (room) => hasOwnWithdrawn(room) || (mayRestore(room) && !room.state.partner.value),
+        (room) =>
+          waitingTalkIn(room) ||
+          hasOwnWithdrawn(room) ||
+          (mayRestore(room) && !room.state.partner.value),
       )
     )
       return;
@@ -42,6 +48,7 @@ export function followRestorable(session: Session, tell: (room: Room, words: str
     );
     const untold = rooms.filter((room) => !waitingTalkIn(room));
     restorable.value = answer.rooms;
+    hasAsked = true;
     for (const room of untold) {
       const words = waitingTalkIn(room);
       if (words) tell(room, words);

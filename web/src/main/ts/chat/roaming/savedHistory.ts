@@ -1,14 +1,20 @@
 /** The end of each room, kept in the browser so that the app has something to show with no host. */
 import { orderOf, type RoomEvent, type RoomSync, type Status, verdictOf } from "../model/events";
 import type { Room } from "../model/Room";
+import type { Withdrawal } from "../model/Timeline";
 
 const EVENTS_MAX = 50;
+const WITHDRAWALS_MAX = 200;
 /** The outbox shares the browser's 5 MB, and matters more. */
 const LENGTH_MAX = 600_000;
 
+export interface SavedRoom extends RoomSync {
+  withdrawals?: [id: string, Withdrawal][];
+}
+
 export interface SavedHistory {
   status?: Status;
-  rooms: Record<string, RoomSync>;
+  rooms: Record<string, SavedRoom>;
 }
 
 export function historyToSave(rooms: readonly Room[], status: Status | undefined): SavedHistory {
@@ -29,7 +35,7 @@ function withoutDeleted(event: RoomEvent, deleted: Set<string | undefined>): Roo
   };
 }
 
-function asSync(room: Room, lengthMax: number): RoomSync {
+function asSync(room: Room, lengthMax: number): SavedRoom {
   const { user, deliveries } = room.session;
   const events: RoomEvent[] = [];
   const latest = room.timeline.events.value.filter((event) => !verdictOf(event)).slice(-EVENTS_MAX);
@@ -53,5 +59,6 @@ function asSync(room: Room, lengthMax: number): RoomSync {
     "chat.harbor.superseded": events,
     "chat.harbor.withdrawn": {},
     "chat.harbor.returned": [],
+    withdrawals: [...room.timeline.withdrawals].slice(-WITHDRAWALS_MAX),
   };
 }

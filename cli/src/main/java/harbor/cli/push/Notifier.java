@@ -68,6 +68,18 @@ final class Notifier implements Listener {
   public void placed(Placed placed) {
     names.placed(placed);
     consider(placed);
+    if (placed.kind() == Kind.SETTING && !editions.isEmpty()) takeBackEnded(placed.room());
+  }
+
+  /** A correction also ends its rival, which it does not name. */
+  private void takeBackEnded(EventId id) {
+    for (EventId each : List.copyOf(editions.keySet())) {
+      Placed message = replica.history().placed(each);
+      Room room = message != null && message.room().equals(id) ? replica.room(id) : null;
+      if (room == null || UrgentAnnouncement.of(each, room, replica) != null) continue;
+      editions.remove(each);
+      tell(new News(each, id, true));
+    }
   }
 
   private void consider(Placed placed) {

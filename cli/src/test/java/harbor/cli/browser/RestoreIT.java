@@ -50,7 +50,7 @@ class RestoreIT extends BrowserTest {
     olga.page().locator(".room-list").getByText("wait for you to restore").waitFor();
     olga.tab().audit("restore-in-the-list");
     olga.page().locator(".room-list").getByText("wait for you to restore").click();
-    ben.page().locator(".room-list").getByText("wait for a moderator").click();
+    ben.page().locator(".room-list").getByText("can restore your messages").click();
 
     assertThat(ben.page().getByText("A message of yours waits for a moderator")).isVisible();
     assertThat(ben.message("across the split")).containsText("A moderator can restore it");

@@ -178,6 +178,25 @@ class NotifierTest {
   }
 
   @Test
+  void ofTwoCorrectionsThatWereMadeApartTheLaterEndsTheEarlier() throws Exception {
+    EventId first = act(olga, news, new Action.Post("North door", null));
+    assertThat(nextBody()).isEqualTo("North door");
+    EventId south = raiseAlarm("South door");
+    act(olga, news, pin(first, "$" + south));
+    assertThat(nextBody()).isEqualTo("South door");
+    EventId west = raiseAlarm("West door");
+    assertThat(nextBody()).isEqualTo("West door");
+
+    act(olga, news, pin(first, "$" + west));
+
+    assertThat(service.next().toString()).contains(south.toString(), "ended");
+    assertNothingElseComes();
+    act(olga, news, pin(south, ""));
+    act(olga, news, pin(south, "urgent"));
+    assertThat(nextBody()).isEqualTo("South door");
+  }
+
+  @Test
   void onlyARepeatOfAPushHasItsIdAndEdition() throws Exception {
     EventId alarm = raiseAlarm("North door");
     JsonNode first = service.next();

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record UrgentAnnouncement(Placed pin, Entry message) {
   private static final String PIN = "pin.";
   private static final String URGENT = "urgent";
+  private static final int UNPINNING_WITHIN = 64;
   private static final Pattern PIN_KEY = Pattern.compile("pin\\.([0-9a-f]{40})");
 
   public static List<UrgentAnnouncement> allIn(Room room, Replica replica) {
@@ -41,8 +42,42 @@ public record UrgentAnnouncement(Placed pin, Entry message) {
     if (pin == null || message == null) return null;
     if (message.kind() != Kind.MESSAGE || !message.room().equals(room.id())) return null;
     Entry entry = room.entry(message);
-    boolean isShown = entry.verdict().isAccepted() && entry.redaction() == null;
+    boolean isShown = entry.verdict().isAccepted() && endOf(entry, room) == null;
     return isShown ? new UrgentAnnouncement(pin, entry) : null;
+  }
+
+  /** The deletion, the unpinning or the later correction by which a message is urgent no more. */
+  public static @Nullable Placed endOf(Entry message, Room room) {
+    if (message.redaction() != null) return message.redaction();
+    EventId id = message.placed().id();
+    Placed pin = room.settings().get(PIN + id);
+    return pin != null && URGENT.equals(room.setting(PIN + id)) ? rivalOf(id, pin, room) : pin;
+  }
+
+  /**
+   * Just after its pin, a correction is named in the unpinning of what it corrects. Of two that
+   * were made apart, only the later is still named there.
+   */
+  private static @Nullable Placed rivalOf(EventId message, Placed pin, Room room) {
+    if (room.settings().values().stream().noneMatch(each -> isRival(each, message, pin)))
+      return null;
+    for (Entry next : room.acceptedPage(false, pin.key(), UNPINNING_WITHIN)) {
+      if (next.placed().kind() == Kind.SETTING
+          && next.placed().roomEvent().body() instanceof Body.Setting own
+          && own.value().equals("$" + message)) {
+        Placed inForce = room.settings().get(own.key());
+        return inForce != null && isRival(inForce, message, pin) ? inForce : null;
+      }
+    }
+    return null;
+  }
+
+  private static boolean isRival(Placed unpinning, EventId message, Placed pin) {
+    return unpinning.key().compareTo(pin.key()) > 0
+        && unpinning.roomEvent().body() instanceof Body.Setting setting
+        && setting.key().startsWith(PIN)
+        && setting.value().startsWith("$")
+        && !setting.value().equals("$" + message);
   }
 
   /** The message that a setting's key is about, if it is a pin's. */

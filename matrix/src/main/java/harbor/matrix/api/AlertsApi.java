@@ -17,7 +17,6 @@ import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.room.Entry;
-import harbor.room.Room;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
@@ -25,17 +24,33 @@ import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What a user must not miss, even where the client has not loaded it. */
 final class AlertsApi {
+  /** No later pin brings back what is withdrawn. */
+  private static final String AFTER_ALL = "~";
+
   private AlertsApi() {}
 
   static void addTo(Api api) {
     api.addExtension("GET", "/rooms/:room/urgent", AlertsApi::urgent);
     api.addExtension("GET", "/rooms/:room/mentions", AlertsApi::mentions);
+    api.addExtension("GET", "/held/:event", AlertsApi::held);
+  }
+
+  /** It tells nothing of the event, whose id nobody can guess. */
+  private static CompletableFuture<JsonNode> held(Exchange exchange) {
+    EventId id = Ids.eventBehind(exchange.call().path("event"));
+    return exchange.read(
+        replica -> id != null && replica.history().placed(id) != null,
+        isHeld -> {
+          if (!isHeld) throw Refusals.unknownEvent();
+          return Json.object();
+        });
   }
 
   private static CompletableFuture<JsonNode> urgent(Exchange exchange) {
@@ -65,19 +80,16 @@ final class AlertsApi {
     String shown = exchange.call().query("shown");
     if (shown == null || !RoomView.isAnnouncements(view.room(), replica)) return json;
     ObjectNode ends = json.putObject("ends");
-    for (String id : shown.split(",", -1))
-      putStep(ends, id, endOf(Ids.parseEvent(id), view.room(), replica));
+    for (String name : shown.split(",", -1)) {
+      Placed message = replica.history().placed(Ids.parseEvent(name));
+      if (message == null || !message.room().equals(view.room().id())) continue;
+      Entry entry = view.room().entry(message);
+      putStep(ends, name, UrgentAnnouncement.endOf(entry, view.room()));
+      if (ends.has(name) || entry.verdict().isAccepted()) continue;
+      EventId act = view.sanctionBehind(Map.of(message.id(), entry.verdict()));
+      if (act != null) ends.putObject(name).put("event_id", Ids.event(act)).put("order", AFTER_ALL);
+    }
     return json;
-  }
-
-  /** The deletion or the unpinning by which a message is urgent no more. */
-  private static @Nullable Placed endOf(EventId id, Room room, Replica replica) {
-    Placed message = replica.history().placed(id);
-    if (message == null || !message.room().equals(room.id())) return null;
-    Placed deletion = room.entry(message).redaction();
-    if (deletion != null) return deletion;
-    String key = "pin." + id;
-    return "urgent".equals(room.setting(key)) ? null : room.settings().get(key);
   }
 
   private static void putStep(ObjectNode item, String name, @Nullable Placed event) {

@@ -35,6 +35,7 @@ public record RoomBatch(
     @Nullable String earlier,
     List<ClientEvent> superseded,
     Map<EventId, Verdict> withdrawn,
+    @Nullable EventId withdrawnBy,
     List<EventId> returned,
     @Nullable Summary summary,
     @Nullable Missing missing) {
@@ -61,6 +62,7 @@ public record RoomBatch(
         null,
         List.of(),
         Map.of(),
+        null,
         List.of(),
         null,
         null);
@@ -85,6 +87,7 @@ public record RoomBatch(
         PageTokens.tokenAfter(timeline.get(cut - 1).placed().key()),
         superseded,
         withdrawn,
+        withdrawnBy,
         returned,
         summary,
         missing);
@@ -103,6 +106,7 @@ public record RoomBatch(
         earlier,
         superseded,
         withdrawn,
+        withdrawnBy,
         returned,
         summary,
         missing);
@@ -129,6 +133,7 @@ public record RoomBatch(
         earlier,
         superseded,
         withdrawn,
+        withdrawnBy,
         returned,
         counted,
         missing);
@@ -145,6 +150,7 @@ public record RoomBatch(
         earlier,
         superseded,
         withdrawn,
+        withdrawnBy,
         returned,
         summary,
         missing);

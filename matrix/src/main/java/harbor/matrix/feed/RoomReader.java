@@ -251,6 +251,7 @@ final class RoomReader {
         earlier,
         new ArrayList<>(superseded),
         withdrawn,
+        view.sanctionBehind(withdrawn),
         new ArrayList<>(returned),
         stateChanged ? summary() : null,
         gapChanged || view.gap() != null ? new RoomBatch.Missing(view.gap(), gapChanged) : null);

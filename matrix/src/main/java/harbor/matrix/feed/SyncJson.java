@@ -131,6 +131,8 @@ public final class SyncJson {
     json.set("chat.harbor.superseded", jsonCache.print(room.superseded(), reader));
     ObjectNode withdrawn = json.putObject("chat.harbor.withdrawn");
     room.withdrawn().forEach((id, verdict) -> withdrawn.put(Ids.event(id), Ids.word(verdict)));
+    if (room.withdrawnBy() != null)
+      json.put("chat.harbor.withdrawn_by", Ids.event(room.withdrawnBy()));
     ArrayNode returned = json.putArray("chat.harbor.returned");
     for (EventId id : room.returned()) returned.add(Ids.event(id));
     if (room.missing() != null) json.set(GapJson.FIELD, GapJson.of(room.missing().gap()));

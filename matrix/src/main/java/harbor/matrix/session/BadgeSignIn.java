@@ -180,7 +180,7 @@ public final class BadgeSignIn {
   private CompletableFuture<Device> keep(Guest guest) {
     Device device = guest.device();
     if (guest.salt() == null) return completedFuture(device);
-    HostedDevice hosted = new HostedDevice(guest.salt(), device.enrolment(), "", false);
+    HostedDevice hosted = new HostedDevice(guest.salt(), device.enrolment(), "", false, 0);
     AtomicBoolean isTaken = new AtomicBoolean();
     return Durably.write(node, (replica, done) -> replica.host(device.enrolment(), done))
         .thenCompose(
@@ -224,7 +224,7 @@ public final class BadgeSignIn {
   /** Null if the sign-in is to make a new device. */
   private @Nullable Device present(Replica replica, Badge badge) {
     if (badge.user().equals(replica.device().user())) return replica.device();
-    return reuse.deviceFor(replica, badge);
+    return reuse.deviceFor(replica, badge, devices);
   }
 
   private static void requireIssued(Badge badge, Venue here) {

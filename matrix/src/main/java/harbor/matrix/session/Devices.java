@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,7 +136,7 @@ public final class Devices {
   public static @Nullable RoomEvent signOutDueFrom(Replica replica, DeviceId id) {
     if (replica.device().id().equals(id)) return null;
     if (!(maySign(replica, id) ? wasLeft(replica, id) : hasLoggedOutHeir(replica, id))) return null;
-    if (hasEnded(replica, id) || DeviceReuse.appliesTo(replica, id.user())) return null;
+    if (hasEnded(replica, id) || DeviceReuse.keepsSpares(replica, id.user())) return null;
     Device device = of(replica, id);
     return device == null ? null : SignOut.of(device);
   }
@@ -201,7 +202,6 @@ public final class Devices {
   private boolean isLockedOut(Replica replica, DeviceId device) {
     DeviceLedger.Credentials last = ledger.credentialsOf(device);
     return !maySign(replica, device)
-        || isLoggedOut(replica, device)
         || (last != null && !last.ofHost().equals(credentials.apply(replica, device).ofHost()));
   }
 
@@ -282,24 +282,31 @@ public final class Devices {
   String noteWith(Replica replica, HostedDevice newcomer) {
     UserId user = newcomer.id().user();
     List<HostedDevice> all = withThoseLost(replica, user);
-    List<HostedDevice> before = List.copyOf(all);
-    all.replaceAll(
-        each -> {
-          boolean isAbandoned =
-              isUnclaimed(replica, each, before)
-                  && mayBeLockedOut(replica, each.id())
-                  && !hasLostRevocation(replica, each.id())
-                  && mayInherit(replica, newcomer, each);
-          return isAbandoned ? each.withHeir(newcomer) : each;
-        });
+    Set<DeviceId> abandoned = abandonedBy(replica, newcomer.enrolment().badge());
+    all.replaceAll(each -> abandoned.contains(each.id()) ? each.withHeir(newcomer) : each);
     all.add(newcomer);
     madeInThisRun.merge(user, 1, Integer::sum);
     return HostedDevice.noteOf(all);
   }
 
-  private static boolean mayInherit(Replica replica, HostedDevice heir, HostedDevice from) {
-    return heir.enrolment().badge().key().equals(from.enrolment().badge().key())
-        && !hasEnded(replica, from.id());
+  /** The devices that a new one of this badge would inherit. */
+  Set<DeviceId> abandonedBy(Replica replica, Badge badge) {
+    List<HostedDevice> all = withThoseLost(replica, badge.user());
+    return all.stream()
+        .filter(each -> isUnclaimed(replica, each, all) && mayInherit(replica, badge, each))
+        .map(HostedDevice::id)
+        .filter(id -> mayBeLockedOut(replica, id) && !hasLostRevocation(replica, id))
+        .collect(Collectors.toSet());
+  }
+
+  String noteWithTakeover(Replica replica, DeviceId device) {
+    List<HostedDevice> all = withThoseLost(replica, device.user());
+    all.replaceAll(each -> each.id().equals(device) ? each.takenOver(clock.wallMillis()) : each);
+    return HostedDevice.noteOf(all);
+  }
+
+  private static boolean mayInherit(Replica replica, Badge heir, HostedDevice from) {
+    return heir.key().equals(from.enrolment().badge().key()) && !hasEnded(replica, from.id());
   }
 
   /** Whether it has not signed out, and no heir is left that reads with its key. */
@@ -311,7 +318,7 @@ public final class Devices {
   }
 
   /** Its heir, the heir of that, and so on. */
-  private static List<HostedDevice> heirsOf(HostedDevice device, Collection<HostedDevice> all) {
+  static List<HostedDevice> heirsOf(HostedDevice device, Collection<HostedDevice> all) {
     Map<String, HostedDevice> unseen = new HashMap<>();
     for (HostedDevice each : all) unseen.put(each.id().toString(), each);
     List<HostedDevice> heirs = new ArrayList<>();
@@ -326,7 +333,11 @@ public final class Devices {
    */
   String noteWithSignOut(Replica replica, DeviceId device, boolean isSignedOut) {
     List<DeviceId> marked = withForebears(replica, device);
-    marked.removeIf(each -> !each.equals(device) && !isLockedOut(replica, each));
+    marked.removeIf(
+        each ->
+            !each.equals(device)
+                && !isLockedOut(replica, each)
+                && !(isSignedOut && isLoggedOut(replica, each)));
     List<HostedDevice> all = withThoseLost(replica, device.user());
     all.replaceAll(each -> marked.contains(each.id()) ? each.signedOut(isSignedOut) : each);
     if (!all.isEmpty())
@@ -375,7 +386,8 @@ public final class Devices {
           each,
           (one, other) ->
               (one.heir().isEmpty() ? other : one)
-                  .signedOut(one.isSignedOut() || other.isSignedOut()));
+                  .signedOut(one.isSignedOut() || other.isSignedOut())
+                  .takenOver(Math.max(one.takenOverAt(), other.takenOverAt())));
     for (HostedDevice each : present) found.remove(each.id());
     List<HostedDevice> all = new ArrayList<>(present);
     for (HostedDevice each : found.values()) {
@@ -383,7 +395,7 @@ public final class Devices {
       all.add(
           present.stream()
               .filter(heir -> isUnclaimed(replica, each, found.values()) && !heir.isSignedOut())
-              .filter(heir -> mayInherit(replica, heir, each))
+              .filter(heir -> mayInherit(replica, heir.enrolment().badge(), each))
               .findFirst()
               .map(each::withHeir)
               .orElse(each));

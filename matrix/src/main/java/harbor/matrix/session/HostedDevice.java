@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  * One line of a user's note of {@link Devices}.
  *
  * @param heir empty, or the id of the device that reads with its key
+ * @param takenOverAt the time at which a later sign-in was last given it, or 0
  */
-record HostedDevice(String salt, Enrolment enrolment, String heir, boolean isSignedOut) {
+record HostedDevice(
+    String salt, Enrolment enrolment, String heir, boolean isSignedOut, long takenOverAt) {
+  static final String TAKEN_OVER = " @";
   private static final String SIGNED_OUT = " out";
   private static final byte[] PURPOSE = "harbor/1/hosted".getBytes(UTF_8);
 
@@ -28,8 +31,10 @@ record HostedDevice(String salt, Enrolment enrolment, String heir, boolean isSig
   static List<HostedDevice> allIn(@Nullable String note) {
     List<HostedDevice> all = new ArrayList<>();
     if (note == null) return all;
-    for (String line : note.split("\n", -1)) {
-      if (line.isEmpty()) continue;
+    for (String whole : note.split("\n", -1)) {
+      if (whole.isEmpty()) continue;
+      String[] halves = whole.split(TAKEN_OVER, -1);
+      String line = halves[0];
       boolean isSignedOut = line.endsWith(SIGNED_OUT);
       String[] parts = line.split(" ", -1);
       Enrolment enrolment = (Enrolment) Event.decode(Secrets.bytes(parts[1]));
@@ -38,7 +43,8 @@ record HostedDevice(String salt, Enrolment enrolment, String heir, boolean isSig
               parts[0],
               enrolment,
               parts.length > (isSignedOut ? 3 : 2) ? parts[2] : "",
-              isSignedOut));
+              isSignedOut,
+              halves.length > 1 ? Long.parseLong(halves[1]) : 0));
     }
     return all;
   }
@@ -65,7 +71,8 @@ record HostedDevice(String salt, Enrolment enrolment, String heir, boolean isSig
     // Without the name, which no erasure would find here.
     Event kept = enrolment.isErasable() ? enrolment.stub() : enrolment;
     return (salt + " " + Secrets.text(kept.bytes()) + " " + heir).trim()
-        + (isSignedOut ? SIGNED_OUT : "");
+        + (isSignedOut ? SIGNED_OUT : "")
+        + (takenOverAt == 0 ? "" : TAKEN_OVER + takenOverAt);
   }
 
   DeviceId id() {
@@ -77,11 +84,15 @@ record HostedDevice(String salt, Enrolment enrolment, String heir, boolean isSig
   }
 
   private HostedDevice withHeir(String next) {
-    return new HostedDevice(salt, enrolment, next, isSignedOut);
+    return new HostedDevice(salt, enrolment, next, isSignedOut, takenOverAt);
   }
 
   HostedDevice signedOut(boolean is) {
-    return new HostedDevice(salt, enrolment, heir, is);
+    return new HostedDevice(salt, enrolment, heir, is, takenOverAt);
+  }
+
+  HostedDevice takenOver(long millis) {
+    return new HostedDevice(salt, enrolment, heir, isSignedOut, Math.max(takenOverAt, millis));
   }
 
   /** Null if it was made under other keys than this host's. */

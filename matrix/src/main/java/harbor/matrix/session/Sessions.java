@@ -375,7 +375,9 @@ public final class Sessions {
     }
     String name = client != null ? client : Secrets.drawText();
     if (proof.passwordNote() != null || !isHosted(proof.device())) return addSession(proof, name);
-    return reuse.takeOver(node, proof.device().id()).thenCompose(noted -> addSession(proof, name));
+    return reuse
+        .takeOver(node, devices, proof.device().id())
+        .thenCompose(noted -> addSession(proof, name));
   }
 
   private CompletableFuture<Grant> addSession(Proof proof, String name) {

@@ -19,6 +19,8 @@ import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
+import harbor.room.state.Verdict;
+import harbor.sync.time.BoundedMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,7 @@ public final class ReadCache implements Listener {
   private final Map<EventId, Integer> invitedByRoom = new HashMap<>();
   private final Map<UserId, Set<String>> ignoreLists = new HashMap<>();
   private final Map<DeviceId, Hosted> devices = new HashMap<>();
+  final Map<Map<EventId, Verdict>, Optional<EventId>> sanctions = new BoundedMap<>(16);
   final StateHistory stateHistory = new StateHistory();
   private @Nullable Names names;
   private final Map<EventId, ThreadIndex> threadsByRoom = new HashMap<>();
@@ -142,6 +146,7 @@ public final class ReadCache implements Listener {
 
   private void forget() {
     entries.clear();
+    sanctions.clear();
     pagesByRoom.clear();
     keptBytes = 0;
   }
