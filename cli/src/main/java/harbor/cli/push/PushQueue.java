@@ -2,6 +2,7 @@ package harbor.cli.push;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,8 +12,10 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +29,7 @@ final class PushQueue implements AutoCloseable {
   static final Duration LIFETIME = Duration.ofHours(6);
 
   private static final int REQUESTS_AT_ONCE = 128;
+  private static final int PAYLOADS_MAX = 8;
   private static final long GAP_MILLIS = 2_000;
   private static final long RETRY_MAX_MILLIS = 60_000;
   private static final Duration COMPLAINT_GAP = Duration.ofMinutes(1);
@@ -35,8 +39,28 @@ final class PushQueue implements AutoCloseable {
 
   private record Slot(Lane lane, String endpoint, String tag) {}
 
-  private record Push(
-      Subscription to, Supplier<Future<Optional<String>>> payload, long sinceNanos) {}
+  private record Payload(Supplier<Future<Optional<String>>> words, AtomicBoolean isTaken) {}
+
+  /**
+   * @param payloads the latest first. The others stand in for it, if it is deleted while it waits
+   */
+  private record Push(Subscription to, List<Payload> payloads, long sinceNanos) {
+    Push after(Push earlier) {
+      return new Push(
+          to,
+          Stream.concat(payloads.stream(), earlier.payloads.stream()).limit(PAYLOADS_MAX).toList(),
+          sinceNanos);
+    }
+
+    Optional<String> words() throws ExecutionException, InterruptedException {
+      for (Payload each : payloads) {
+        if (each.isTaken().get()) break;
+        Optional<String> words = each.words().get().get();
+        if (words.isPresent()) return words;
+      }
+      return Optional.empty();
+    }
+  }
 
   private final PushServices services;
   private final Consumer<Subscription> onGone;
@@ -59,7 +83,8 @@ final class PushQueue implements AutoCloseable {
       return;
     }
     Slot slot = new Slot(new Lane(service, news.isUrgent()), to.endpoint(), news.tag());
-    if (owed.put(slot, new Push(to, payload, System.nanoTime())) == null)
+    Push push = new Push(to, List.of(new Payload(payload, new AtomicBoolean())), System.nanoTime());
+    if (owed.merge(slot, push, (earlier, latest) -> latest.after(earlier)).equals(push))
       after(0, slot, () -> send(slot, GAP_MILLIS));
   }
 
@@ -72,6 +97,7 @@ final class PushQueue implements AutoCloseable {
       after(millis, slot, () -> send(slot, Math.min(RETRY_MAX_MILLIS, 2 * retryMillis)));
       return;
     }
+    push.payloads().get(0).isTaken().set(true);
     after(
         GAP_MILLIS,
         slot,
@@ -84,7 +110,7 @@ final class PushQueue implements AutoCloseable {
   private Optional<Duration> attempt(Slot slot, Push push) {
     Duration left = LIFETIME.minusNanos(System.nanoTime() - push.sinceNanos());
     try {
-      Optional<String> payload = left.isNegative() ? Optional.empty() : push.payload().get().get();
+      Optional<String> payload = left.isNegative() ? Optional.empty() : push.words();
       if (payload.isEmpty()) return Optional.empty();
       PushServices.Answer answer = services.send(push.to(), slot.tag(), payload.get(), left);
       if (answer.isGone()) onGone.accept(push.to());

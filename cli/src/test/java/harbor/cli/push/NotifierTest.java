@@ -197,6 +197,18 @@ class NotifierTest {
   }
 
   @Test
+  void aDeletedMessageDoesNotTakeAnEarlierOnesWaitingPushAlong() throws Exception {
+    service.failures.set(Integer.MAX_VALUE);
+    act(olga, lobby, new Action.Post("@Ben, come to the stage", null));
+    act(eve, lobby, new Action.Redact(act(eve, lobby, new Action.Post("@Ben, oops", null))));
+    int left = service.failures.get();
+    Shell.await("another attempt has failed", () -> service.failures.get() < left);
+    service.failures.set(0);
+
+    assertThat(nextBody()).isEqualTo("@Ben, come to the stage");
+  }
+
+  @Test
   void onlyARepeatOfAPushHasItsIdAndEdition() throws Exception {
     EventId alarm = raiseAlarm("North door");
     JsonNode first = service.next();

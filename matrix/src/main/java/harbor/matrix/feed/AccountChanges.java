@@ -47,7 +47,14 @@ final class AccountChanges {
       Replica replica,
       UserId user,
       Map<EventId, MembershipTracker.Tracked> memberships) {
-    if (position != null && byUser.getOrDefault(user, -1L) < position) return List.of();
+    // A client forgets a room's data when it leaves.
+    Set<String> entered = new HashSet<>();
+    memberships.forEach(
+        (id, tracked) -> {
+          if (position != null && tracked.position() >= position) entered.add(Ids.room(id));
+        });
+    if (position != null && entered.isEmpty() && byUser.getOrDefault(user, -1L) < position)
+      return List.of();
     Set<String> scopes = new HashSet<>(Set.of(AccountData.GLOBAL));
     memberships.forEach(
         (id, tracked) -> {
@@ -57,7 +64,8 @@ final class AccountChanges {
     for (AccountData.Item item : AccountData.of(replica, user)) {
       long changedAt =
           byItem.getOrDefault(user, Map.of()).getOrDefault(new Key(item.room(), item.type()), -1L);
-      if (scopes.contains(item.room()) && (position == null || changedAt >= position))
+      if (scopes.contains(item.room())
+          && (position == null || changedAt >= position || entered.contains(item.room())))
         items.add(item);
     }
     return items;

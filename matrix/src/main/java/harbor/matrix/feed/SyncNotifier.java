@@ -302,10 +302,11 @@ final class SyncNotifier implements Listener {
                     || longPolls.has(user)
                     || publisher.serves(user));
     users.addAll(sendersDelivered);
+    // Only she is shown herself in a room that she follows.
+    users.addAll(usersChanged);
     if (isHeard())
       for (UserId user : usersChanged) roomsTouched.addAll(replica.history().roomsConcerning(user));
     users.forEach(plainTalk::takeBookmark);
-    usersChanged.forEach(plainTalk::takeBookmark);
     plainTalk.publish(
         roomsTouched, plainTalk.isIdle() ? statusWatch.status() : replica.status(), statusPosition);
 
