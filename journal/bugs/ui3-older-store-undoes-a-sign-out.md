@@ -21,4 +21,6 @@
 
 **Logouts of `06b0d33a` (ve4).** A device with no session is now signed out only if it has the mark, since an older store may lack a later login. A logout of that release left no mark, and its user could come back with her badge and read on. She still can, and so can a copy that comes first ([cl2](cl2-a-copied-badge-reads-past-talk.md)). To sign such devices out at the upgrade would take stored talk from her.
 
-**Its limit.** A copy of the whole folder has an older ledger too. So has a standby that takes over an older dump. Only the sign-outs and revocations that other nodes hold come back then.
+**Its limit.** The ledger has only hosted devices. A token of a browser with its own key, if a plain `/logout` ended it, works again in the older store. It opens no sealed text and signs nothing, and the app's own sign-out is an event that other nodes bring back.
+
+A copy of the whole folder has an older ledger too. So has a standby that takes over an older dump. Only the sign-outs and revocations that other nodes hold come back then.

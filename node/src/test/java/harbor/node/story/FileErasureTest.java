@@ -1,5 +1,6 @@
 package harbor.node.story;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.media.BlobStore;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A file goes with its message, and comes back only with that. */
 class FileErasureTest extends FileStory {
@@ -120,6 +122,19 @@ class FileErasureTest extends FileStory {
     conference.pass(60_000);
 
     requireInVain(ben, () -> tap(ben, blob));
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/pq3-erased-text-is-served-from-memory.md")
+  void aServerGivesNobodyFromMemoryWhatItHasErased() {
+    dialling(open(conference.bystander("earlier")), home);
+    lines.get(1).cut();
+    deleteBy(hall);
+
+    Peer late = dialling(open(conference.gateway("late")), home);
+
+    assertThat(requireNonNull(late.replica().history().placed(message.id())).event().isStub())
+        .isTrue();
   }
 
   private Peer holderThatHearsNoMore() {
