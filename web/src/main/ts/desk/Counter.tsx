@@ -3,7 +3,7 @@ import { useEffect, useState } from "preact/hooks";
 import { SearchBox } from "../chat/ui/SearchBox";
 import { counted } from "../chat/ui/words";
 import { ask, change, changes, close, issued, type Person, type State, trouble } from "./desk";
-import { dialog, Erase, Replace, Retire, Unlock, WalkIn } from "./dialogs";
+import { dialog, Erase, Replace, Retire, TakeBack, Unlock, WalkIn } from "./dialogs";
 import { NewBadge } from "./NewBadge";
 
 const STANDINGS = {
@@ -90,14 +90,14 @@ function Results({ term, mayRetire }: { term: string; mayRetire: boolean }) {
 }
 
 function Row({ person, mayRetire }: { person: Person; mayRetire: boolean }) {
-  const { badge, name, email, organiser, sheet, standing, replaced_by } = person;
+  const { badge, name, email, organiser, sheet, standing, replaced_by, impostors } = person;
   const works = standing === "unused" || standing === "in_use";
-  const mayBeAnImpostors = standing === "banned" && person.badges.length > 1;
   const facts = [
     `u${badge}`,
     organiser && "Organiser",
     sheet && `Sheet ${sheet}`,
     STANDINGS[standing],
+    impostors && "Went to the wrong person",
     replaced_by && `Replaced by u${replaced_by}`,
   ];
   return (
@@ -113,11 +113,14 @@ function Row({ person, mayRetire }: { person: Person; mayRetire: boolean }) {
       </div>
       {!organiser && (
         <div class="deeds">
-          {!replaced_by && standing !== "banned" && (
+          {!replaced_by && !impostors && standing !== "banned" && (
             <button onClick={() => (dialog.value = <Replace person={person} />)}>Replace</button>
           )}
-          {mayRetire && (works || mayBeAnImpostors) && !replaced_by && (
+          {mayRetire && works && !replaced_by && (
             <button onClick={() => (dialog.value = <Retire holder={person} />)}>Revoke</button>
+          )}
+          {mayRetire && person.can_be_disowned && (
+            <button onClick={() => (dialog.value = <TakeBack person={person} />)}>Take back</button>
           )}
           {mayRetire && (
             <button onClick={() => (dialog.value = <Erase person={person} />)}>Erase</button>

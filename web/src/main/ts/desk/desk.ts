@@ -15,8 +15,12 @@ export interface Holder {
 
 export interface Person extends Holder {
   email: string;
-  /** All that its holder has had, with this one. */
+  /** Those that an erasure of this one covers. */
   badges: number[];
+  /** Whether a desk issued it in place of another, and so may have been deceived. */
+  can_be_disowned: boolean;
+  /** Whether an organiser has said that the wrong person got it. */
+  impostors: boolean;
   organiser: boolean;
   /** 0 if it was not printed beforehand. */
   sheet: number;

@@ -79,7 +79,8 @@ export function Replace({ person }: { person: Person }) {
   );
 }
 
-export function Retire({ holder: { badge, name, replaced_by } }: { holder: Holder }) {
+export function Retire({ holder }: { holder: Holder & Partial<Person> }) {
+  const { badge, name, replaced_by } = holder;
   const verb = replaced_by ? "Retire" : "Revoke";
   return (
     <FormDialog
@@ -98,7 +99,27 @@ export function Retire({ holder: { badge, name, replaced_by } }: { holder: Holde
           ban from the venue is not handed on to a badge that is in use.
         </p>
       )}
+      {holder.can_be_disowned && (
+        <p>If a desk gave it to the wrong person, cancel this and choose Take back.</p>
+      )}
       <Reasons />
+    </FormDialog>
+  );
+}
+
+export function TakeBack({ person: { badge, name } }: { person: Person }) {
+  return (
+    <FormDialog
+      title={`Did the wrong person get u${badge}?`}
+      verb="Take it back"
+      danger
+      onClose={close}
+      onSubmit={() => change("disown", { badge })}
+    >
+      <p>
+        It stops working, and no longer counts as a badge of <bdi>{name}</bdi>, who gets none of its
+        bans and is not erased with it. This cannot be undone.
+      </p>
     </FormDialog>
   );
 }

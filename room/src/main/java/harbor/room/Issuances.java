@@ -1,11 +1,14 @@
 package harbor.room;
 
+import harbor.room.Lineages.DesksWord;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
-import harbor.room.event.Revocation;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Badge;
+import harbor.room.identity.BadgeRange;
+import harbor.room.identity.DeskCertificate;
+import harbor.room.identity.Disowning;
 import harbor.room.identity.Issuance;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
@@ -19,6 +22,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A replacement is announced in the venue's own room, which every node holds. A newcomer's badge
  * matters only to servers, so a desk announces it in a room that it has made for that.
+ *
+ * <p>A replacement is its predecessor's holder's until an organiser says that a desk was deceived:
+ * by a {@link Disowning}, or by erasing it and sparing the holder. No other end of a badge says
+ * whose it was, and the order of these events never matters.
  */
 public final class Issuances {
   private final Venue venue;
@@ -38,42 +49,47 @@ public final class Issuances {
   }
 
   public Lineages in(History history) {
-    List<Issuance.Claims> claims = new ArrayList<>();
-    for (Placed event : opaqueEventsOfIssuers(history)) {
-      checked
-          .computeIfAbsent(event.id(), id -> genuineIn((Body.Opaque) event.roomEvent().body()))
-          .filter(issuance -> counts(issuance, event, history))
-          .ifPresent(issuance -> claims.add(issuance.claims()));
-    }
-    if (!claims.isEmpty()) cutOffTakenBack(claims, history);
-    return new Lineages(claims);
+    Lineages lineages = beforeErasuresIn(history);
+    Predicate<UserId> isErased = history.erasures()::isErased;
+    return lineages.without(
+        badge -> isErased.test(badge) && !lineages.of(badge).stream().allMatch(isErased));
   }
 
-  /**
-   * To retire a replacement while the older badge still works is an organiser's word that the wrong
-   * person got it. It then counts as a newcomer's.
-   */
-  private static void cutOffTakenBack(List<Issuance.Claims> claims, History history) {
-    Map<UserId, Long> retiredAt = new HashMap<>();
-    Map<UserId, Long> endedAt = new HashMap<>();
-    for (Placed each : history.venueSanctions()) {
-      long at = Math.max(each.time(), each.event().clock());
-      if (each.event() instanceof Revocation revocation) {
-        if (revocation.device() == null)
-          revocation.users().forEach(user -> endedAt.merge(user, at, Math::min));
-      } else if (history.verdict(each).isAccepted()) {
-        endedAt.merge(each.subject(), at, Math::min);
-        if (each.roomEvent().body() instanceof Body.Retire retire
-            && retire.why() != Revocation.Reason.ERASED)
-          retiredAt.merge(each.subject(), at, Math::min);
-      }
+  /** For an erasure that goes badge by badge, and may not have come to its end. */
+  public Lineages beforeErasuresIn(History history) {
+    List<Issuance.Claims> claims = new ArrayList<>();
+    Map<UserId, DesksWord> words = new HashMap<>();
+    Map<BadgeRange, DesksWord> byDesk = new HashMap<>();
+    for (Placed event : opaqueEventsOfIssuers(history)) {
+      Issuance issuance = checked.computeIfAbsent(event.id(), id -> genuineIn(event)).orElse(null);
+      if (issuance == null || !counts(issuance, event, history)) continue;
+      claims.add(issuance.claims());
+      DeskCertificate desk = issuance.certificate();
+      if (desk != null && issuance.claims().replaces() != null)
+        words.put(
+            issuance.claims().badge(),
+            byDesk.computeIfAbsent(
+                desk.range(),
+                range -> isRecalled(desk, history) ? DesksWord.RECALLED : DesksWord.STANDS));
     }
-    claims.replaceAll(
-        each ->
-            retiredAt.getOrDefault(each.badge(), Long.MAX_VALUE)
-                    < endedAt.getOrDefault(each.replaces(), Long.MAX_VALUE)
-                ? new Issuance.Claims(each.badge(), null, each.holderTag())
-                : each);
+    return new Lineages(claims, words).without(disownedIn(history)::contains);
+  }
+
+  /** Whether all the badges of this desk were revoked, since it was stolen. */
+  public static boolean isRecalled(DeskCertificate desk, History history) {
+    return desk.range().users().stream().allMatch(history::isBadgeRevoked);
+  }
+
+  private Set<UserId> disownedIn(History history) {
+    return history.users().stream()
+        .filter(user -> roleOf(user, history) == Role.ORGANISER)
+        .flatMap(user -> history.lastOfSender(EventId.VENUE, user, Integer.MAX_VALUE).stream())
+        .filter(each -> isOpaque(each) && history.verdict(each) != Verdict.REVOKED)
+        .map(each -> read(each, Disowning.OPAQUE_CODE, Disowning::decode))
+        .filter(Optional::isPresent)
+        .map(each -> each.get().badge())
+        .filter(history::isBadgeRevoked)
+        .collect(Collectors.toSet());
   }
 
   private List<Placed> opaqueEventsOfIssuers(History history) {
@@ -87,18 +103,28 @@ public final class Issuances {
             .forEach(rooms::add);
       for (EventId room : rooms) events.addAll(history.lastOfSender(room, user, Integer.MAX_VALUE));
     }
-    events.removeIf(each -> each.kind() != Kind.OPAQUE || each.event().isStub());
+    events.removeIf(each -> !isOpaque(each));
     events.sort(Comparator.comparing(Placed::key));
     return events;
   }
 
-  private Optional<Issuance> genuineIn(Body.Opaque body) {
-    if (body.code() != Issuance.OPAQUE_CODE) return Optional.empty();
+  private static boolean isOpaque(Placed placed) {
+    return placed.kind() == Kind.OPAQUE && !placed.event().isStub();
+  }
+
+  private Optional<Issuance> genuineIn(Placed opaque) {
+    return read(opaque, Issuance.OPAQUE_CODE, Issuance::decode)
+        .filter(each -> each.isGenuine(venue));
+  }
+
+  private static <T> Optional<T> read(Placed opaque, int code, Function<byte[], T> decoder) {
+    Body.Opaque body = (Body.Opaque) opaque.roomEvent().body();
+    if (body.code() != code) return Optional.empty();
     ByteBuffer content = body.content().slice();
     byte[] bytes = new byte[content.remaining()];
     content.get(bytes);
     try {
-      return Optional.of(Issuance.decode(bytes)).filter(each -> each.isGenuine(venue));
+      return Optional.of(decoder.apply(bytes));
     } catch (Malformed e) {
       return Optional.empty();
     }
@@ -109,7 +135,7 @@ public final class Issuances {
     if (history.isBadgeRevoked(issuance.claims().badge())
         && history.verdict(event) == Verdict.REVOKED) return false;
     UserId replaces = issuance.claims().replaces();
-    if (replaces == null || !issuance.isByDesk()) return true;
+    if (replaces == null || issuance.certificate() == null) return true;
     Role role = roleOf(replaces, history);
     return !replaces.isVenue() && (role == null || role == Role.ATTENDEE);
   }

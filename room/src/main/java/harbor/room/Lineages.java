@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +21,25 @@ import org.jspecify.annotations.Nullable;
  * tree, since two desks that are cut off from each other can replace the same one.
  */
 public final class Lineages {
+  public static final Lineages NONE = new Lineages(List.of(), Map.of());
+
+  /** What has become of a desk's word that a badge replaces another. */
+  enum DesksWord {
+    STANDS,
+    /** The desk was stolen, so this may be its thief's. */
+    RECALLED,
+    /** An organiser says that the wrong person got the badge. */
+    OVERRULED
+  }
+
+  private final Map<UserId, DesksWord> words;
   private final Map<UserId, Claims> byBadge = new LinkedHashMap<>();
   private final Map<UserId, Integer> ranks = new HashMap<>();
   private final Map<UserId, List<UserId>> replacements = new LinkedHashMap<>();
 
   /** Only the first word on a badge counts, and none that would close a circle. */
-  public Lineages(List<Claims> oldestFirst) {
+  Lineages(List<Claims> oldestFirst, Map<UserId, DesksWord> words) {
+    this.words = words;
     for (Claims each : oldestFirst) {
       UserId earlier = each.replaces();
       if (includes(each.badge()) || (earlier != null && firstOf(earlier).equals(each.badge())))
@@ -35,6 +49,36 @@ public final class Lineages {
       if (earlier != null)
         replacements.computeIfAbsent(earlier, none -> new ArrayList<>()).add(each.badge());
     }
+  }
+
+  /** With what has been issued, but may not be in the history yet. */
+  public Lineages with(Collection<Claims> later) {
+    List<Claims> claims = new ArrayList<>(issued());
+    claims.addAll(later);
+    return new Lineages(claims, words);
+  }
+
+  /** Unties these of the desks' replacements. Whatever replaced one stays its victim's. */
+  Lineages without(Predicate<UserId> isImpostors) {
+    Map<UserId, DesksWord> next = new HashMap<>(words);
+    next.replaceAll((badge, word) -> isImpostors.test(badge) ? DesksWord.OVERRULED : word);
+    List<Claims> claims = new ArrayList<>();
+    for (Claims each : issued()) {
+      UserId earlier = next.get(each.badge()) == DesksWord.OVERRULED ? null : each.replaces();
+      while (earlier != null && next.get(earlier) == DesksWord.OVERRULED)
+        earlier = predecessorOf(earlier);
+      claims.add(new Claims(each.badge(), earlier, each.holderTag()));
+    }
+    return new Lineages(claims, next);
+  }
+
+  /** Whether only a desk's word ties this replacement to its holder. */
+  public boolean canBeDisowned(UserId badge) {
+    return words.containsKey(badge) && !isImpostors(badge);
+  }
+
+  public boolean isImpostors(UserId badge) {
+    return words.get(badge) == DesksWord.OVERRULED;
   }
 
   /** The oldest first. */
@@ -75,22 +119,41 @@ public final class Lineages {
   }
 
   /**
-   * The one badge that its holder is to keep: the latest that works, or else the latest. No ban
-   * from the venue is escaped by going back to an older one.
+   * The one badge that its holder is to keep, or to have replaced if it has ended. That is never
+   * one which she has reported lost. Of several that were made apart, it is one that is banned from
+   * the venue, so that no such ban is escaped; or else the latest that works; or else the latest.
    */
   public UserId currentOf(UserId badge, History history) {
     List<UserId> badges = of(badge);
-    UserId latest = badges.get(badges.size() - 1);
-    List<UserId> working = workingOf(badge, history);
-    return working.isEmpty() || history.isBanned(latest) ? latest : working.get(working.size() - 1);
+    return Collections.max(
+        badges,
+        Comparator.comparing((UserId each) -> !wasReportedLost(each))
+            .thenComparing(history::isBanned)
+            .thenComparing(each -> !history.isBadgeRevoked(each))
+            .thenComparing(badges::indexOf));
   }
 
-  /** Its holder's badges that are older than it, the latest first. */
-  public List<UserId> before(UserId badge) {
-    List<UserId> badges = of(badge);
-    List<UserId> older = badges.subList(0, badges.indexOf(badge));
-    Collections.reverse(older);
-    return older;
+  private boolean wasReportedLost(UserId badge) {
+    return replacements.getOrDefault(badge, List.of()).stream()
+        .anyMatch(each -> words.get(each) != DesksWord.RECALLED || wasReportedLost(each));
+  }
+
+  /**
+   * The badges whose bans and levels it inherits once they have ended, the latest first. Those are
+   * the older ones, and unless it was reported lost, also those that were made beside it.
+   */
+  public List<UserId> inheritedBy(UserId heir) {
+    List<UserId> badges = of(heir);
+    List<UserId> earlier =
+        replacements.containsKey(heir) ? badges.subList(0, badges.indexOf(heir)) : badges;
+    earlier.remove(heir);
+    Collections.reverse(earlier);
+    return earlier;
+  }
+
+  /** Those of them that have ended. */
+  public List<UserId> inheritedBy(UserId heir, History history) {
+    return inheritedBy(heir).stream().filter(history::isBadgeRevoked).collect(Collectors.toList());
   }
 
   /** The badge in whose place this one was issued, if any. */

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import harbor.cli.venue.DeskFile;
 import harbor.cli.venue.DeskFile.Person;
 import harbor.cli.venue.Inheritance;
+import harbor.cli.venue.Thefts;
 import harbor.cli.venue.plan.Holder;
 import harbor.cli.venue.plan.Shortening;
 import harbor.matrix.http.MatrixError;
@@ -76,7 +77,7 @@ final class Desk {
   private final boolean isRestored;
   private final Issuances issuances;
   private final Announcer announcer = new Announcer(this);
-  private Lineages lineages = new Lineages(List.of());
+  private Lineages lineages = Lineages.NONE;
   private FileTime readAt;
   private DeskFile file;
   private GuestList guests = new GuestList();
@@ -148,9 +149,7 @@ final class Desk {
   }
 
   private void addLedgerTo(Lineages known) {
-    List<Issuance.Claims> claims = new ArrayList<>(known.issued());
-    for (Ledger.Line each : ledger.lines()) claims.add(each.claims(0));
-    lineages = new Lineages(claims);
+    lineages = known.with(ledger.lines().stream().map(each -> each.claims(0)).toList());
   }
 
   /** No event has an email, and none has the name on a badge that is not in use. */
@@ -182,13 +181,17 @@ final class Desk {
       handover.ifPresentOrElse(pending::add, () -> done.add(line));
     }
     if (Supervisor.isCaughtUp(this)) ledger.settle(done);
-    return pending;
+    return pending.stream().distinct().toList();
   }
 
-  /** The later badge that its holder is to keep, if there is one. */
+  /** The badge that its holder has in its place, if there is one. */
   @Nullable UserId replacementOf(UserId badge, History history) {
     UserId current = lineages.currentOf(badge, history);
-    return lineages.before(current).contains(badge) ? current : null;
+    return current.equals(badge) ? null : current;
+  }
+
+  List<UserId> erasedWith(UserId badge, Thefts thefts, History history) {
+    return thefts.erasedWith(badge, lineages.of(badge), each -> !history.isBadgeRevoked(each));
   }
 
   String nameOn(UserId badge) {
@@ -284,7 +287,8 @@ final class Desk {
   void requireUnknown(String name, String email, boolean isNamesake) {
     String address = Holder.tidy(email);
     for (Person each : guests.alike(Holder.tidy(name), address)) {
-      if (ask(replica -> isErased(each.badge(), replica.history()))) continue;
+      if (lineages.isImpostors(new UserId(each.badge()))
+          || ask(replica -> isErased(each.badge(), replica.history()))) continue;
       UserId held = ask(replica -> lineages.currentOf(new UserId(each.badge()), replica.history()));
       String fact =
           "%s has the badge %s already. If it is lost, replace it.".formatted(each.name(), held);
@@ -310,24 +314,33 @@ final class Desk {
   PrintedBadge replace(int lost, boolean byOrganiser) throws IOException {
     Person holder = attendee(lost);
     UserId user = new UserId(lost);
-    if (ask(replica -> replica.history().erasures().isErased(user)))
-      throw MatrixError.forbidden("This person has been erased.");
-    if (!byOrganiser) requireCurrent(lost);
-    Standing standing = ask(replica -> Standing.of(user, replica.history()));
-    if (standing == Standing.BANNED)
-      throw MatrixError.forbidden("This person is banned from the venue.");
-    if (!byOrganiser
-        && (standing == Standing.REVOKED || ask(replica -> isSanctioned(user, replica.history()))))
-      throw MatrixError.forbidden("Only an organiser can replace this badge.");
+    requireEntitled(user);
+    if (!byOrganiser) {
+      requireCurrent(user);
+      if (ask(
+          replica ->
+              replica.history().isBadgeRevoked(user) || isSanctioned(user, replica.history())))
+        throw MatrixError.forbidden("Only an organiser can replace this badge.");
+    }
     return issue(holder.name(), holder.email(), lost);
   }
 
-  void requireCurrent(int badge) {
-    UserId user = new UserId(attendee(badge).badge());
+  /** Refuses a badge whose holder is to have no other. */
+  void requireEntitled(UserId user) {
+    if (ask(replica -> replica.history().erasures().isErased(user)))
+      throw MatrixError.forbidden("This person has been erased.");
+    if (lineages.isImpostors(user))
+      throw MatrixError.forbidden("That badge went to the wrong person, who gets no other.");
+    if (ask(replica -> replica.history().isBanned(user)))
+      throw MatrixError.forbidden("This person is banned from the venue.");
+  }
+
+  void requireCurrent(UserId user) {
     UserId current = ask(replica -> lineages.currentOf(user, replica.history()));
     if (!current.equals(user))
       throw MatrixError.forbidden(
-          "That badge has been replaced already. If %s is lost too, replace that."
+          ("That badge has been replaced already. If %s is lost too, replace that."
+                  + " If the wrong person got it, an organiser can take it back.")
               .formatted(current));
   }
 

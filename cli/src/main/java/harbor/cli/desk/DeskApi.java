@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.cli.venue.DeskFile.Person;
+import harbor.cli.venue.Thefts;
 import harbor.cli.venue.plan.Shortening;
 import harbor.cli.venue.print.BadgeSheet;
 import harbor.matrix.api.Refusals;
@@ -99,6 +100,8 @@ public final class DeskApi {
             this::erase,
             "retire",
             this::retire,
+            "disown",
+            this::disown,
             "challenge",
             body -> challenge(),
             "unlock",
@@ -172,23 +175,29 @@ public final class DeskApi {
     json.putArray("people")
         .addAll(
             desk.<List<ObjectNode>>ask(
-                replica ->
-                    found.stream()
-                        .limit(FOUND_MAX)
-                        .map(each -> describe(each, replica.history()))
-                        .toList()));
+                replica -> {
+                  Thefts thefts = Thefts.in(replica.history());
+                  return found.stream()
+                      .limit(FOUND_MAX)
+                      .map(each -> describe(each, thefts, replica.history()))
+                      .toList();
+                }));
     return json;
   }
 
-  private ObjectNode describe(Person person, History history) {
+  private ObjectNode describe(Person person, Thefts thefts, History history) {
     UserId user = new UserId(person.badge());
     UserId replacement = desk.replacementOf(user, history);
     ObjectNode json = Json.object();
-    desk.lineages().of(user).stream().map(UserId::number).forEach(json.putArray("badges")::add);
+    desk.erasedWith(user, thefts, history).stream()
+        .map(UserId::number)
+        .forEach(json.putArray("badges")::add);
     return json.put("badge", person.badge())
         .put("name", person.name())
         .put("email", person.email())
         .put("organiser", person.organiser())
+        .put("can_be_disowned", desk.lineages().canBeDisowned(user))
+        .put("impostors", desk.lineages().isImpostors(user))
         .put("sheet", person.sheet())
         .put("standing", Ids.word(Desk.Standing.of(user, history)))
         .put("replaced_by", replacement == null ? null : replacement.number());
@@ -226,6 +235,11 @@ public final class DeskApi {
 
   private JsonNode retire(Fields body) {
     organiserIn(body).retire(body.number("badge", Ledger.NONE), reasonIn(body));
+    return Json.object();
+  }
+
+  private JsonNode disown(Fields body) {
+    organiserIn(body).disown(body.number("badge", Ledger.NONE));
     return Json.object();
   }
 

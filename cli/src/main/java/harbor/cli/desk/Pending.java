@@ -27,7 +27,8 @@ record Pending(UserId badge, UserId replacedBy, boolean works, List<String> clos
     for (List<UserId> badges : lineages.all()) {
       List<UserId> working = lineages.workingOf(badges.get(0), history);
       UserId current = lineages.currentOf(badges.get(0), history);
-      for (int i = 0; i < working.size() && !working.get(i).equals(current); i++) {
+      for (int i = 0; i < working.size(); i++) {
+        if (working.get(i).equals(current)) continue;
         UserId next = i + 1 < working.size() ? working.get(i + 1) : current;
         pending.add(new Pending(working.get(i), next, true, List.of()));
       }
@@ -40,7 +41,7 @@ record Pending(UserId badge, UserId replacedBy, boolean works, List<String> clos
     List<UserId> working = lineages.workingOf(ended, history);
     if (working.isEmpty()) return null;
     UserId heir = working.get(0);
-    List<UserId> earlier = lineages.before(heir);
+    List<UserId> earlier = lineages.inheritedBy(heir, history);
     boolean isDue = Inheritance.includesVenueBan(history, heir, earlier);
     List<String> closed = new ArrayList<>();
     for (EventId id : Inheritance.roomsThatMayName(earlier, history)) {

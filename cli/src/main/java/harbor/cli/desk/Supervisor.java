@@ -96,23 +96,29 @@ final class Supervisor {
    */
   void retire(int badge, Revocation.Reason reason) {
     UserId user = begin(badge);
-    UserId predecessor = desk.lineages().predecessorOf(user);
-    boolean takesItBack =
-        predecessor != null
-            && desk.ask(
-                replica ->
-                    desk.replacementOf(user, replica.history()) == null
-                        && !replica.history().isBadgeRevoked(predecessor));
-    // The wrong person got it. That is put on record even if it is banned from the venue.
-    if (takesItBack) sign(EventId.VENUE, new Action.Retire(user, reason));
+    if (desk.ask(replica -> desk.replacementOf(user, replica.history()) == null)) end(user, reason);
     else endWithPredecessors(user, reason);
   }
 
-  /** The old badge ends first. To {@link #retire} it again hands its bans on. */
+  /** Ends a replacement that the wrong person got, and unties it from its victim's badges. */
+  void disown(int badge) {
+    UserId user = begin(badge);
+    if (desk.lineages().isImpostors(user)) return;
+    if (!desk.lineages().canBeDisowned(user))
+      throw MatrixError.forbidden("No desk has issued that badge in place of another.");
+    // In this order, a cut that upholds the retirement keeps the disowning too.
+    sign(EventId.VENUE, new Action.Disown(user));
+    sign(EventId.VENUE, new Action.Retire(user, Revocation.Reason.STOLEN));
+  }
+
+  /** All its holder's badges end first. To {@link #retire} it again hands their bans on. */
   PrintedBadge replace(int lost, Revocation.Reason reason) throws IOException {
     desk.requireNoObstacle();
-    desk.requireCurrent(lost);
-    endWithPredecessors(begin(lost), reason);
+    UserId user = begin(lost);
+    desk.requireEntitled(user);
+    desk.requireCurrent(user);
+    for (UserId each : desk.lineages().of(user))
+      end(each, each.equals(user) ? reason : Revocation.Reason.LOST);
     return desk.replace(lost, true);
   }
 
@@ -127,6 +133,10 @@ final class Supervisor {
   private void endWithPredecessors(UserId user, Revocation.Reason reason) {
     UserId predecessor = desk.lineages().predecessorOf(user);
     if (predecessor != null) endWithPredecessors(predecessor, Revocation.Reason.LOST);
+    end(user, reason);
+  }
+
+  private void end(UserId user, Revocation.Reason reason) {
     if (!desk.ask(replica -> isEndedAs(reason, user, replica.history())))
       sign(EventId.VENUE, new Action.Retire(user, reason));
     List<UserId> working = desk.ask(replica -> desk.lineages().workingOf(user, replica.history()));
@@ -142,7 +152,10 @@ final class Supervisor {
 
   /** Erases the holder of this badge, under each of their badges. */
   void erase(int badge) {
-    for (UserId user : desk.lineages().of(begin(badge))) {
+    UserId named = begin(badge);
+    for (UserId user :
+        desk.ask(
+            replica -> desk.erasedWith(named, Thefts.in(replica.history()), replica.history()))) {
       if (!desk.ask(replica -> replica.history().erasures().isErased(user)))
         sign(EventId.VENUE, new Action.Retire(user, Revocation.Reason.ERASED));
     }
@@ -155,7 +168,8 @@ final class Supervisor {
   }
 
   private void handOverTo(UserId heir) {
-    List<UserId> earlier = desk.lineages().before(heir);
+    List<UserId> earlier =
+        desk.ask(replica -> desk.lineages().inheritedBy(heir, replica.history()));
     if (desk.ask(replica -> Inheritance.includesVenueBan(replica.history(), heir, earlier)))
       sign(EventId.VENUE, new Action.Ban(heir));
     for (EventId id :

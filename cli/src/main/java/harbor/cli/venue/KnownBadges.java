@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class KnownBadges {
   private final VenueFolder venue;
   private final Lineages lineages;
+  private final Thefts thefts;
   private final Set<UserId> ended;
   private final Set<UserId> banned;
   private final SortedMap<UserId, String> fromDesks = new TreeMap<>();
@@ -38,9 +39,8 @@ final class KnownBadges {
   KnownBadges(VenueFolder venue, History history) {
     this.venue = venue;
     Issuances issuances = new Issuances(venue.venue());
-    List<Claims> claims = new ArrayList<>(issuances.in(history).issued());
-    claims.addAll(issuances.in(venue.history()).issued());
-    lineages = new Lineages(claims);
+    lineages = issuances.in(history).with(issuances.in(venue.history()).issued());
+    thefts = Thefts.in(history);
     Set<UserId> users = new HashSet<>(history.users());
     for (Register.Entry each : venue.register().entries()) users.add(each.user());
     for (Claims each : lineages.issued()) {
@@ -131,15 +131,16 @@ final class KnownBadges {
     Set<UserId> earlier = new LinkedHashSet<>();
     for (Register.Entry badge : badges) {
       List<UserId> lineage = lineageOf(badge.user());
-      int end = lineage.contains(heir) ? lineage.indexOf(heir) : lineage.size();
-      for (int i = end - 1; i >= 0; i--) earlier.add(lineage.get(i));
+      if (lineage.contains(heir))
+        lineages.inheritedBy(heir).stream().filter(lineage::contains).forEach(earlier::add);
+      else for (int i = lineage.size() - 1; i >= 0; i--) earlier.add(lineage.get(i));
     }
     return earlier.stream().filter(ended::contains).map(each -> entryOf(each, holder)).toList();
   }
 
   /** Its lineage, with those that only the register ties to its holder. */
   List<UserId> allOfHolder(UserId badge) {
-    List<UserId> lineage = lineageOf(badge);
+    List<UserId> lineage = thefts.erasedWith(badge, lineageOf(badge), this::works);
     List<Register.Entry> own =
         lineage.stream().filter(this::isRegistered).map(this::entryOf).toList();
     Stream<UserId> tied =

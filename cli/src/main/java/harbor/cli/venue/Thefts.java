@@ -1,6 +1,7 @@
 package harbor.cli.venue;
 
 import harbor.room.History;
+import harbor.room.Issuances;
 import harbor.room.event.Body;
 import harbor.room.event.Cut;
 import harbor.room.event.Revocation;
@@ -10,7 +11,9 @@ import harbor.room.identity.Badge;
 import harbor.room.identity.DeskCertificate;
 import harbor.room.identity.UserId;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The badges whose sanctions a thief has earned, so that their replacements inherit none. */
 public record Thefts(Set<UserId> badges) {
@@ -37,9 +40,17 @@ public record Thefts(Set<UserId> badges) {
   private static boolean isOfRecalledDesk(UserId user, History history) {
     Badge badge = history.badgeOf(user);
     DeskCertificate desk = badge == null ? null : badge.certificate();
-    return desk != null
-        && history.isBadgeRevoked(desk.range().first())
-        && history.isBadgeRevoked(desk.range().last());
+    return desk != null && Issuances.isRecalled(desk, history);
+  }
+
+  /**
+   * The badges that an erasure of this one covers: all its holder's. But a stolen replacement of a
+   * badge that still works may be an impostor's, and no erasure can be undone, so that goes alone.
+   */
+  public List<UserId> erasedWith(UserId badge, List<UserId> lineage, Predicate<UserId> works) {
+    return include(badge) && lineage.subList(0, lineage.indexOf(badge)).stream().anyMatch(works)
+        ? List.of(badge)
+        : lineage;
   }
 
   public boolean include(UserId badge) {

@@ -204,6 +204,28 @@ class DeskIT extends BrowserTest {
   }
 
   @Test
+  void anOrganiserTakesBackAReplacementThatTheWrongPersonGot() throws Exception {
+    Host home = startKnowingNothing(HOME);
+    Host desk = startKnowingNothing(DESK + " --home 127.0.0.1:" + internetTo(home).port());
+    Tab tab = browsers.open(desk.localAddress() + "/desk#token=" + password());
+    PrintedBadge wrong = replace(tab, "tom");
+    UserId impostor = wrong.badge().user();
+    unlock(tab, organiser.badges().get(0));
+    assertThat(tab.page().getByText("Signing as")).not().containsText("Nothing can be retired");
+    find(tab, "tom");
+    assertThat(tab.button("Take back")).isVisible();
+    tab.audit("desk-replacement");
+
+    tab.button("Take back").click();
+    tab.audit("desk-take-back");
+    tab.button("Take it back").click();
+
+    assertThat(tab.page().getByText("Went to the wrong person")).isVisible();
+    assertThat(tab.page().getByText("Waiting for an organiser")).hasCount(0);
+    await("home", history -> new Issuances(wrong.venue()).in(history).isImpostors(impostor));
+  }
+
+  @Test
   void aCopyOfADeskStopsIssuingAndAStolenOnesBadgesAreAllRevoked() throws Exception {
     Host desk = startKnowingNothing(DESK);
     Tab tab = browsers.open(desk.localAddress() + "/desk#token=" + password());

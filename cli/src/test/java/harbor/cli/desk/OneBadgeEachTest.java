@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.Action;
 import harbor.room.Room;
+import harbor.room.event.EventId;
+import harbor.room.event.Revocation.Reason;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
@@ -20,7 +22,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Random edits of the list, acts in the app, at two desks and in the folder. Try {@code -Dseeds}.
+ * Random edits of the list, impostors, and acts in the app, at two desks and in the folder. Try
+ * {@code -Dseeds}.
  */
 class OneBadgeEachTest {
   private static final int STEPS = 80;
@@ -51,6 +54,7 @@ class OneBadgeEachTest {
       story.list(story.newcomer());
       for (int i = 0; i < STEPS; i++) story.step();
       venue.sync();
+      for (Person each : story.people()) story.checkDesksKnow(each);
       for (Pending each : venue.front.pending()) venue.retire(story.anyDesk(), each.badge());
       story.make();
       Path events = venue.organiser.fest().resolve("venue.events");
@@ -71,6 +75,9 @@ class OneBadgeEachTest {
         assertThat(venue.room("Bar").levels().of(working.get(0)))
             .as("the level of %s", each.badges)
             .isEqualTo(each.level);
+        venue.olgaAt(story.anyDesk()).erase(story.anyOf(each.badges).number());
+        venue.sync();
+        assertThat(each.badges).allMatch(venue.office.erasures()::isErased);
       }
     }
   }
@@ -78,7 +85,7 @@ class OneBadgeEachTest {
   private record Story(TwoDesks venue, Random random, List<Person> people) {
     void step() throws Exception {
       Person person = people.get(random.nextInt(people.size()));
-      switch (random.nextInt(12)) {
+      switch (random.nextInt(16)) {
         case 0 -> list(random.nextBoolean() ? newcomer() : person);
         case 1 -> admit(newcomer());
         case 2 -> editTheList();
@@ -87,6 +94,8 @@ class OneBadgeEachTest {
         case 6, 7, 8 -> replaceAtADesk(person);
         case 9 -> retireOne(anyDesk());
         case 10 -> replaceInTheFolder(person);
+        case 11, 12 -> revokeHerLatestAndReplaceIt(person);
+        case 13, 14 -> deceiveAVolunteer(person);
         default -> make();
       }
     }
@@ -98,6 +107,19 @@ class OneBadgeEachTest {
 
     Desk anyDesk() {
       return random.nextBoolean() ? venue.front : venue.side;
+    }
+
+    <T> T anyOf(List<T> choices) {
+      return choices.get(random.nextInt(choices.size()));
+    }
+
+    /** They tie her badges and no others, and list all that work but one. */
+    void checkDesksKnow(Person person) throws IOException {
+      for (Desk desk : List.of(venue.front, venue.side)) {
+        assertThat(desk.lineages().of(person.badges.get(0))).hasSameElementsAs(person.badges);
+        List<UserId> listed = desk.pending().stream().map(Pending::badge).toList();
+        assertThat(workingBadgesOf(person)).filteredOn(each -> !listed.contains(each)).hasSize(1);
+      }
     }
 
     void list(Person person) throws IOException {
@@ -138,8 +160,52 @@ class OneBadgeEachTest {
       Desk desk = anyDesk();
       UserId first = person.badges.get(0);
       if (desk.nameOn(first).isEmpty()) venue.sync();
-      UserId lost = desk.ask(replica -> desk.lineages().currentOf(first, replica.history()));
-      hand(desk.replace(lost.number(), true), person);
+      hand(desk.replace(latestOf(person, desk).number(), true), person);
+    }
+
+    private UserId latestOf(Person person, Desk desk) {
+      return desk.ask(
+          replica -> desk.lineages().currentOf(person.badges.get(0), replica.history()));
+    }
+
+    private void revokeHerLatestAndReplaceIt(Person person) throws IOException {
+      venue.sync();
+      UserId latest = latestOf(person, venue.front);
+      // A theft would lift her sanctions.
+      boolean isStolen = !person.isBanned && person.level >= 0 && random.nextBoolean();
+      venue.olgaAt(anyDesk()).retire(latest.number(), isStolen ? Reason.STOLEN : Reason.LOST);
+      replaceAsOlga(person);
+    }
+
+    private void replaceAsOlga(Person person) throws IOException {
+      venue.sync();
+      hand(venue.replaceAsOlga(anyDesk(), latestOf(person, venue.front)), person);
+      assertThat(workingBadgesOf(person)).hasSize(1);
+    }
+
+    private void deceiveAVolunteer(Person victim) throws Exception {
+      venue.sync();
+      UserId own = latestOf(victim, venue.front);
+      UserId impostor = venue.signIn(anyDesk().replace(own.number(), true)).user();
+      venue.sync();
+      switch (random.nextInt(3)) {
+        case 0 -> venue.retire(anyDesk(), own);
+        case 1 -> replaceAtADesk(victim);
+        default -> {}
+      }
+      punish(impostor);
+      if (random.nextBoolean()) venue.disown(anyDesk(), impostor);
+      else venue.moderate(EventId.VENUE, new Action.Retire(impostor, Reason.ERASED));
+      venue.sync();
+      if (venue.office.isBadgeRevoked(latestOf(victim, venue.front))) replaceAsOlga(victim);
+      checkDesksKnow(victim);
+    }
+
+    private void punish(UserId impostor) throws Exception {
+      if (venue.room("Lobby").membership(impostor) != Membership.BANNED)
+        venue.moderate("Lobby", new Action.Ban(impostor));
+      venue.moderate("Bar", new Action.SetPower(venue.room("Bar").levels().with(impostor, -1)));
+      if (random.nextBoolean()) venue.moderate(EventId.VENUE, new Action.Ban(impostor));
     }
 
     private void retireOne(Desk desk) throws IOException {

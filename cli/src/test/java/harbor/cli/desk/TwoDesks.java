@@ -223,6 +223,19 @@ final class TwoDesks implements AutoCloseable {
     sync();
   }
 
+  void disown(Desk desk, UserId badge) throws IOException {
+    sync();
+    olgaAt(desk).disown(badge.number());
+    sync();
+  }
+
+  PrintedBadge replaceAsOlga(Desk desk, UserId lost) throws IOException {
+    sync();
+    PrintedBadge badge = olgaAt(desk).replace(lost.number(), Revocation.Reason.LOST);
+    retire(desk, lost);
+    return badge;
+  }
+
   @Override
   public void close() throws IOException {
     for (Desk desk : stores.keySet()) desk.node.close();

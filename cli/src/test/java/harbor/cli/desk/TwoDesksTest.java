@@ -22,6 +22,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.StdIo;
 
@@ -37,7 +39,7 @@ class TwoDesksTest {
             folder,
             List.of(
                 "Ana", "Ben", "Cy", "Dee", "Eve", "Flo", "Gus", "Hal", "Ivy", "Jo", "Kim", "Lea",
-                "Mo", "Nan"));
+                "Mo", "Nan", "Oda", "Pia", "Quin", "Rut", "Sam", "Tea", "Uli"));
   }
 
   @AfterAll
@@ -206,7 +208,7 @@ class TwoDesksTest {
     UserId own = signIn("Ivy");
     UserId impostor = replace(venue.front, own);
 
-    venue.retire(venue.side, impostor);
+    venue.disown(venue.side, impostor);
     venue.olgaAt(venue.side).erase(impostor.number());
     venue.sync();
 
@@ -329,7 +331,7 @@ class TwoDesksTest {
     UserId own = signIn("Nan");
     UserId impostor = venue.signIn(venue.front.replace(own.number(), false)).user();
     venue.moderate(EventId.VENUE, new Action.Ban(impostor));
-    venue.retire(venue.front, impostor);
+    venue.disown(venue.front, impostor);
 
     UserId next =
         venue.olgaAt(venue.side).replace(own.number(), Revocation.Reason.LOST).badge().user();
@@ -338,6 +340,76 @@ class TwoDesksTest {
     assertThat(venue.office.isBadgeRevoked(next)).isFalse();
     assertThat(venue.front.lineages().of(own)).containsExactly(own, next);
     assertThat(venue.front.lineages().of(impostor)).containsExactly(impostor);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Oda, LOST", "Pia, STOLEN"})
+  void aSecondBadgeThatIsRevokedStaysHersAndTheFirstStaysListed(String name, Revocation.Reason why)
+      throws Exception {
+    UserId first = signIn(name);
+    UserId second = replace(venue.front, first);
+
+    venue.olgaAt(venue.front).retire(second.number(), why);
+    venue.sync();
+
+    assertThat(venue.side.lineages().of(second)).containsExactly(first, second);
+    assertThat(venue.side.pending()).contains(new Pending(first, second, true, List.of()));
+  }
+
+  @Test
+  void anImpostorWhoIsErasedAloneInTheAppLeavesHisVictimFree() throws Exception {
+    UserId own = signIn("Quin");
+    UserId impostor = venue.signIn(venue.front.replace(own.number(), false)).user();
+    venue.moderate("Lobby", new Action.Ban(impostor));
+    venue.moderate(EventId.VENUE, new Action.Ban(impostor));
+    venue.moderate(EventId.VENUE, new Action.Retire(impostor, Revocation.Reason.ERASED));
+    venue.sync();
+
+    assertThat(venue.front.pending()).map(Pending::badge).doesNotContain(own);
+    UserId next = venue.replaceAsOlga(venue.side, own).badge().user();
+
+    assertThat(venue.office.isBadgeRevoked(next)).isFalse();
+    assertThat(venue.room("Lobby").membership(next)).isNotEqualTo(Membership.BANNED);
+  }
+
+  @Test
+  void noErasureSpreadsFromAStolenReplacementToTheBadgeThatStillWorks() throws Exception {
+    UserId own = signIn("Rut");
+    UserId impostor = replace(venue.front, own);
+    venue.olgaAt(venue.front).retire(impostor.number(), Revocation.Reason.STOLEN);
+
+    venue.olgaAt(venue.front).erase(impostor.number());
+    venue.sync();
+
+    assertThat(venue.office.isBadgeRevoked(own)).isFalse();
+    assertThat(venue.side.lineages().of(own)).containsExactly(own);
+  }
+
+  @Test
+  void aBadgeThatACutOffDeskMadeBesideABannedReplacementIsListedToBeRetired() throws Exception {
+    UserId first = signIn("Sam");
+    UserId banned = venue.signIn(venue.front.replace(first.number(), false)).user();
+    venue.moderate(EventId.VENUE, new Action.Ban(banned));
+    UserId third = replace(venue.side, first);
+    UserId fourth = venue.signIn(venue.side.replace(third.number(), false)).user();
+    venue.sync();
+
+    assertThat(venue.front.pending()).map(Pending::badge).contains(first, third, fourth);
+    assertThatThrownBy(() -> replace(venue.side, fourth)).hasMessageContaining("replaced already");
+  }
+
+  @Test
+  void onlyAnOrganiserDisownsAndOnlyADesksReplacement() throws Exception {
+    Device first = venue.signIn(venue.printedFor("Uli"));
+    UserId second = replace(venue.front, first.user());
+    venue.moderate(EventId.VENUE, new Action.Ban(second));
+
+    venue.act(first, EventId.VENUE, new Action.Disown(second));
+    venue.sync();
+
+    assertThat(venue.side.lineages().of(second)).containsExactly(first.user(), second);
+    assertThatThrownBy(() -> venue.disown(venue.side, first.user()))
+        .hasMessageContaining("No desk");
   }
 
   @Test

@@ -42,7 +42,8 @@ final class ErasureApi {
   private static JsonNode withOtherBadges(ObjectNode json, UserId badge, Replica replica) {
     History history = replica.history();
     ArrayNode remaining = json.putArray("remaining");
-    for (UserId each : new Issuances(replica.device().venue()).in(history).of(badge)) {
+    for (UserId each :
+        new Issuances(replica.device().venue()).beforeErasuresIn(history).of(badge)) {
       if (!each.equals(badge) && !history.erasures().isErased(each))
         remaining
             .addObject()

@@ -78,7 +78,8 @@ public final class Issuance {
     return claims;
   }
 
-  public boolean isByDesk() {
-    return certificate != null;
+  /** Null if the issuer is the venue's own key. */
+  public @Nullable DeskCertificate certificate() {
+    return certificate;
   }
 }
