@@ -234,6 +234,15 @@ class ExportTest {
   }
 
   @Test
+  void theArchiveDoesNotMissARoomInWhichNothingWasSaid() throws Exception {
+    room = EventId.VENUE;
+    room = act(ana, new Action.Create(JoinRule.INVITE, PowerLevels.USUAL));
+    act(ana, new Action.Leave());
+
+    assertThat(archive()).doesNotContain("left out");
+  }
+
+  @Test
   void theArchiveSaysWhatItLeavesOut() throws Exception {
     Files.delete(desk.resolve("data/files/" + attach("lost.pdf", "application/pdf")));
     createLobby();

@@ -64,7 +64,10 @@ public final class ArchiveCommand implements Callable<Integer> {
       for (Placed creation : node.store().creations()) {
         Room room = history.room(creation.id());
         if (room == null || room.isSealed()) continue;
+        List<Item> items = new Transcript(history, node.store(), room).items();
         if (room.joinRule() != JoinRule.PUBLIC) {
+          // A desk's own room is such a one.
+          if (items.isEmpty()) continue;
           spec.commandLine()
               .getErr()
               .printf(
@@ -74,8 +77,7 @@ public final class ArchiveCommand implements Callable<Integer> {
         }
         if (creation.roomEvent().sender().isVenue())
           title = Objects.requireNonNullElse(room.setting(Setting.EVENT), title);
-        pages.add(
-            room, history.isOfficial(room), new Transcript(history, node.store(), room).items());
+        pages.add(room, history.isOfficial(room), items);
       }
       warnings.addAll(pages.warnings());
       spec.commandLine().getOut().println(pages.finish(title, warnings));
