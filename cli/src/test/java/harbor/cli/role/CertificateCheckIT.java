@@ -17,25 +17,32 @@ class CertificateCheckIT {
 
   @TempDir Path folder;
 
-  /** One node stands for all three gateways. Its certificate lacks gw2, and the DNS lacks gw3. */
+  /**
+   * One node stands for all servers. Its certificate lacks gw2 and home2, and the DNS lacks gw3 and
+   * home3.
+   */
   @Test
-  void theCheckOfTheNetworkTriesEachGatewaysOwnName() throws Exception {
+  void theCheckOfTheNetworkTriesEachServersOwnName() throws Exception {
     new PrintedVenue(folder);
     Files.writeString(
         folder.resolve("venue.conf"),
         """
         name = Fest
         gateways = A, B, C
+        home = home.chat.example.org, home2.chat.example.org, home3.chat.example.org
         address = https://chat.example.org:8443
         gateway-addresses = 127.0.0.1, 127.0.0.2, 127.0.0.3
         """);
     Files.writeString(
         folder.resolve("hosts"),
-        "127.0.0.1 chat.example.org gw1.chat.example.org\n127.0.0.2 gw2.chat.example.org\n");
+        "127.0.0.1 chat.example.org gw1.chat.example.org\n127.0.0.2 gw2.chat.example.org\n"
+            + "127.0.0.4 home.chat.example.org home2.chat.example.org\n");
     Namespaces network = new Namespaces(folder, 0);
     try {
       Shell host = network.host(1);
-      String https = SelfSigned.optionsIn(host, "chat.example.org", "gw1.chat.example.org");
+      String https =
+          SelfSigned.optionsIn(
+              host, "chat.example.org", "gw1.chat.example.org", "home.chat.example.org");
       RunningNode gateway =
           new RunningNode(
               host,
@@ -50,7 +57,12 @@ class CertificateCheckIT {
             .contains("OK       The badges' link opens")
             .contains("OK       A gateway's own name opens: https://gw1.chat.example.org:8443")
             .contains("BLOCKED  The certificate at https://gw2.chat.example.org:8443")
-            .contains("BLOCKED  The name gw3.chat.example.org does not lead to 127.0.0.3");
+            .contains("BLOCKED  The name gw3.chat.example.org does not lead to 127.0.0.3")
+            .contains("OK       A home server's own name opens: https://home.chat.example.org:8443")
+            .contains("BLOCKED  The certificate at https://home2.chat.example.org:8443")
+            .contains(
+                "BLOCKED  A home server's own name does not open: https://home3.",
+                "let TCP out to port 8443");
       } finally {
         gateway.kill();
       }

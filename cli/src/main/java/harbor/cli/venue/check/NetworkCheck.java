@@ -50,6 +50,7 @@ public record NetworkCheck(Plan plan, Venue venue) {
       findings.add(ownName(origins.get(i), plan.gatewayAddresses().get(i)));
     String homes = plan.home();
     if (homes != null) BadgeLink.addressesIn(homes).forEach(each -> findings.add(home(each)));
+    for (String each : new HostNames(plan).namedHomes()) findings.add(homesName(URI.create(each)));
     return findings;
   }
 
@@ -109,7 +110,7 @@ public record NetworkCheck(Plan plan, Venue venue) {
     List<String> found = addressesOf(name);
     if (found.isEmpty())
       return List.of(Finding.blocked("The name " + name + " is not known here.", askForDns));
-    Finding opens = webApp("The badges' link", address);
+    Finding opens = webApp("The badges' link", address, "");
     if (plan.gatewayHosts().stream().anyMatch(each -> found.containsAll(addressesOf(each))))
       return List.of(opens);
     String fact = name + " leads to " + found.get(0) + ", which is not a gateway.";
@@ -120,7 +121,7 @@ public record NetworkCheck(Plan plan, Venue venue) {
   private static Finding ownName(URI origin, String gateway) {
     String name = String.valueOf(origin.getHost());
     if (addressesOf(name).equals(addressesOf(gateway)))
-      return webApp("A gateway's own name", origin);
+      return webApp("A gateway's own name", origin, "");
     return Finding.blocked(
         "The name " + name + " does not lead to " + gateway + " alone.",
         "Give the venue the file dns-hosts for its DNS, which must answer with the internet down.");
@@ -137,7 +138,7 @@ public record NetworkCheck(Plan plan, Venue venue) {
     }
   }
 
-  private static Finding webApp(String what, URI address) {
+  private static Finding webApp(String what, URI address, String ifUnreachable) {
     try {
       if (answersAsHarbor(address)) return Finding.ok(what + " opens: " + address);
       return Finding.blocked(
@@ -149,7 +150,7 @@ public record NetworkCheck(Plan plan, Venue venue) {
           "See that the certificate has that name and has not expired. If so, ask the venue to"
               + " turn off its captive portal and its inspection of HTTPS.");
     } catch (IOException e) {
-      return Finding.blocked(what + " does not open: " + address, "");
+      return Finding.blocked(what + " does not open: " + address, ifUnreachable);
     }
   }
 
@@ -175,6 +176,16 @@ public record NetworkCheck(Plan plan, Venue venue) {
         "See that the home server runs. If so, ask the venue to let TCP out to port "
             + home.getPort()
             + ", with no sign-in page for the gateways.");
+  }
+
+  /** An open page goes on there when no gateway answers. */
+  private Finding homesName(URI origin) {
+    return webApp(
+        "A home server's own name",
+        origin,
+        ("See that the home server runs with its certificate, and that the public DNS leads %s to it."
+                + " If so, ask the venue to let TCP out to port %d.")
+            .formatted(origin.getHost(), apiPort()));
   }
 
   private int apiPort() {
