@@ -63,12 +63,14 @@ public final class RestoreCommand implements Callable<Integer> {
     if (Files.isDirectory(file)) {
       try (Scratch scratch = Scratch.beside(data);
           SpilledEvents events = new SpilledEvents(scratch.folder().resolve("events"))) {
+        NodeUser.require(scratch.folder(), data);
         salvage(events, out);
       }
       return ExitCode.OK;
     }
     boolean isNew = !Files.exists(data);
     try (Scratch scratch = Scratch.beside(data)) {
+      if (!isNew) NodeUser.require(scratch.folder(), data);
       Path unpacked = scratch.folder().resolve("data");
       int events = Backup.unpack(file, unpacked);
       if (isNew) {
@@ -76,6 +78,7 @@ public final class RestoreCommand implements Callable<Integer> {
             Store store = folder.openStore(Sqlite.NO_QUOTA)) {
           Replica.noteRestore(store);
         }
+        NodeUser.adopt(unpacked, scratch.folder().resolve(".."));
         PrivateFiles.move(unpacked, data);
         out.printf("Restored the node, with %d events. Start it: it fetches the rest.%n", events);
       } else {

@@ -26,9 +26,12 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
@@ -86,6 +89,41 @@ class RestoreCommandTest {
   @Test
   void itPrintsNoneIfAllCanBeShown() {
     assertThat(salvage()).hasLineCount(1);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void rootRestoresANodeForTheOwnerOfItsSetUpFolder(@TempDir Path setup) throws IOException {
+    UserPrincipal nobody = giveToNobody(setup);
+    String saved = setup.resolve("saved.zip").toString();
+    Path again = setup.resolve("data");
+    assertThat(new CommandLine(new BackupCommand()).execute(data.toString(), saved)).isZero();
+
+    assertThat(new CommandLine(new RestoreCommand()).execute(saved, again.toString())).isZero();
+
+    try (Stream<Path> files = Files.walk(again)) {
+      for (Path each : files.toList()) assertThat(Files.getOwner(each)).isEqualTo(nobody);
+    }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void rootHandsAnotherUsersNodeNoFilesThatItCouldNotRead() throws IOException {
+    giveToNobody(data);
+    StringWriter said = new StringWriter();
+    CommandLine restore = new CommandLine(new RestoreCommand()).setErr(new PrintWriter(said));
+
+    assertThat(restore.execute(data.resolve(DataFolder.STORE).toString(), data.toString())).isOne();
+
+    assertThat(said.toString()).contains("runuser -u nobody");
+    assertThat(data).isDirectoryNotContaining("glob:**/restored*");
+  }
+
+  private static UserPrincipal giveToNobody(Path path) throws IOException {
+    UserPrincipal nobody =
+        path.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody");
+    Files.setOwner(path, nobody);
+    return nobody;
   }
 
   private String salvage() {

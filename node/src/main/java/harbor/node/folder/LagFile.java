@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class LagFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LagFile.class);
-  private static final String NAME = "behind";
+  public static final String NAME = "behind";
   private static final List<String> RESTORED =
       List.of(DataFolder.RESTORED, DataFolder.RESTORED_UNSENT, DataFolder.RESTORED_CARRIED);
 
