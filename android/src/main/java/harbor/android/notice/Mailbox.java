@@ -23,14 +23,19 @@ import harbor.room.seal.Sealing;
 import harbor.room.state.Member;
 import harbor.room.state.Membership;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Picks the messages that are worth a notification, by the same rules as the web app. */
+/**
+ * Picks the messages that are worth a notification, by the same rules as the web app. Each is read
+ * from the history again at a start, and whenever it may have changed.
+ */
 public final class Mailbox implements harbor.node.Listener {
   private final Replica replica;
   private final Names names;
   private final UserId owner;
   private final Preferences preferences;
   private final MessageNotices notices;
+  private boolean mayBeStale;
 
   public Mailbox(Replica replica, Preferences preferences, MessageNotices notices) {
     this.replica = replica;
@@ -38,6 +43,7 @@ public final class Mailbox implements harbor.node.Listener {
     this.owner = replica.device().user();
     this.preferences = preferences;
     this.notices = notices;
+    notices.revise(this::asItIsNow);
   }
 
   @Override
@@ -53,20 +59,45 @@ public final class Mailbox implements harbor.node.Listener {
   public void changed(Change change) {
     names.changed(change);
     Placed placed = change.placed();
-    if (change.withdraws()) notices.retract(placed.id());
     boolean isNew = change.shows() && change.before() == null;
+    mayBeStale |= !isNew || placed.kind() != Kind.MESSAGE;
     Room room = isNew || change.withdraws() ? replica.room(placed.room()) : null;
     if (room == null) return;
-    if (isNew && placed.kind() == Kind.REDACTION && placed.target() != null)
-      notices.retract(placed.target());
     if (replica.history().isRestored(placed)) return;
     EventId concerned = UrgentAnnouncement.messageConcernedBy(placed, replica);
     if (concerned == null) return;
     UrgentAnnouncement urgent = UrgentAnnouncement.of(concerned, room, replica);
     if (urgent != null) tellUrgently(urgent, room);
-    else if (placed.kind() == Kind.SETTING && RoomView.isAnnouncements(room, replica))
-      notices.retract(concerned);
     else if (isNew && placed.kind() == Kind.MESSAGE) consider(placed, room);
+  }
+
+  @Override
+  public void reset(EventId room) {
+    mayBeStale = true;
+  }
+
+  @Override
+  public void settled() {
+    if (mayBeStale) notices.revise(this::asItIsNow);
+    mayBeStale = false;
+  }
+
+  /** Null if it is deleted, withdrawn or over. */
+  private MessageNotices.@Nullable Message asItIsNow(MessageNotices.Message told) {
+    Placed placed = replica.history().placed(told.id());
+    Room room = placed == null ? null : replica.room(placed.room());
+    if (placed == null || room == null) return null;
+    Entry entry = opened(placed, room);
+    boolean isOver =
+        told.importance() == Importance.URGENT
+            && UrgentAnnouncement.of(told.id(), room, replica) == null;
+    return isOver || !entry.verdict().isAccepted() || entry.redaction() != null
+        ? null
+        : noticeOf(entry, room, told.importance());
+  }
+
+  private Entry opened(Placed placed, Room room) {
+    return Sealing.of(replica.history()).opener.open(replica.device(), room, room.entry(placed));
   }
 
   /** Whatever the owner's choice of notifications, and anew for each wording. */
@@ -82,8 +113,7 @@ public final class Mailbox implements harbor.node.Listener {
     String interest = preferences.interest();
     if (sender.equals(owner) || interest.equals("nothing") || !isNews(placed, room)) return;
     if (IgnoreList.of(replica, owner).contains(Ids.user(sender)) || isMuted(room)) return;
-    Entry message =
-        Sealing.of(replica.history()).opener.open(replica.device(), room, room.entry(placed));
+    Entry message = opened(placed, room);
     boolean isDirect = room.isSealed() && room.setting(RoomView.DIRECT) != null;
     if (isDirect
         || room.membership(owner) == Membership.INVITED
@@ -96,16 +126,19 @@ public final class Mailbox implements harbor.node.Listener {
   }
 
   private void tell(Entry message, Room room, Importance importance) {
-    notices.tell(
-        new MessageNotices.Message(
-            message.placed().id(),
-            Ids.room(room.id()),
-            Objects.toString(room.shownSetting(Body.Setting.NAME), ""),
-            Mentions.nameOf(message.placed().roomEvent().sender(), names),
-            message.placed().kind() == Kind.INVITE
-                ? notices.wordsOfAnInvitation()
-                : Mentions.textOf(message),
-            importance));
+    notices.tell(noticeOf(message, room, importance));
+  }
+
+  private MessageNotices.Message noticeOf(Entry message, Room room, Importance importance) {
+    return new MessageNotices.Message(
+        message.placed().id(),
+        Ids.room(room.id()),
+        Objects.toString(room.shownSetting(Body.Setting.NAME), ""),
+        Mentions.nameOf(message.placed().roomEvent().sender(), names),
+        message.placed().kind() == Kind.INVITE
+            ? notices.wordsOfAnInvitation()
+            : Mentions.textOf(message),
+        importance);
   }
 
   private boolean isMuted(Room room) {

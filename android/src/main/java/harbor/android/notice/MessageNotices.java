@@ -4,6 +4,7 @@ import android.app.Notification;
 import android.app.NotificationChannel;
 import android.app.NotificationManager;
 import android.content.Context;
+import android.os.Bundle;
 import android.os.Handler;
 import android.os.Looper;
 import harbor.android.HarborApp;
@@ -18,9 +19,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One notification for each room's urgent news, one for its mentions, and one for the rest. A
+ * One notification for each urgent announcement, one for a room's mentions, and one for its rest. A
  * catch-up brings hundreds at once, and Android drops notifications that come too fast, so they are
  * gathered.
  */
@@ -33,6 +36,9 @@ public final class MessageNotices {
   private static final String MENTIONS = "mentions";
   private static final String MESSAGES = "messages";
   private static final String URGENT = "urgent";
+
+  /** A notification outlasts the process, so it carries its message. */
+  private static final String EXTRA_MESSAGE = "harbor.message";
 
   enum Importance {
     USUAL(MESSAGES),
@@ -48,8 +54,26 @@ public final class MessageNotices {
 
   record Message(
       EventId id, String room, String roomName, String sender, String text, Importance importance) {
+    static Message of(String[] fields) {
+      return new Message(
+          EventId.parse(fields[0]),
+          fields[1],
+          fields[2],
+          fields[3],
+          fields[4],
+          Importance.valueOf(fields[5]));
+    }
+
+    String[] fields() {
+      return new String[] {id.toString(), room, roomName, sender, text, importance.name()};
+    }
+
     String slot() {
-      return room + noticeId();
+      return tag() + noticeId();
+    }
+
+    String tag() {
+      return importance == Importance.URGENT ? room + "/" + id : room;
     }
 
     int noticeId() {
@@ -83,6 +107,10 @@ public final class MessageNotices {
             MESSAGES,
             context.getString(R.string.channel_messages),
             NotificationManager.IMPORTANCE_DEFAULT));
+    for (var each : manager.getActiveNotifications()) {
+      String[] fields = each.getNotification().extras.getStringArray(EXTRA_MESSAGE);
+      if (fields != null) shown.put(each.getTag() + each.getId(), Message.of(fields));
+    }
   }
 
   /** Once the app is open, it shows what is unread itself. */
@@ -101,11 +129,26 @@ public final class MessageNotices {
     gathered.put(message.slot(), message);
   }
 
-  /** What was deleted or withdrawn must not stay on the screen. */
-  synchronized void retract(EventId id) {
-    gathered.values().removeIf(message -> message.id().equals(id));
-    for (Message message : shown.values()) {
-      if (message.id().equals(id)) manager.cancel(message.room(), message.noticeId());
+  void retract(EventId id) {
+    revise(message -> message.id().equals(id) ? null : message);
+  }
+
+  /**
+   * Brings all that wait or show up to date, without a sound.
+   *
+   * @param now gives null for a message that is to go
+   */
+  synchronized void revise(Function<Message, @Nullable Message> now) {
+    for (String slot : new ArrayList<>(gathered.keySet()))
+      gathered.computeIfPresent(slot, (same, message) -> now.apply(message));
+    for (Message before : new ArrayList<>(shown.values())) {
+      Message after = now.apply(before);
+      if (after == null) {
+        cancel(before);
+      } else if (!after.equals(before)) {
+        shown.put(after.slot(), after);
+        if (activeSlots().contains(after.slot())) post(after, false);
+      }
     }
   }
 
@@ -116,8 +159,7 @@ public final class MessageNotices {
       makeRoom();
       List<Message> news = new ArrayList<>(gathered.values());
       news.sort(Comparator.comparing(Message::importance).reversed());
-      for (Message message : news)
-        manager.notify(message.room(), message.noticeId(), notice(message));
+      for (Message message : news) post(message, message.importance() != Importance.USUAL);
     }
     gathered.clear();
   }
@@ -125,22 +167,39 @@ public final class MessageNotices {
   /** The least important go, and of those the oldest. */
   private void makeRoom() {
     Set<String> waiting = new HashSet<>(gathered.keySet());
-    for (var each : manager.getActiveNotifications()) waiting.add(each.getTag() + each.getId());
+    waiting.addAll(activeSlots());
     shown.keySet().retainAll(waiting);
     List<Message> all = new ArrayList<>(shown.values());
     all.sort(Comparator.comparing(Message::importance));
     for (Message message : all.subList(0, Math.max(0, all.size() - SHOWN_MAX))) {
-      manager.cancel(message.room(), message.noticeId());
-      shown.remove(message.slot());
+      cancel(message);
       gathered.remove(message.slot());
     }
+  }
+
+  /** Those that the owner has not dismissed. */
+  private Set<String> activeSlots() {
+    Set<String> slots = new HashSet<>();
+    for (var each : manager.getActiveNotifications()) slots.add(each.getTag() + each.getId());
+    return slots;
+  }
+
+  private void cancel(Message message) {
+    manager.cancel(message.tag(), message.noticeId());
+    shown.remove(message.slot());
+  }
+
+  private void post(Message message, boolean soundsAgain) {
+    manager.notify(message.tag(), message.noticeId(), notice(message, soundsAgain));
   }
 
   String wordsOfAnInvitation() {
     return context.getString(R.string.invites_you);
   }
 
-  private Notification notice(Message message) {
+  private Notification notice(Message message, boolean soundsAgain) {
+    Bundle extras = new Bundle();
+    extras.putStringArray(EXTRA_MESSAGE, message.fields());
     return new Notification.Builder(context, message.importance().channel)
         .setSmallIcon(R.drawable.anchor)
         .setContentTitle(
@@ -151,7 +210,8 @@ public final class MessageNotices {
         .setStyle(new Notification.BigTextStyle().bigText(message.text()))
         .setCategory(Notification.CATEGORY_MESSAGE)
         .setContentIntent(MainActivity.opening(context, message.room()))
-        .setOnlyAlertOnce(message.importance() == Importance.USUAL)
+        .addExtras(extras)
+        .setOnlyAlertOnce(!soundsAgain)
         .setShowWhen(true)
         .setAutoCancel(true)
         .build();

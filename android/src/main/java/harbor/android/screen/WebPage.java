@@ -25,8 +25,8 @@ final class WebPage {
 
   private static final Pattern CHROME = Pattern.compile("Chrome/(\\d{1,4})");
 
-  /** As the target in web/build.js. An older one would show a blank page. */
-  private static final int CHROME_MIN = 80;
+  /** As TooOld.tsx has it. A far older one would show a blank page. */
+  private static final int CHROME_MIN = 93;
 
   final String address;
   final WebView view;

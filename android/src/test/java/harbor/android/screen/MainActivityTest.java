@@ -283,7 +283,7 @@ public class MainActivityTest {
 
   @Test
   public void aWebViewThatIsTooOldIsExplained() throws Exception {
-    ShadowWebSettings.setDefaultUserAgent("Mozilla/5.0 (Linux; Android 8) Chrome/79.0.3945 Mobile");
+    ShadowWebSettings.setDefaultUserAgent("Mozilla/5.0 (Linux; Android 8) Chrome/92.0.4515 Mobile");
 
     Screen screen = new Screen(phone, null);
 
