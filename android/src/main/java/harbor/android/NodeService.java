@@ -148,7 +148,7 @@ public final class NodeService extends Service {
         ElapsedTimer.after(RETRY_MILLIS, main, () -> open(vault -> {}));
       }
     } else if (state instanceof NodeState.Starting) {
-      begin(Vault::deleteStoresSetAside);
+      begin(vault -> {});
     } else {
       publish(state);
     }

@@ -15,6 +15,7 @@ import android.os.PowerManager;
 import harbor.android.notice.StatusNotice;
 import harbor.android.store.FakeKeystore;
 import harbor.node.link.badge.BadgeLink;
+import harbor.room.event.Revocation;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
@@ -58,6 +59,10 @@ public final class Handset extends ExternalResource {
 
   public PrintedBadge badge(int user, Role role, String name) {
     return PrintedBadge.issue(organiser, new UserId(user), role, name, random);
+  }
+
+  Revocation endOfTheEvent() {
+    return Revocation.ending(organiser, System.currentTimeMillis());
   }
 
   public BluetoothAdapter bluetooth() {

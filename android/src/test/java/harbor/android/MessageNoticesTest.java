@@ -1,5 +1,6 @@
 package harbor.android;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.robolectric.Shadows.shadowOf;
@@ -18,9 +19,13 @@ import harbor.room.event.EventId;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.After;
 import org.junit.Before;
 import org.junit.Rule;
@@ -67,10 +72,7 @@ public class MessageNoticesTest {
     Intent tap = shadowOf(notices().get(0).contentIntent).getSavedIntent();
     assertThat(requireNonNull(tap.getData()).getSchemeSpecificPart()).isEqualTo(room);
 
-    receive(
-        ben.must("PUT", "rooms/" + room + "/redact/" + mention + "/1", "{}")
-            .get("event_id")
-            .asText());
+    receive(delete(mention));
     assertThat(told()).as("once it is deleted").isEmpty();
 
     String question = ana.say(room, "Lunch?");
@@ -221,16 +223,114 @@ public class MessageNoticesTest {
     receive(ben.say(room, "Later news"));
     assertThat(told()).containsExactly("urgent: Ben in Hall A | Evacuate");
 
-    String edit =
-        "\"body\":\"\",\"m.new_content\":{\"msgtype\":\"m.text\",\"body\":\"Stay inside\"},"
-            + "\"m.relates_to\":{\"rel_type\":\"m.replace\",\"event_id\":\"$%s\"}";
     MessageNotices.clear(phone.app);
-    receive(ben.send(room, edit.formatted(pin.substring("pin.".length()))));
+    receive(edit("$" + pin.substring("pin.".length()), "Stay inside"));
     assertThat(told()).as("once corrected").containsExactly("urgent: Ben in Hall A | Stay inside");
 
     ben.set(room, pin, "");
     receive(ben.say(room, "All clear"));
     assertThat(told()).isEmpty();
+  }
+
+  @Test
+  public void eachAlarmStaysUntilItIsEndedItselfAlsoAcrossARestart() {
+    new Preferences(phone.app).setInterest("nothing");
+    ben.set(room, "announcements", "true");
+    String fire = raise("Evacuate");
+    String wallet = raise("A wallet was found");
+    assertThat(told()).hasSize(2);
+
+    ben.set(room, wallet, "");
+    receive(ben.say(room, "Claimed"));
+    assertThat(told()).containsExactly("urgent: Ben in Hall A | Evacuate");
+
+    restart();
+    receive(ben.say(room, "Keep going"));
+    assertThat(told()).containsExactly("urgent: Ben in Hall A | Evacuate");
+    ben.set(room, fire, "");
+    receive(ben.say(room, "All clear"));
+    assertThat(told()).isEmpty();
+  }
+
+  @Test
+  public void aMentionThatIsDeletedAfterARestartGoes() {
+    String mention = receive(ben.say(room, "@Ana the code is 1234"));
+    restart();
+
+    receive(delete(mention));
+
+    assertThat(told()).isEmpty();
+  }
+
+  @Test
+  public void aMentionHasTheWordsThatItsMessageHasNow() {
+    String mention = receive(ben.say(room, "@Ana the code is 1234"));
+
+    String edit = receive(edit(mention, "@Ana ask me"));
+    assertThat(told()).containsExactly("mentions: Ben in Hall A | @Ana ask me");
+
+    receive(delete(edit));
+    assertThat(told()).containsExactly("mentions: Ben in Hall A | @Ana the code is 1234");
+  }
+
+  @Test
+  public void theEndOfTheEventLeavesNoTextInANoticeOrInAnEarlierBadgesStore() throws IOException {
+    receive(ben.say(room, "walrus555"));
+    assertThat(firstBadgesFilesWith("walrus555")).isNotEmpty();
+    ana = new Caller(phone.enrol(phone.badge(9, Role.ATTENDEE, "Anna")));
+    phone.connect(ShadowNetwork.newInstance(101), "lo");
+    phone.await(() -> ana.call("POST", "v3/join/" + room, "{}").status() == 200);
+    String hello = ana.say(room, "Hello again");
+    phone.await(() -> ben.holds(room, hello));
+    ben.say(room, "@Anna walrus555");
+    awaitTold("mentions: Ben in Hall A | @Anna walrus555");
+
+    peer.assembly.node().tell(replica -> replica.publish(phone.endOfTheEvent(), refusal -> {}));
+    phone.await(
+        () -> phone.app.state() instanceof NodeState.Running now && !now.door().equals(ana.door()));
+
+    assertThat(firstBadgesFilesWith("walrus555")).isEmpty();
+    phone.await(() -> told().isEmpty());
+  }
+
+  private List<Path> firstBadgesFilesWith(String text) throws IOException {
+    List<Path> found = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(phone.app.getNoBackupFilesDir().toPath())) {
+      for (Path each :
+          files
+              .filter(file -> file.toString().contains("-u7/"))
+              .filter(Files::isRegularFile)
+              .toList())
+        if (new String(Files.readAllBytes(each), ISO_8859_1).contains(text)) found.add(each);
+    }
+    return found;
+  }
+
+  private String raise(String alarm) {
+    String pin = "pin." + ben.say(room, alarm).substring(1);
+    ben.set(room, pin, "urgent");
+    receive(ben.say(room, "Later news"));
+    return pin;
+  }
+
+  private String edit(String message, String text) {
+    String content =
+        "\"body\":\"\",\"m.new_content\":{\"msgtype\":\"m.text\",\"body\":\"%s\"},"
+            + "\"m.relates_to\":{\"rel_type\":\"m.replace\",\"event_id\":\"%s\"}";
+    return ben.send(room, content.formatted(text, message));
+  }
+
+  private String delete(String event) {
+    return ben.must("PUT", "rooms/" + room + "/redact/" + event + "/1", "{}")
+        .get("event_id")
+        .asText();
+  }
+
+  private void restart() {
+    phone.destroyService();
+    phone.command((Intent) null);
+    ana = new Caller(phone.running());
+    phone.connect(ShadowNetwork.newInstance(101), "lo");
   }
 
   @Test

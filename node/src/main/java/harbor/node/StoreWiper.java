@@ -48,6 +48,10 @@ public final class StoreWiper implements BackgroundWriter {
     revocations = new OwedRevocations(storage, device.venue());
   }
 
+  public static boolean hasEmptied(Store store) {
+    return store.note(NOTE) != null;
+  }
+
   /** The supplier is asked just before the store is emptied, for notes to put into it then. */
   public void keep(Supplier<Map<String, String>> notes) {
     keptNotes = notes;
@@ -62,7 +66,7 @@ public final class StoreWiper implements BackgroundWriter {
   public void write(boolean maySign) {
     revocations.write();
     if (dueAt != Timers.NEVER || isEmptied || storage.history().end() == null) return;
-    isEmptied = storage.store.note(NOTE) != null;
+    isEmptied = hasEmptied(storage.store);
     if (!isEmptied) dueAt = clock.steadyMillis() + NOTICE_MILLIS;
   }
 

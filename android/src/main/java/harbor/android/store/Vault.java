@@ -2,6 +2,7 @@ package harbor.android.store;
 
 import android.content.Context;
 import harbor.assembly.Assembly;
+import harbor.node.StoreWiper;
 import harbor.node.folder.FolderLock;
 import harbor.node.folder.OrderFile;
 import harbor.node.folder.PrivateFiles;
@@ -108,6 +109,7 @@ public final class Vault implements Closeable {
     StoreLease opened = occupy();
     try {
       if (!hasRunBefore) PrivateFiles.write(folder.resolve(USED), new byte[0]);
+      if (StoreWiper.hasEmptied(opened.store())) deleteOtherStores();
       OrderFile marks = new OrderFile(folder.resolve(ORDER));
       Assembly assembly = new Assembly(device, hasRunBefore, opened, marks, Clock.SYSTEM);
       assembly.keepFilesIn(storeFolder().resolve("files"));
@@ -161,10 +163,12 @@ public final class Vault implements Closeable {
     PrivateFiles.move(storeFolder(), folder.resolve("aside-" + number));
   }
 
-  /** For the end of the event. */
-  public void deleteStoresSetAside() throws IOException {
-    try (DirectoryStream<Path> stores = Files.newDirectoryStream(folder, "aside-*")) {
+  /** For the end of the event: the damaged ones, and those of this venue's other badges. */
+  private void deleteOtherStores() throws IOException {
+    String names = "{aside-," + readDevice().venuePrefix() + "}*";
+    try (DirectoryStream<Path> stores = Files.newDirectoryStream(folder, names)) {
       for (Path store : stores) {
+        if (store.equals(storeFolder())) continue;
         try (Stream<Path> files = Files.walk(store)) {
           for (Path file : files.sorted(Comparator.reverseOrder()).toArray(Path[]::new))
             Files.delete(file);

@@ -56,7 +56,11 @@ final class WrappedDevice {
 
   /** A badge that was printed again has a new key, but the same venue and user. */
   String owner() {
-    return venue.key() + "-" + enrolment.badge().user();
+    return venuePrefix() + enrolment.badge().user();
+  }
+
+  String venuePrefix() {
+    return venue.key() + "-";
   }
 
   byte[] encode() {

@@ -14,6 +14,7 @@ import harbor.node.folder.DataFolder;
 import harbor.node.folder.GatewaysFile;
 import harbor.node.folder.HeardFile;
 import harbor.node.folder.LagFile;
+import harbor.node.folder.StoresSetAside;
 import harbor.node.link.Network;
 import harbor.node.link.badge.BadgeLink;
 import harbor.node.monitor.Monitor;
@@ -190,6 +191,7 @@ abstract class RoleCommand implements Callable<Integer> {
     try {
       assembleAndServe(launch, storeLease);
     } catch (StoreWiper.StoreEmptied e) {
+      StoresSetAside.deleteIn(data);
       spec.commandLine().getOut().println(e.getMessage() + ".");
       apiPort = portInUse;
       assembleAndServe(launch, storeLease);
