@@ -18,7 +18,7 @@ A replacement is announced in the venue's own room, which every phone holds, as 
 ## What it does not trust
 
 - A volunteer can replace any attendee's badge. So nothing is handed on, by a desk or by the folder, until an organiser has ended the old one.
-- A replacement that an organiser retires while the older badge still works went to the wrong person, and is cut off.
+- A desk can be deceived, so an organiser can overrule it. Only her own word does that, and nothing is guessed from how a badge ended ([VC1](bugs/vc1-who-had-a-badge-was-guessed.md)).
 - A desk's word about a badge that is not an attendee's is ignored.
 - A host names a person's other badges to the app, and could lie. So the organiser is asked about each.
 - No event has a walk-in's name or email. It has a tag of both under the desk's key, which only that desk and the folder have.

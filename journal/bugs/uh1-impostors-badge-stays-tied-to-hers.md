@@ -11,4 +11,4 @@
 
 **Fix.** The rule is now where the links are read, and goes by the order of events: a replacement that was retired before the older badge ended is nobody's replacement. A ban from the venue does not say who had the badge, so it counts against the holder until an organiser takes that badge back.
 
-**What stays.** Only a retirement says that, and no `venue revoke`, since a desk's recall revokes honest replacements too.
+**Later.** That rule split a person who had lost two badges, and [VC1](vc1-who-had-a-badge-was-guessed.md) replaced it.
