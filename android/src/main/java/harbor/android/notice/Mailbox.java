@@ -22,7 +22,13 @@ import harbor.room.identity.UserId;
 import harbor.room.seal.Sealing;
 import harbor.room.state.Member;
 import harbor.room.state.Membership;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +41,8 @@ public final class Mailbox implements harbor.node.Listener {
   private final UserId owner;
   private final Preferences preferences;
   private final MessageNotices notices;
+  private final Map<EventId, Placed> untold = new LinkedHashMap<>();
+  private final Set<EventId> told = new HashSet<>();
   private boolean mayBeStale;
 
   public Mailbox(Replica replica, Preferences preferences, MessageNotices notices) {
@@ -49,15 +57,17 @@ public final class Mailbox implements harbor.node.Listener {
   @Override
   public void placed(Placed placed) {
     names.placed(placed);
-    // No change is told of a room that nobody has opened yet.
-    if (placed.kind() != Kind.INVITE || !owner.equals(placed.subject())) return;
-    Room room = replica.room(placed.room());
-    if (room != null) consider(placed, room);
+    untold.put(placed.id(), placed);
   }
 
   @Override
   public void changed(Change change) {
     names.changed(change);
+    told.add(change.placed().id());
+    heed(change);
+  }
+
+  private void heed(Change change) {
     Placed placed = change.placed();
     boolean isNew = change.shows() && change.before() == null;
     mayBeStale |= !isNew || placed.kind() != Kind.MESSAGE;
@@ -65,10 +75,11 @@ public final class Mailbox implements harbor.node.Listener {
     if (room == null) return;
     if (replica.history().isRestored(placed)) return;
     EventId concerned = UrgentAnnouncement.messageConcernedBy(placed, replica);
-    if (concerned == null) return;
-    UrgentAnnouncement urgent = UrgentAnnouncement.of(concerned, room, replica);
+    UrgentAnnouncement urgent =
+        concerned == null ? null : UrgentAnnouncement.of(concerned, room, replica);
     if (urgent != null) tellUrgently(urgent, room);
-    else if (isNew && placed.kind() == Kind.MESSAGE) consider(placed, room);
+    else if (isNew && (placed.kind() == Kind.MESSAGE || placed.kind() == Kind.INVITE))
+      consider(placed, room);
   }
 
   @Override
@@ -78,22 +89,36 @@ public final class Mailbox implements harbor.node.Listener {
 
   @Override
   public void settled() {
+    heedUntold();
     if (mayBeStale) notices.revise(this::asItIsNow);
     mayBeStale = false;
   }
 
+  /** No change is told of a room that nobody has opened yet, or that is reset. */
+  private void heedUntold() {
+    untold.keySet().removeAll(told);
+    List<Placed> events = new ArrayList<>(untold.values());
+    untold.clear();
+    told.clear();
+    if (events.isEmpty()) return;
+    List<EventId> own = replica.followers().roomsOf(owner);
+    for (Placed each : events) {
+      if (own.contains(each.room())) heed(new Change(each, null, replica.history().verdict(each)));
+    }
+  }
+
   /** Null if it is deleted, withdrawn or over. */
-  private MessageNotices.@Nullable Message asItIsNow(MessageNotices.Message told) {
-    Placed placed = replica.history().placed(told.id());
+  private MessageNotices.@Nullable Message asItIsNow(MessageNotices.Message before) {
+    Placed placed = replica.history().placed(before.id());
     Room room = placed == null ? null : replica.room(placed.room());
     if (placed == null || room == null) return null;
     Entry entry = opened(placed, room);
     boolean isOver =
-        told.importance() == Importance.URGENT
-            && UrgentAnnouncement.of(told.id(), room, replica) == null;
+        before.importance() == Importance.URGENT
+            && UrgentAnnouncement.of(before.id(), room, replica) == null;
     return isOver || !entry.verdict().isAccepted() || entry.redaction() != null
         ? null
-        : noticeOf(entry, room, told.importance());
+        : noticeOf(entry, room, before.importance());
   }
 
   private Entry opened(Placed placed, Room room) {
@@ -151,6 +176,7 @@ public final class Mailbox implements harbor.node.Listener {
 
   /** What was said before the owner joined, or first followed, is history, whenever it arrives. */
   private boolean isNews(Placed placed, Room room) {
+    if (placed.kind() == Kind.INVITE && !owner.equals(placed.subject())) return false;
     if (replica.followers().onlyFollows(room, owner))
       return placed.event().clock() >= preferences.ownedSinceMillis();
     Member member = room.member(owner);
