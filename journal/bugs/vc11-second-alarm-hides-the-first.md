@@ -11,6 +11,6 @@
 
 **Fix.** Each urgent announcement has its own. Edits are followed as in [VC10](vc10-ended-alarm-stays.md). The same test found that the app took a WebView from Chrome 80 on, though its page needs 93. It now asks for 93.
 
-**Found on the way.** A mention that came just after a join got no notification, which the test of [VC9](vc9-stores-set-aside-outlast-the-end.md) showed. A node tells only of the changes in opened rooms, and the app opens its own from time to time. What is placed in one of them before that now counts too, as an invitation already did.
+**Found on the way.** A mention that came just after a join got no notification (`tellsOfAMentionJustAfterAJoinThoughNoClientHasReadTheRoom`). A node tells only of the changes in opened rooms, and the app opens its own from time to time. What is placed in one of them before that now counts too, as an invitation already did.
 
 **Not shown, and not changed.** By the code, a mention in a private group gets no notification if its key comes later than it does. A direct message does get one.

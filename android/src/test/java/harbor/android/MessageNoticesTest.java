@@ -1,6 +1,5 @@
 package harbor.android;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.robolectric.Shadows.shadowOf;
@@ -21,11 +20,9 @@ import harbor.room.identity.SigningKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.Stream;
 import org.junit.After;
 import org.junit.Before;
 import org.junit.Rule;
@@ -275,35 +272,37 @@ public class MessageNoticesTest {
 
   @Test
   public void theEndOfTheEventLeavesNoTextInANoticeOrInAnEarlierBadgesStore() throws IOException {
-    receive(ben.say(room, "walrus555"));
-    assertThat(firstBadgesFilesWith("walrus555")).isNotEmpty();
-    ana = new Caller(phone.enrol(phone.badge(9, Role.ATTENDEE, "Anna")));
-    phone.connect(ShadowNetwork.newInstance(101), "lo");
-    phone.await(() -> ana.call("POST", "v3/join/" + room, "{}").status() == 200);
-    String hello = ana.say(room, "Hello again");
-    phone.await(() -> ben.holds(room, hello));
-    ben.say(room, "@Anna walrus555");
-    awaitTold("mentions: Ben in Hall A | @Anna walrus555");
+    Path vault = phone.app.getNoBackupFilesDir().toPath().resolve("harbor");
+    String venue = phone.badge(9, Role.ATTENDEE, "Ana").venue().key().toString();
+    Path earlier = vault.resolve(venue + "-u9");
+    Path damaged = vault.resolve("aside-1");
+    Path otherVenues = vault.resolve(SigningKey.generate(new Random(2)).verifyingKey() + "-u9");
+    for (Path each : List.of(earlier, damaged, otherVenues))
+      Files.copy(
+          vault.resolve(venue + "-u7/harbor.db"), Files.createDirectory(each).resolve("harbor.db"));
+    receive(ben.say(room, "@Ana, goodbye"));
+    assertThat(told()).hasSize(1);
 
     peer.assembly.node().tell(replica -> replica.publish(phone.endOfTheEvent(), refusal -> {}));
     phone.await(
         () -> phone.app.state() instanceof NodeState.Running now && !now.door().equals(ana.door()));
 
-    assertThat(firstBadgesFilesWith("walrus555")).isEmpty();
+    assertThat(List.of(earlier, damaged, otherVenues))
+        .filteredOn(Files::exists)
+        .containsExactly(otherVenues);
     phone.await(() -> told().isEmpty());
   }
 
-  private List<Path> firstBadgesFilesWith(String text) throws IOException {
-    List<Path> found = new ArrayList<>();
-    try (Stream<Path> files = Files.walk(phone.app.getNoBackupFilesDir().toPath())) {
-      for (Path each :
-          files
-              .filter(file -> file.toString().contains("-u7/"))
-              .filter(Files::isRegularFile)
-              .toList())
-        if (new String(Files.readAllBytes(each), ISO_8859_1).contains(text)) found.add(each);
-    }
-    return found;
+  @Test
+  public void tellsOfAMentionJustAfterAJoinThoughNoClientHasReadTheRoom() {
+    room = ben.createRoom("Hall B");
+    phone.await(() -> ana.call("POST", "v3/join/" + room, "{}").status() == 200);
+    String hello = ana.say(room, "Hello");
+    phone.await(() -> ben.holds(room, hello));
+
+    ben.say(room, "Welcome, @Ana");
+
+    awaitTold("mentions: Ben in Hall B | Welcome, @Ana");
   }
 
   private String raise(String alarm) {
