@@ -35,8 +35,11 @@ class CertificateCheckIT {
         """);
     Files.writeString(
         folder.resolve("hosts"),
-        "127.0.0.1 chat.example.org gw1.chat.example.org\n127.0.0.2 gw2.chat.example.org\n"
-            + "127.0.0.4 home.chat.example.org home2.chat.example.org\n");
+        """
+        127.0.0.1 chat.example.org gw1.chat.example.org
+        127.0.0.2 gw2.chat.example.org
+        127.0.0.4 home.chat.example.org home2.chat.example.org
+        """);
     Namespaces network = new Namespaces(folder, 0);
     try {
       Shell host = network.host(1);
