@@ -156,6 +156,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Real machines](real-machines.md)
 - [The Summit on real machines](summit-machines.md)
 - [The sweeps](sweeps.md)
+- [The promises that had grown weaker](weaker-promises.md)
 - [What the fixes cost in all](cost-of-the-fixes.md)
 - [The scenarios after the fixes](scenarios-after-the-fixes.md)
 - [A venue of 30,000 on rented machines](congress-machines.md)
