@@ -18,7 +18,7 @@ This entry says what became of each. It comes from reading the documents and the
 | W10 | Open, after an attempt: [KB5](bugs/kb5-two-bans-fall-and-talk-stays-withdrawn.md) |
 | W11 | A server's restoring is what keeps a ban from costing talk, so it stays. The organiser's entry is [KB31](bugs/kb31-an-organiser-enters-a-closed-room.md) |
 | W12 | Kept, with windows. Nothing has been tried |
-| W13 | Open. The guarantees speak only of secrets in logs, and not of texts |
+| W13 | Back. The audit looks for private texts in the logs too |
 | W14 | Open: [K27](bugs/k27-new-phone-posts-late.md) and [KB20](bugs/kb20-latecomers-among-strangers.md) |
 | W15 | A phone now asks the servers in reach before it signs, and a server restores what it had: [cuts](../docs/cuts.md) |
 | W16 | The sentences on a full node, a backup and threads are back. A hosted device's chain is [K26](bugs/k26-chain-comes-back-too-late.md). That on an interrupted `venue make` is not back |
