@@ -1,6 +1,6 @@
 # pq3. A server gave other nodes a text that it had erased
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a test of the fix of [uc1b](uc1b-node-without-a-tombstone.md)
 - **Test:** `FileErasureTest.aServerGivesNobodyFromMemoryWhatItHasErased`
 - **Cost:** none
@@ -9,4 +9,4 @@
 
 **Cause.** `InDemand` keeps the events that streams have lately fetched in bulk, and assumed that no event changes.
 
-**To try.** It should forget an event that is erased, or that gets its text back.
+**Fix.** It forgets an event that is erased, or that gets its text back.

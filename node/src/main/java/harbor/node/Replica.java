@@ -503,6 +503,8 @@ public final class Replica {
     sync.stored(group.stored);
     if (!storage.isHost && storage.followers.takeChange(device.user(), group))
       sync.ownRoomsChanged();
+    group.erased.forEach(sync::replaced);
+    for (Placed whole : group.filledIn) sync.replaced(whole.id());
     group.refused.forEach(sync::refused);
     group.doubtedStubs.forEach(sync::askAnotherFor);
     if (group.overdrawn) sync.overdrawn();

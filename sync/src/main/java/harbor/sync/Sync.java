@@ -425,6 +425,11 @@ public final class Sync {
     return context.held.cargo(Range.ALL);
   }
 
+  /** For an event that is now held as a stub, or whole again. */
+  public void replaced(EventId id) {
+    context.inDemand.forget(id);
+  }
+
   /** Tell of these before the events that the same commit has {@link #stored}. */
   public void evicted(List<Event> events) {
     if (events.isEmpty()) return;

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A file goes with its message, and comes back only with that. */
 class FileErasureTest extends FileStory {
@@ -125,7 +124,6 @@ class FileErasureTest extends FileStory {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/pq3-erased-text-is-served-from-memory.md")
   void aServerGivesNobodyFromMemoryWhatItHasErased() {
     dialling(open(conference.bystander("earlier")), home);
     lines.get(1).cut();

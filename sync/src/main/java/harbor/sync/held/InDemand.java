@@ -1,6 +1,7 @@
 package harbor.sync.held;
 
 import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import harbor.sync.time.BoundedMap;
 import java.util.List;
 import java.util.Map;
@@ -22,10 +23,15 @@ public final class InDemand {
     this.held = held;
   }
 
+  /** For an event that is now held in its other form: as a stub, or whole again. */
+  public void forget(EventId id) {
+    byHint.remove(id.hint());
+  }
+
   /** As {@link SyncContext#withHint}. */
   public List<Event> withHint(int hint) {
     if (!held.hasHint(hint)) return List.of();
-    // Events never change or go, but another may come that has the same hint.
+    // Another may come that has the same hint.
     List<Event> events = held.isShared(hint) ? null : byHint.get(hint);
     if (events != null) return events;
     events = holdings.withHint(hint);
