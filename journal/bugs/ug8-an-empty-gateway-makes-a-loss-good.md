@@ -13,4 +13,6 @@
 
 Two more faults of that wait were then reproduced. It ended after 15 minutes though a gateway had just shown that it held more, so it now counts from that moment. And a gateway counted as met after five seconds even while it was sending its backlog. Only a summary says that a neighbour is a server, and none is sent then, so no server seemed to be ahead. A gateway is now also known by its badge, and is not met before its summary.
 
+It does not wait for a gateway of which it has lost all trace ([vf1](vf1-spare-gateway-levels-an-emptied-home.md)).
+
 **Why the wait still ends.** A gateway that is cut off cannot be told from one that was packed away, and a venue must be able to revoke a badge again.

@@ -1,9 +1,8 @@
 package harbor.node;
 
-import harbor.room.History;
+import harbor.room.event.Enrolment;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
-import harbor.room.identity.Badge;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
@@ -20,9 +19,9 @@ final class AwaitedGateways {
   private static final long GREETING_MILLIS = 5_000;
 
   private final StoredHistory storage;
-  private final Set<UserId> known = new HashSet<>();
-  private final Set<UserId> met = new HashSet<>();
-  private final Map<UserId, Long> inReachSince = new HashMap<>();
+  private final Set<DeviceId> known = new HashSet<>();
+  private final Set<DeviceId> met = new HashSet<>();
+  private final Map<DeviceId, Long> inReachSince = new HashMap<>();
   private long awaitedSince = Timers.NEVER;
 
   AwaitedGateways(StoredHistory storage) {
@@ -38,15 +37,14 @@ final class AwaitedGateways {
     for (Placed each : storage.group().placed)
       if (each.kind() == Kind.ENROLMENT) note(each.id().author());
 
-    Set<UserId> ahead = new HashSet<>();
-    for (DeviceId each : state.serversAhead()) ahead.add(each.user());
+    Set<DeviceId> ahead = state.serversAhead();
     if (ahead.stream().anyMatch(this::isAwaited)) awaitedSince = now;
-    Set<UserId> inReach = new HashSet<>();
+    Set<DeviceId> inReach = new HashSet<>();
     // Only a summary says so, and that also says how much its sender holds.
     for (Neighbour each : neighbours)
-      if (each.saysServer() && isAwaited(each.device.user())) inReach.add(each.device.user());
+      if (each.saysServer() && isAwaited(each.device)) inReach.add(each.device);
     inReachSince.keySet().retainAll(inReach);
-    for (UserId each : inReach) {
+    for (DeviceId each : inReach) {
       long since = inReachSince.computeIfAbsent(each, same -> now);
       if (now - since >= GREETING_MILLIS && !ahead.contains(each) && !state.knowsOfLoss())
         met.add(each);
@@ -54,17 +52,16 @@ final class AwaitedGateways {
   }
 
   private void note(UserId user) {
-    Badge badge = storage.history().badgeOf(user);
-    if (badge != null && badge.role() == Role.GATEWAY) known.add(user);
+    for (Enrolment each : storage.store.events().enrolmentsOf(user))
+      if (each.badge().role() == Role.GATEWAY) known.add(each.device());
   }
 
-  private boolean isAwaited(UserId user) {
-    return known.contains(user) && !met.contains(user) && !storage.history().isBadgeRevoked(user);
+  private boolean isAwaited(DeviceId device) {
+    return known.contains(device) && !met.contains(device) && !storage.history().isRevoked(device);
   }
 
   boolean areAnyValid() {
-    History history = storage.history();
-    return !known.stream().allMatch(history::isBadgeRevoked);
+    return known.stream().anyMatch(each -> !storage.history().isRevoked(each));
   }
 
   boolean hasMetAny() {

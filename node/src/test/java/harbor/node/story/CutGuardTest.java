@@ -18,7 +18,9 @@ import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
+import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
+import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -345,6 +347,35 @@ class CutGuardTest {
 
     venue.within(MINUTE, () -> !home.replica().status().catchingUp());
     venue.within(MINUTE, () -> Lag.of(spare.replica()) == Lag.LEVEL);
+  }
+
+  @Test
+  void norDoesAStandInWithThatHallsBadge() {
+    Conference venue = new Conference(1);
+    Peer home = venue.home();
+    PrintedBadge badge = venue.print("hall", Role.GATEWAY);
+    Peer gateway = new Peer(venue, Device.enrol(badge, SigningKey.generate(venue.random)));
+    venue.meet(home, gateway);
+    loseAMessage(venue, home, gateway);
+
+    venue.internet.connect(new Peer(venue, Device.enrol(badge, SigningKey.generate(venue.random))));
+    venue.pass(5 * MINUTE);
+
+    assertThat(home.replica().status().catchingUp()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("It knows its gateways only from its store")
+  void norDoesASpareIfTheWholeStoreIsLost() {
+    Conference venue = new Conference(1);
+    Peer home = venue.home();
+    venue.meet(home, venue.gateway("gateway"));
+    home.restartWith(new MemoryStore());
+
+    venue.internet.connect(venue.gateway("spare"));
+    venue.pass(5 * MINUTE);
+
+    assertThat(home.replica().status().catchingUp()).isTrue();
   }
 
   @Test
