@@ -159,6 +159,8 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [The promises that had grown weaker](weaker-promises.md)
 - [What the fixes cost in all](cost-of-the-fixes.md)
 - [The scenarios after the fixes](scenarios-after-the-fixes.md)
+- [The scenarios on new seeds](scenarios-on-new-seeds.md)
+- [`congress` after the fixes](congress-after-the-fixes.md)
 - [A venue of 30,000 on rented machines](congress-machines.md)
 - [The congress, and what a phone starts with](congress.md)
 

@@ -17,4 +17,4 @@ To number every chosen name on a partial phone would have needed no sync, but ph
 **The rest** was a phone that was offline when an outsider took a member's name, since no comparison found a namesake. A room's topic of names now also holds the name of each person's namesake with the lowest number. A phone that has been given that one makes the same choice, so phones still compare with each other.
 A phone of an earlier build counts that topic differently, and keeps fetching those names again, so phones must be upgraded with their servers. A phone that misses a namesake's change to another name keeps the number, which is needless but not misleading.
 
-The first form of this fix asked for the namesake of every author in a page. A revocation has no author, so a page that carried one stopped its server. The simulator has no finder of names, and only `OldReleasesIT` showed it.
+The first form of this fix asked for the namesake of every author in a page. A revocation has no author, so a page that carried one stopped its server. The simulator has no finder of names, and only `OldReleasesIT` showed it. `RevocationInAPageTest` now fails without the mend.

@@ -65,7 +65,9 @@ Traces of the worst seeds then showed a larger cause. Among a few phones, a lost
 | All three | 8 |
 | All three, with a quarter of a round trip ([the patch](k13-few-phones.patch)) | 5 |
 
-Turning sooner from a silent source gained nothing. The patch was not kept, since two cases of `OverloadTest` with ten phones then fail: a full channel cannot bear the copies. Left to try: apply it only while the channel is not congested.
+Turning sooner from a silent source gained nothing. The patch was not kept, since two cases of `OverloadTest` with ten phones then fail: a full channel cannot bear the copies.
+The patch now applies only on Bluetooth, while the channel is not congested and under 1.2 events come in a second. That still gives 5 in 1,000, and `OverloadTest` passes. With a bound of two events a second, ten phones took 3.09 times the messages' bytes.
+It is not in yet. With it, `RecoveryTest.aWipedPhoneIsNotConvincedByANeighbourWhoLacksAsMuch` fails: the phone stops saying that it is catching up before it has the last message. That has not been traced, and the large scenarios have not been run with it.
 
 `TwoPhonesTest` failed in 2 of 26 runs on a busy machine, over advertising alone. It moved its emulated air on the thread that also asked for the directory, and that call waits for the neighbours. So the air stood still for up to 16 s at a time. The call now has a thread of its own, under the same limit, and 18 of 18 runs passed.
 
@@ -73,4 +75,10 @@ Turning sooner from a silent source gained nothing. The patch was not kept, sinc
 for ten minutes after a start, any known gap held up each guest's first message, and a gateway's talk opened one ten times a second. Each refusal cost the client a second at the frozen server.
 A server that has taken over an unbroken database now stops doubting once it is level. The first guess, that the wait for that proof was too long, was wrong: it takes half a second.
 
-`CrowdOfStrangersTest` once took 51.5 s against its limit of 20, in a JVM that it shared with 33 other classes. The same commit and seed passed alone, so that simulation does not repeat exactly. The cause has not been found. It now has a JVM of its own, as every slow class has.
+`CrowdOfStrangersTest` once took 51.5 s against its limit of 20, in a JVM that it shared with 33 other classes. The same commit and seed passed alone, so that simulation does not repeat exactly. The cause has not been found. It now has a JVM of its own, as every slow class has. These were ruled out:
+
+- Seventeen runs, on one, two and four threads and with three of the JVM's ways to draw identity hashes, gave the same 258,716 lines. Each caught up in 6.6 s.
+- A JVM whose `HashMap` reported each walk over keys with identity hashes found none in this test. In the fuzzer's venues it found eight places, and the order seems to matter in none.
+- The static fields of `room`, `sync`, `node` and `lab` were read, with the stores that simulated nodes share. None that a simulation uses is written to.
+
+Left to try: run it many times beside the same 33 classes, and keep the record of a run that differs.

@@ -9,7 +9,7 @@ import harbor.room.event.Revocation.Reason;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A page names the namesakes of its authors, and a revocation has no author. */
@@ -29,7 +29,7 @@ class RevocationInAPageTest {
                 .findNamesakesBy(
                     user -> {
                       sought.add(user);
-                      return Optional.empty();
+                      return Stream.empty();
                     }));
     home.publish(ana.device.enrolment());
     for (int i = 0; i < 4_600; i++) home.publish(ana.post("number " + i));
