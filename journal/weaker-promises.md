@@ -21,7 +21,7 @@ This entry says what became of each. It comes from reading the documents and the
 | W13 | Back. The audit looks for private texts in the logs too |
 | W14 | Open: [K27](bugs/k27-new-phone-posts-late.md) and [KB20](bugs/kb20-latecomers-among-strangers.md) |
 | W15 | A phone now asks the servers in reach before it signs, and a server restores what it had: [cuts](../docs/cuts.md) |
-| W16 | The sentences on a full node, a backup and threads are back. A hosted device's chain is [K26](bugs/k26-chain-comes-back-too-late.md). That on an interrupted `venue make` is not back |
+| W16 | The sentences on a full node, a backup, threads and an interrupted `venue make` are back. A hosted device's chain is [K26](bugs/k26-chain-comes-back-too-late.md). |
 | W17, W18 | One of several home servers with an old or empty disk no longer serves alone. The rest is [W17](bugs/w17-old-disk-signs-cuts.md) |
 | W19 | A server restores what it had, and some more after a kick. The rest is [P2](bugs/p2-kick-drops-earlier-messages.md) |
 | W20 | Kept. [P4](bugs/p4-order-across-hosts.md), [P30](bugs/p30-restored-node-adds-a-slow-clocks-error.md) and [P31](bugs/p31-restored-alone-after-a-jump.md) show that a node which must answer alone cannot do better |

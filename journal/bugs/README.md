@@ -23,7 +23,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [ap24](ap24-a-waiting-vote-shows-nothing.md) | A vote that waited showed nothing, so a second tap took it back | fixed | `SpeakersIT.aVoteSaysHowFarItHasComeAndAnEditedQuestionSaysSo` | None |
 | [ap25](ap25-a-caption-is-no-question.md) | A question in a file's caption was left out | fixed | `SpeakersIT.aFilesCaptionIsAQuestion` | None |
 | [ap26](ap26-an-edited-question-is-unmarked.md) | An edited question kept its votes, unmarked | fixed | `SpeakersIT.aVoteSaysHowFarItHasComeAndAnEditedQuestionSaysSo` | None |
-| [ap27](ap27-a-second-device-counts-everything-unread.md) | A second device at another gateway counted everything as unread | fixed | `RoamingIT.aSecondDeviceAtAnotherGatewayKnowsWhatSheHasRead` | A user's further browser signs in once at each host |
+| [ap27](ap27-a-second-device-counts-everything-unread.md) | A second device at another gateway counted everything as unread | fixed | `RoamingIT.aSecondDeviceAtAnotherGatewayKnowsWhatSheHasRead` | A user's further browser calls at each host whenever its page is opened |
 | [ap28](ap28-search-misses-a-files-name.md) | Search missed the name of a file that had a caption | fixed | `FilterTest.aFileIsFoundByItsUrlAndItsName` | None |
 | [ap29](ap29-a-word-after-a-fence-is-dropped.md) | The first word of a block of code was dropped | fixed | `text.test.ts` | None |
 | [ap40](ap40-the-end-leaves-a-signed-out-users-texts.md) | The event's end left a signed-out user's texts in the browser | fixed | `SignOutIT.afterTheEndHerBadgeShowsWhatWasUnsentAndEmptiesTheBrowser` | If someone else hears of the end in that browser first, her unsent messages are deleted unseen |
@@ -59,8 +59,8 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [co6](co6-a-late-phones-report-cannot-be-read.md) | A late phone's report could not be read once that phone was off | fixed | `LateKeysTest.aWriterGivesAnInviteeTheKeyOnHearingOfHerDeviceAndMayThenBeLost` | A grant to an invitee who may never join |
 | [co7](co7-directory-does-not-wait.md) | `publicRooms` on a phone never waited for other nodes | fixed | `DirectoryWaitTest` | A stock client waits for as long as the search takes, up to 15 s |
 | [co8](co8-closed-room-stays-listed.md) | An online phone went on listing a room that had been made private | fixed | `PartialPhoneTest.aRoomThatAServerNoLongerListsLeavesThePhonesDirectory` | A public room that the answering server has yet to get is left out of a stranger's list until the next search, a minute later |
-| [co9](co9-look-alike-has-no-number.md) | On a phone, someone who took another's name got no badge number | partly fixed | `PartialPhoneTest.aLatePhoneKnowsTheOrganisers`, `andWhoElseBearsTheNameOfSomeoneInItsRooms` | Every phone fetches each organiser's enrolments, about 250 bytes each, and the name of one namesake for each person of its rooms who has any |
-| [co10](co10-unfetched-room-passes-for-whole.md) | A room that was joined offline passed for an empty one | partly fixed | `PartialPhoneTest.aRoomThatIsJoinedOfflinePassesForWholeOnlyOnceItHasBeenFetched` | Two new notes in a phone's store, and one more commit for each room that a partial phone joins |
+| [co9](co9-look-alike-has-no-number.md) | On a phone, someone who took another's name got no badge number | fixed | `PartialPhoneTest.aLatePhoneKnowsTheOrganisers`, `andWhoElseBearsTheNameOfSomeoneInItsRooms`, `evenIfItWasOffWhenAnOutsiderTookThatName` | Every phone fetches each organiser's enrolments, about 250 bytes each, and the name of one namesake for each person of its rooms who has any |
+| [co10](co10-unfetched-room-passes-for-whole.md) | A room that was joined offline passed for an empty one | fixed | `PartialPhoneTest.aRoomThatIsJoinedOfflinePassesForWholeOnlyOnceItHasBeenFetched` | Two new notes in a phone's store, and one more commit for each room that a partial phone joins |
 | [D1](d1-reply-to-an-enrolment.md) | One reply stopped the node on every Android phone in the room | fixed | `MessageNoticesTest.tellsOfAMentionThatRepliesToAnOverdrawnBadgesEnrolment`, `ReadersTest` | None measured |
 | [D2](d2-phone-sleeps-before-it-notifies.md) | A pocketed phone falls asleep before it shows a notification | fixed | `PocketNoticeTest` | The processor stays awake for 2.6 s for each batch of notifications, where it was 0.6 s |
 | [D3](d3-failure-in-a-pocket-lasts.md) | In a pocket, a node or a radio that fails once stays off | fixed | `PocketRestartTest`, `PocketRecoveryTest` | The processor stays awake for up to three tries after a failure, about 50 s in all |
@@ -125,19 +125,29 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [KB4](kb4-ban-withdraws-what-its-node-lacked.md) | A ban withdrew all of its subject's talk that the banning node lacked | fixed | `KeepTest.whatAGatewayHadBeforeTheActStaysAndWhatCameAfterwardsDoesNot`, `aServersKeepOverrulesTheBanThatItListsUnlessItIsAPardon`, `CutGuardTest.acrossRandomSplitsABanKeepsWhatAServerHadBeforeItAndNothingLater` | Version 4 of the rules. Abuse that the moderator never saw comes back, and must be deleted. A stolen gateway can give a banned user a voice until it is revoked. After a split, the talk can be hidden for a minute before it is restored |
 | [KB5](kb5-two-bans-fall-and-talk-stays-withdrawn.md) | Two bans that undo each other leave talk withdrawn | partly fixed | `HonestHistoriesTest.butAServerFindsWhatTheyLeaveWithdrawn`, `aServerFindsAllThatAnActInARoomWithdraws`; with no server, expected to fail: `norDoTwoBansThatStrikeEachOthersGrounds` | A server also searches a room after a moderator's act that loses |
 | [KB6](kb6-invitation-beyond-restoring.md) | Someone who may change levels can invite a guest so that his talk cannot be restored | fixed | `KeepTest.soItDoesIfTheInvitationCitesLevelsThatHaveLost` | 20 bytes for each `KEEP`. A server announces version 4 of the rules with the first talk that it restores |
-| [KB7](kb7-stranger-brings-no-answers-in.md) | A stranger who walked to a cut-off group did not bring its talk in | partly fixed | `FerryTest`; expected to fail: `FerryTest.aStrangerBringsTheTalkInOnHerFirstVisit` | A walker fetches the recent talk of the rooms that a group wants, up to 1,000 events of each. Each end serves four walkers at a time |
+| [KB7](kb7-stranger-brings-no-answers-in.md) | A stranger who walked to a cut-off group did not bring its talk in | partly fixed | `FerryTest`; expected to fail: `FerryTest.aStrangerBringsTheTalkInOnHerFirstVisit`, `aGroupWithAWifiOfItsOwnIsServedToo` | A walker fetches the recent talk of the rooms that a group wants, up to 1,000 events of each. Each end serves four walkers at a time |
+| [KB8](kb8-fuzzing-with-eviction.md) | With room for 30 events, 84 of 200 fuzzed venues failed | partly fixed | `FullOfCargoTest`, `PledgesTest.aReceiptForAnEnrolmentKeepsItToo`; expected to fail: `EvictingPhonesTest.everyVenueFallsQuiet` | A receipt for an enrolment takes a pledge |
+| [KB8b](kb8b-hub-knows-no-member.md) | With no server, a hub that was a stranger to a room never brought two of its members together | fixed | `StrangerAsHubTest` | A node remembers one question for each of up to 1,024 rooms. A query that has found no keeper is passed on once more, if another asker is known to hold more |
+| [KB11](kb11-seeds-that-still-fail.md) | Some of the fuzzer's seeds still fail | open | `OpenSeedsTest`, expected to fail | None |
 | [KB12](kb12-two-copies-of-a-desk.md) | Two copies of a desk's folder print the same numbers | partly fixed | `TwoDesksTest.aCopyOfADeskStopsBeforeAnyBadgeOfTheOtherIsUsed`; expected to fail: `twoCopiesOfADeskThatNeverMeetIssueNoNumberTwice` | That of tc4 |
 | [KB13](kb13-old-app-opens-after-an-upgrade.md) | After an upgrade, the old app opens once more and does not say why it cannot send | partly fixed | `worker.test.ts`: a page that was opened from an older release's copy reloads; expected to fail: a page that stays open learns of a new release | One reload after an upgrade |
+| [KB14](kb14-present-names-and-listed-levels.md) | A mention without an id goes by the present name, and an organiser shows at her listed level | open | `OwnDataTest.aMentionByNameOutlastsAChangeOfThatName`, which is expected to fail. The level has none | None |
 | [KB20](kb20-latecomers-among-strangers.md) | Among phones that hold only their own rooms, latecomers wait minutes for the newest talk | partly fixed | `AcceptanceTest` (`small-rooms`); expected to fail: `AcceptanceTest.latecomersAmongStrangersSoonShowTheNewestTalk`, `AcceptanceTest.soDoPhonesThatWereOffOvernight` | In a dense crowd with a server in reach, cargo waits for one more offer, 15 s or more, before a neighbour fetches it |
 | [KB21](kb21-gateway-pauses-in-its-catch-up.md) | A gateway stored nothing for half a minute, while it lacked events | partly fixed | `DroppedOrderTest` | A request is repeated on a stream that has brought no catch-up for about 7 s |
+| [KB22](kb22-talk-waits-behind-joins.md) | While thousands join their room, phones get its talk minutes late | open | none | None |
+| [KB23](kb23-a-rush-jams-several-hubs-on-a-narrow-channel.md) | A rush jams a channel of 250 kbit/s that has several hubs | open | none | None so far |
 | [KB24](kb24-window-over-a-recent-rush.md) | With no server, a room that is opened soon after a rush shows only its last message | open | `ProvedWindowTest.withNoServerAMembersPageOfARecentRushIsShown`, expected to fail | None |
-| [KB25](kb25-phone-keeps-rooms-it-is-out-of.md) | A phone goes on fetching and keeping rooms that its user is out of | open | `PartialPhoneTest.aPhoneStopsFetchingARoomLongAfterItsUserWasKicked`, expected to fail | None |
+| [KB25](kb25-phone-keeps-rooms-it-is-out-of.md) | A phone went on fetching and keeping rooms that its user was out of | partly fixed | `EvictionTest.whatIsSaidInAFormerRoomIsEvictedAndWhatSheCouldReadStays`, `aRoomIsFetchedAgainIfTheKickIsWithdrawnHoursLater`, `PartialPhoneTest.aPhoneStopsFetchingARoomLongAfterItsUserWasKicked` | One more note in a phone's store. Someone whose kick or ban was withdrawn is told of up to 64 more events with her memberships |
+| [KB26](kb26-full-server-reads-its-indexes-again.md) | On a full disk, each refused write made a server read its indexes again | partly fixed | `RefusalsWhenFullTest` | While it rests, a full node also refuses a small write that might have fitted |
+| [KB27](kb27-gateways-never-go-back.md) | Gateways went back to a home server that had returned only when they next dialled | fixed | `HomeDiallerTest.aGatewayGoesBackToItsOwnHomeServerOnceThatHasReturned` | While a gateway is not at its own server, it calls each one that it prefers every 30 s. The move is one more change of stream |
 | [KB28](kb28-four-tests-no-longer-pass.md) | Backfill starves under jitter and does not yield to talk, and walkers split a concourse | open | expected to fail: `RateControllerTest.aDelayJustAboveTheAimDoesNotStarveBackfill`, `RateControllerTest.norDoesSuchJitter`, `RateControllerTest.whatNobodyWaitsForYieldsToWhatSomebodyDoes`, `CrowdTest.soItDoesWhereOnlyLongLinksCrossTheConcourse` | None so far |
-| [KB30](kb30-a-leaver-invites-an-accomplice.md) | Someone who has left a private room can invite an accomplice | open | `LateKeysTest.someoneWhoHasLeftCannotInviteAnAccomplice`, which is expected to fail | None |
-| [KB31](kb31-an-organiser-enters-a-closed-room.md) | An organiser can enter any room that was ever public | open | `OfficialJoinTest.aRoomThatWasClosedLongAgoStaysShut`, which is expected to fail | None |
+| [KB30](kb30-a-leaver-invites-an-accomplice.md) | Someone who has left a private room can invite an accomplice | no fix exists | `LateKeysTest.someoneWhoHasLeftCannotInviteAnAccomplice`, which is expected to fail | None |
+| [KB31](kb31-an-organiser-enters-a-closed-room.md) | An organiser can enter any room that was ever public | no fix exists | `OfficialJoinTest.aRoomThatWasClosedLongAgoStaysShut`, which is expected to fail | None |
 | [KB32](kb32-a-signed-out-device-gets-keys.md) | A device that had signed out was still given every new key | fixed | `SignInKeysTest.aDeviceThatHasSignedOutIsGivenNoNewKey`, `PrivateTalkIT.aBrowserThatSignsOutWithNoHostLeavesTheReadersOnceItReachesOne` | A sign-out is an event of 106 bytes that weighs about 7 kB, so a badge has about 135 rounds of signing in and out, and not 160. Each of the user's sealed rooms makes a new epoch. An earlier release shows the event as the name U+FFFD, unless the user has chosen a name |
 | [KB33](kb33-a-browser-does-not-check-signatures.md) | A browser did not check each private post's signature | fixed | `sealing.test.ts`: a post whose signature is wrong is not shown, even among true ones | Two hashes for each post, and about five signature checks for each writer. Loading 10,000 messages took 1.4 to 1.5 s in five runs, against 0.8 to 1.1 s before. The machine was busy, and the two were not timed in turn |
 | [KB34](kb34-a-creator-spends-what-a-server-restores.md) | A room's creator can use up what a server restores for its members | partly fixed | `HostileKeepTest.norWhatTheyNeedInAnotherAttendeesRoom` | A badge can cost a server one more account, about 110 kB |
+| [KB35](kb35-hostile-badges-fill-a-phone.md) | Hostile badges take a phone past its bound, and a hundred stop its receipts | open | expected to fail: `HostileBadgesTest.soItDoesAfterAnInvitationThatIsNotAnswered`, `soSheDoesAfterTwoHundredBadgesHaveClaimedAllThatTheyCan` | None |
+| [KB36](kb36-liar-keeps-a-node-catching-up.md) | A liar in range keeps a node "catching up", and falsifies the directory's counts | open | expected to fail: `HostileBadgesTest.soIsOneThatIsRepeatedForAnHourAndNeverMadeGood` | None |
 | [KB40](kb40-lab-gives-phones-the-whole-set-up.md) | The lab started phones with the whole set-up, so its gates passed where real phones fail | partly fixed | `StartingDisksTest`, and every simulated test that does not ask for the whole set-up | A scenario that misses a limit is run twice in each build, once with each start |
 | [KB42](kb42-allocation-bound-counts-class-loading.md) | A parser's bound on allocation failed now and then | fixed | `room.event.FuzzTest` | None |
 | [M1](m1-headers-exhaust-memory.md) | A stranger killed the home server with 42 MiB of empty headers | fixed | `HttpLimitsTest.headersAndTrailersAreBoundedInNumber`, `BoundedBodyTest` | A request may have 64 headers, and 64 of its query parameters are read; a connection is read 8 KiB at a time |
@@ -248,7 +258,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [N119](n119-half-upgraded-venue.md) | In a half-upgraded venue, a change of levels stops the talk from upgraded nodes to the others | fixed | `RulesVersionTest` | None |
 | [N120](n120-desk-off-the-wifi-is-level.md) | `venue revoke --history` trusted a server for two minutes after its Wi-Fi had gone | fixed | `VenueCommandTest.norByOneThatHasHeardNobodySinceTheCommandBegan`, `aRevocationSaysWhyAndNamesTheGatewaysThatAreNotHeard`, `HeardFileTest`; `RetirementTest.aKeepRestoresOnlyWhatALossAloneWithdrew` | The command takes 30 to 95 s, and keeps what the badge writes meanwhile. It can refuse a sound server whose neighbours are silent for a minute. A running node rewrites 8 bytes every 5 s |
 | [N121](n121-restore-that-waits-gives-no-warning.md) | `export` and `backup` gave no warning while a restore waited to be taken in | fixed | `ExportTest.soDoesOneThatHasYetToTakeInARestore` | None |
-| [N122](n122-window-stalls-after-a-lost-disk.md) | After a lost disk, a phone's window can stand still for a minute | open | none | None |
+| [N122](n122-window-stalls-after-a-lost-disk.md) | After a lost disk, a phone's window can stand still for a minute | open | `ProvedWindowTest.aMessageThatAServerLacksTooHoldsNoWindowUpForLong`, expected to fail. It shows a cause that fits | None |
 | [OP1](op1-venue-make-bans-the-victim.md) | `venue make` banned a theft's victim for good | fixed | `ReplacementBadgeTest.oneThatIsInUseIsNeverBannedFromTheVenue`, `aTheftsVictimGetsHerLevelAndNoneOfTheThiefsBans`, `whereAThiefMayHaveEarnedAVenueBanTheOrganiserIsAsked`, `DeskTest.noVenueBanFollowsATheftNorStrikesABadgeInUse` | An organiser must ban a replacement that is already in use in the app, and a false claim of theft sheds a ban if she believes it |
 | [OP2](op2-archive-leaves-out-a-room.md) | `archive` left out a public room whose creator was banned, with no word | fixed | `ExportTest.theArchiveHasARoomWhoseCreatorIsBannedFromTheVenue`, `theArchiveSaysWhatItLeavesOut` | None |
 | [OP3](op3-room-by-invitation-in-the-clear.md) | A room from `venue room --kind invite` was not encrypted | fixed | `VenueMakeTest.aRoomByInvitationIsSealedAndNoPublicRoomOfItsName` | `export` refuses such a room. One that an earlier release made stays in the clear, and says "Not private" |
@@ -294,9 +304,12 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [pl2](pl2-orphans-block-their-own-fetch.md) | Fetched events waited 90 s for an enrolment that nobody asked for any more | fixed | `RetentionTest.aNodeThatKnowsOfTheOverdraftFetchesWhatABanKeeps`, on seed 1 | One request every 10 s while a sweep waits for nothing else |
 | [pl3](pl3-one-event-over-a-faint-link.md) | One event never crossed a faint link in silence | fixed | `FuzzTest.whatOnceFailed`, with `one-faint-link` | A second copy of a request that has failed twice, while nobody talks |
 | [pl4](pl4-request-is-skipped-after-a-brief-absence.md) | A phone that had been off the Wi-Fi for seconds waited half a minute for what it had missed | fixed | `BriefAbsenceTest`, `ProcessesIT.eachStepDoesToARealProcessWhatItSays` | On an idle Wi-Fi connection, an event that really was on its way may come twice |
-| [pl5](pl5-matching-phones-all-lack-the-same.md) | A few phones whose stores matched stopped looking for what they all lacked | open | expected to fail: `StrangersTest.soItDoesFarFromTheLine` | None. With the patch: a phone that has once been partial, or has heard a loss alert among a few, sweeps each of its rooms at least every ten minutes until it restarts |
-| [pl6](pl6-nothing-asks-again.md) | An event that was given up, or whose source kept silent, was not asked for again | open | expected to fail: `UnnoticedLossTest.butOneDoesOnceThoseAreGivenUpThoughNoOtherDigestComes`, `SilentSourceTest` | None. With the patch: one more sweep of the store after a want has been given up, if a digest had counted more |
+| [pl5](pl5-matching-phones-all-lack-the-same.md) | A few phones whose stores matched stopped looking for what they all lacked | fixed | `StrangersTest.aSingleMessageReachesEveryMember`, on those seeds | A phone that has once been partial, or has heard a loss alert among a few, sweeps each of its rooms at least every ten minutes until it restarts |
+| [pl6](pl6-nothing-asks-again.md) | An event that was given up, or whose source kept silent, was not asked for again | fixed | `UnnoticedLossTest.butOneDoesOnceThoseAreGivenUpThoughNoOtherDigestComes`, `SilentSourceTest` | One more sweep of the store after a want has been given up, if a digest had counted more |
 | [pl7](pl7-join-of-a-room-out-of-reach.md) | A room whose creation nobody in reach holds cannot be joined | open | `FuzzTest.soDoTheLastTwoWithPhonesThatHoldOnlyTheirOwnRooms`, expected to fail | None |
+| [pq1](pq1-a-failed-push-stops-its-room.md) | A push that could not be made stopped all later ones of its room | fixed | `NotifierTest.aPushThatCannotBeMadeStopsNoLaterOneOfItsRoom` | None |
+| [pq2](pq2-a-waiting-push-and-a-rooms-tags-were-dropped.md) | A waiting push, a room's tags and a follower's new name were dropped | fixed | `NotifierTest.aDeletedMessageDoesNotTakeAnEarlierOnesWaitingPushAlong`, `OwnDataTest.aRoomsTagsComeAgainAfterANewJoin`, `aStreamGivesHerNewNameInARoomThatSheOnlyFollows` | Up to eight references for each waiting push |
+| [pq3](pq3-erased-text-is-served-from-memory.md) | A server gave other nodes a text that it had erased | fixed | `FileErasureTest.aServerGivesNobodyFromMemoryWhatItHasErased` | None |
 | [R1 (M2)](r1-m2-invitation-to-no-room.md) | An invitation to something that is no room stopped nodes, and broke the invitee's sync for good | fixed | `VoidRoomTest.anInvitationToWhatIsNoRoomCostsTheInviteeNothing`, `ReadersTest` | None measured |
 | [R3](r3-proof-of-an-overdraft-fails.md) | The proof of an overdraft could fail for ever, so that two nodes differed for good | fixed | `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughItHoldsAnEventWithTheHintOfOneInTheProof`, `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughNobodyElseHoldsItsEventWithThatHint` | Every fourth pass over a proof sends its events, up to an allowance, where the others send only their hints |
 | [R4](r4-one-badge-holds-up-talk.md) | One badge could hold up everybody's talk on Bluetooth for 20 minutes | fixed | `HeldUpTalkTest.talkIsNotHeldUpByAFloodThatEndsInTheFarFuture` and the three cases after it, `PlacingTest.aBanDoesNotWaitForWhatItsCutKeeps`, `FarTimesTest` | A change of protocol; an author who must pass a hostile far event signs one more event of about 115 bytes, and names up to 12 ids; 12 hostile badges can take a room's last time, where it took 13 and all their allowances |
@@ -320,7 +333,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [R80](r80-one-overdraft-holds-up-talk.md) | One badge could lead a room's time far and then overdraw, and talk waited for the proof of that | fixed | `AllowanceTest.talkDoesNotWaitForTheOverdraftOfABadgeThatHadLedItFar` | 20 bytes more in a post that names time credits; no change of the rules |
 | [R81](r81-ban-is-inexact-until-its-tips-come.md) | Until a ban's tips had come, backdated talk was shown, and a busy moderator's early deletions were not | fixed | `PlacingTest.aBanStopsBackdatedTalkBeforeItsTipHasCome` and the five cases after it, and `Promises.doesNotGetRoundABan`, which has no exception again | A ban takes 20 bytes for each event of its subject, up to 2.6 kB. An attendee's allowance then holds 103 bans of users with 20 messages, or 60 of users with 300; an organiser's holds about 265 of the latter. No format changes |
 | [R82](r82-level-lost-without-a-demotion.md) | A change of levels could lower a user without demoting them, so they kept powers that the levels did not list | fixed | `ConcurrentLevelsTest.aFalseBaseTakesNoLevelAwayWithoutADemotion` and the three cases after it, and `Promises.isTakenAwayOnlyByADemotion` in `ConvergenceTest` | A change of protocol: of two promotions of one user that were made at the same time, the higher holds, where the later did. Histories that `6803a93` wrote keep their verdicts |
-| [R83](r83-ban-of-a-heavy-talker-hides-a-few-events.md) | A node that was far behind hid a few events of a banned heavy talker, and after a lost disk for good | partly fixed | `KeepTest.aCutWhoseLastTipIsLostForGoodIsMended`, `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesLittleOfThatMeanwhileAndNoneInTheEnd`, `KeepTest.soIsABanThatOvertookTheTalkOfAGatewayWhichThenLostItsDisk`; expected to fail: `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesNoneOfThatMeanwhile` | If the talk that an act names is lost, its subject can have up to 128 backdated events restored in the 15 minutes after it |
+| [R83](r83-ban-of-a-heavy-talker-hides-a-few-events.md) | A node that was far behind hid a few events of a banned heavy talker, and after a lost disk for good | partly fixed | `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesNoneOfThatMeanwhile`, `ListedSanctionsTest`, `BrowserKeyTest.aBrowserBringsItsHostsListsAlongWithItsBanOfAHeavyTalker`, `KeepTest.soIsABanThatOvertookTheTalkOfAGatewayWhichThenLostItsDisk`; expected to fail: `ListedSanctionsTest.andAllThatAnHonestDeviceCanSign` | A ban, kick or mute of a heavy talker waits for 10 bytes of each message, 48 kB at most, and so does every phone that opens the room. If the talk that an act names is lost, its subject can have up to 128 backdated events restored in the 15 minutes after it |
 | [R84](r84-made-up-default-in-force.md) | A hostile admin could put levels in force that nobody could use | fixed | `ConcurrentLevelsTest.theOlderFormPutsNoMadeUpDefaultInForceThatNobodyCouldCite` | A change of protocol that only a modified client can meet. Histories that `6803a93` wrote keep their verdicts |
 | [R85](r85-talk-goes-behind-a-backlog.md) | Talk that came just after a ban, or in a burst, waited for the whole of a backlog | fixed | `HeldUpTalkTest.aModeratorsTalkDoesNotGoBehindABacklogForTheSizeOfHerBan`, `norDoesTheLastOfADozenMessagesThatComeAtOnce` | Such talk ends its parcel early, which takes a few more spare shares |
 | [R86](r86-bans-tips-crowd-out-its-needs.md) | A browser's ban could wait at its next host, since its tips had crowded out its subject's join | fixed | `BrowserKeyTest.theManyTipsOfABanDoNotCrowdOutWhatItWaitsFor` | None |
@@ -334,17 +347,21 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [R103](r103-late-deletion-is-withdrawn.md) | A message showed again if its author deleted it just after her kick | partly fixed | `KeepTest.norDoesOneThatTheCutKeepsUnlessAFinderMayHaveDeletedIt`, `HostileKeepTest.aKickedUsersDeletionCountsThoughItGivesAReason`, `RestoreTest.nobodyGetsAVoiceThroughTheReasonOfARestoredDeletion` | With a modified client, someone who was kicked can still delete up to 256 of her own messages at each server |
 | [R104](r104-invitee-cannot-read-a-racing-message.md) | An invitee could not read a private message whose writer had not seen the invitation | fixed | `LateKeysTest.anInviteeReadsALaterMessageWhoseWriterHadNotHeardOfTheInvitation`, `WhoReadsTest`, `PrivateTalkIT.aBrowserGivesAnInviteeTheKeyOfAPostThatRacedHerInvitation` | One key share for each post that raced an invitation. Each has the room's clients read it again |
 | [RE2](re2-purge-rests-after-a-restart.md) | After a restart, deleted text stayed far beyond `--erase-after` | fixed | `NodeStartTest` | None |
-| [re5](re5-link-is-released-unasked.md) | A message was shown before its sender's earlier ones, which were only slow | partly fixed | `SlowLinkTest` | Up to eight requests on each link before a release |
-| [RG1](rg1-gates-missed-since-the-fixes-to-sync.md) | Since the fixes to sync, seven of the lab's gates miss a limit | open | expected to fail: the tests in the table below | None |
+| [re5](re5-link-is-released-unasked.md) | A message was shown before its sender's earlier ones, which were only slow | partly fixed | `SlowLinkTest` | Up to eight requests on each link, and six sweeps of the room, before a release |
+| [RG1](rg1-gates-missed-since-the-fixes-to-sync.md) | After the fixes to sync, seven of the lab's gates missed a limit | fixed | `StrangerTest`, `StrainedConnectionsTest`, `BasinTest`, `RushTest`, `OverloadedConnectionsTest`, `StrangersReceiptsTest` | See each cause |
 | [RG11](rg11-stretched-connection-in-a-pocket.md) | A connection that a walk had stretched doubled a silent floor's traffic | fixed | `BluetoothTest.soDoesAPhoneThatScansLittleButMuchLater`, `ExtrasTest.aFloorWithWalkersAndPocketsFallsQuiet`, `ExtrasTest.soItDoesIfPhonesStartWithOnlyTheirOwnRooms` | Two groups that only such connections join can be left with fewer of them. A sound spare connection to a phone that seldom advertises may be closed and dialled anew |
 | [RG12](rg12-silent-hall-checks-every-badge.md) | In a silent hall every phone challenged all its peers at once, every three minutes | fixed | `FuzzTest.randomVenuesKeepEveryPromise`, seed 62 | A phone with 20 peers asks each every ten minutes. If a stranger takes over one address among so many, it is found that much later. The first failure still has all the others asked at once |
-| [RG13](rg13-heavy-talk-jams-its-own-subscriptions.md) | When heavy talk set in, copies of other rooms held up the subscriptions that would end them | open | `BasinTest.thoseKeepEveryOtherPromise`; expected to fail: `BasinTest.soTheyDoOnTheOthers`, `BasinTest.andOnTheLastOne`, `BasinTest.allThatHoldsForPhonesThatStartWithOnlyTheirOwnRooms` | None so far. With the patch, a child that does need every room gets those of the first three round trips late, by name. A node sends each peer one more stand when heavy talk begins and when it ends. Flooded sweeps wait until five minutes after heavy talk |
-| [RG14](rg14-gateway-sweeps-phones-that-are-behind.md) | On a full channel a gateway swept every phone that was behind | open | `OverloadedConnectionsTest.thatGuestWifiDeliversAllALittleLaterAndFallsQuiet`; expected to fail: `OverloadedConnectionsTest.soItDoesOnAGuestWifi` | None so far. With the patch, while the channel is full, what only such a phone holds reaches the server by the phone's own pushes, offers and sweeps |
-| [RG15](rg15-edge-of-a-room-misses-a-rush.md) | In a crowd of under 100, phones at the edge of their hub's range fetched a rush event by event | open | `RushTest.announcementsAndQuietRoomsOvertakeIt`; expected to fail: `RushTest.theHallIsLevelWithin45Seconds` | None so far. With the patch, such a room may keep one more hub. `hall` took 2.4 to 2.7 times the message bytes on three seeds, where it took 2.2 to 2.3 |
-| [rs1](rs1-jam-before-a-word.md) | 500 phones that did not know each other jammed the channel before anyone spoke | partly fixed | `AcceptanceTest` (`keynote`, `keynote-narrow`, `keynote-hall`), `CrowdOfStrangersTest`; expected to fail: `CrowdOfStrangersTest.thoseWhoArriveOneByOneLeaveHalfOfANarrowChannelFree`- **Cost:** a crowd of strangers is sent about 250 bytes for each of its members, again every two minutes while it grows, and each phone stores that. In a crowd of 500 a query can wait 12 s for its turn, more while many ask, and 45 s more in a heavy rush |  |
+| [RG13](rg13-heavy-talk-jams-its-own-subscriptions.md) | When heavy talk set in, copies of other rooms held up the subscriptions that would end them | partly fixed | `BasinTest`; expected to fail: `BasinTest.allThatHoldsForPhonesThatStartWithOnlyTheirOwnRooms` | A child that does need every room gets those of the first three round trips late, by name. A node sends each peer one more stand when heavy talk begins and when it ends. Flooded sweeps wait until five minutes after heavy talk. On lossy connections a keeper is first asked about 8 s later, if a relay has had news to give |
+| [RG14](rg14-gateway-sweeps-phones-that-are-behind.md) | On a full channel a gateway swept every phone that was behind | fixed | `OverloadedConnectionsTest.atTwiceTheCapacityDeliveryKeepsHalfItsBestRate` | While the channel is full, what only such a phone holds reaches the server by the phone's own pushes, offers and sweeps. A node on Wi-Fi whose last frame showed a queue sends no spare copies until it hears again, or for a minute |
+| [RG15](rg15-edge-of-a-room-misses-a-rush.md) | In a crowd of under 100, phones at the edge of their hub's range fetched a rush event by event | fixed | `RushTest` | Such a room may keep one more hub. `hall` took 2.4 to 2.7 times the message bytes on three seeds, where it took 2.2 to 2.3 |
+| [RG16](rg16-talk-stops-at-a-new-parent.md) | A walker's message stopped at her new parent | fixed | `NewChildTest`, `AcceptanceTest` (`small-rooms`) | One more name for such a message |
+| [RG17](rg17-one-hall-is-flooded-through-each-peer.md) | A phone flooded the same hall once through each of its peers | partly fixed | `ExtrasTest.venuesWithAllExtrasKeepEveryPromise`, seed 4 | If an answer from beyond such a peer comes too late by the longer way, it is missed until the next flood |
+| [rs1](rs1-jam-before-a-word.md) | 500 phones that did not know each other jammed the channel before anyone spoke | partly fixed | `AcceptanceTest` (`keynote`, `keynote-narrow`, `keynote-hall`), `CrowdOfStrangersTest`; expected to fail: `CrowdOfStrangersTest.thoseWhoArriveOneByOneLeaveHalfOfANarrowChannelFree` | A crowd of strangers is sent about 250 bytes for each of its members, again every two minutes while it grows, and each phone stores that. In a crowd of 500 a query can wait 12 s for its turn, more while many ask, and 45 s more in a heavy rush |
 | [rs2](rs2-everyone-asks-who-is.md) | Everyone in earshot asked for the same enrolment | fixed | `CrowdOfStrangersTest.thoseWhoOverhearAStrangerDoNotAllAskWhoItIs` | In a crowd of over 45, a leaf that lacks many enrolments waits up to about three round trips before it asks |
 | [rs3](rs3-parcel-closed-too-soon.md) | On a connection, a parcel was given up while its lost share was still queued | fixed | `QueuedShareTest` | A parcel that its sender has really dropped is given up after 50 s, and not after about 14 |
 | [rs4](rs4-wide-count-hides-a-gap.md) | A wider count replaced a narrower one that still showed a gap | fixed | `FuzzTest.whatOnceFailed`, with `wider-count-hides-a-gap` | None |
+| [rs5](rs5-a-trickle-sets-a-whole-crowd-sweeping.md) | A slow catch-up set a whole crowd sweeping at once, and a narrow channel never recovered | fixed | `TrickleTest.soDoesOneThatHasSinceFoundItselfAmongStrangers`, `RollCallTest`, `AcceptanceTest` (`keynote-narrow`) | In its first minute among strangers, a leaf lets a hub dole catch-up out slowly. A leaf that has lost a part of the roll call sends up to 2 kB of names, at most twice in two minutes |
+| [rs6](rs6-enrolments-spend-the-reserve-before-a-rush.md) | A crowd's enrolments spent the reserve for answers, so its rush ended without parcels | partly fixed | `RollCallTest.aHeavyRushRestoresASpentReserveButOnlyOnce` | Once an hour, after a heavy rush among strangers, a stranger can draw 128 KiB more, and 600 bytes for each of up to 1,024 neighbours |
 | [rtl1](rtl1-a-name-turns-a-sentence-round.md) | An English sentence that began with an Arabic name ran from right to left | fixed | `text.test.ts` | None |
 | [ru1](ru1-venue-ban-from-a-phone.md) | A ban from the venue on a phone undid its subject's acts in the rooms that the phone lacked | fixed | `CutGuardTest.aPartialPhoneSendsToAServerWhatSpansRoomsThatItLacksEvenAfterARestart` | On a phone that holds only its own rooms, an act on the whole venue needs a server among its neighbours, and is refused if its subject has something to lose in other rooms |
 | [ru2](ru2-phone-moderates-while-fetching.md) | A phone banned in a room that it had yet to fetch, or made it private | fixed | `CutGuardTest.aPhoneThatHasJustJoinedFetchesTheRoomFirst`, `BackfillTest.aStrangersCopyUnlocksNoBan` | With no server near, a partial phone's ban waits for a keeper's answer |
@@ -361,7 +378,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [st8](st8-upload-cut-by-the-idle-timer.md) | An upload got only what was left of its connection's idle minute | fixed | `ConnectionTest.anUploadHasAsLongAsItKeepsComingButNotIfItTrickles` | An upload at 4 kbit/s can hold its connection until the server needs that |
 | [st9](st9-a-small-workbook-takes-all-memory.md) | A small workbook took all of `venue make`'s memory | fixed | `HostileWorkbookTest` | A workbook is unpacked twice |
 | [ST10](st10-archive-decrypts-again.md) | The archive decrypted a file again for each message that named it | fixed | none of its own, since only the time differs. `ExportTest` covers the copying | None |
-| [st11](st11-welcomes-spend-a-badge.md) | 157 short messages in a private room that was filling ended their writer's badge | fixed | `LateKeysTest.aRoomThatFillsKeepsOneEpoch`, `inviteesWhoSignInOnlyAsTheyJoinCostSharesInProportionToTheirNumber`, `aLargeRoomsKeysNeverTakeTheLastOfABadge`, `PrivateTalkIT.aBrowserKeepsItsEpochWhenAnInviteeOfALargeRoomSignsIn` | The digest of an audience is made otherwise, so each sealed room gets one new epoch after the upgrade, and the published vectors are new. Stored shares open as before. Someone who has only an eighth of her badge left makes no epoch and no grant in a room of more than 16 |
+| [st11](st11-welcomes-spend-a-badge.md) | 157 short messages in a private room that was filling ended their writer's badge | fixed | `LateKeysTest.aRoomThatFillsKeepsOneEpoch`, `inviteesWhoSignInOnlyAsTheyJoinCostSharesInProportionToTheirNumber`, `aLargeRoomsKeysNeverTakeTheLastOfABadge`, `SignInKeysTest.soCanOneInAPrivateRoomAndNoRunReadsAnEarlierOnesTalk`, `PrivateTalkIT.aBrowserKeepsItsEpochWhenAnInviteeOfALargeRoomSignsIn` | The digest of an audience is made otherwise, so each sealed room gets one new epoch after the upgrade, and the published vectors are new. Stored shares open as before. Someone who has only an eighth of her badge left makes no epoch and no grant in a room of more than 16. Once sign-ins have spent half a badge, a further one at the same host is not announced |
 | [sv1](sv1-ban-at-a-home-that-is-behind.md) | A ban at a home server that was behind withdrew delivered talk | fixed | `CutGuardTest.underRandomFaultsFromEveryRole`, `aHomeServerWaitsForWhatAHallOrAnotherHomeServerHasAndTakesTalkMeanwhile`, `aHallThatIsCutOffAgainHoldsABanUpOnlyForAWhile` | A new extension of frames. Each act with a cut waits for a round trip to the farthest server, and up to 7 s for one that has just gone. It costs each server two small datagrams. A stolen gateway can hold up a ban in a room for a minute, and an act on the whole venue for 15, until it is revoked |
 | [sv2](sv2-backlog-of-files-never-arrives.md) | When many files waited, none arrived | fixed | `FileTransferTest.aBacklogArrivesFileByFileAndAReaderDoesNotWaitForIt`, `manyReadersOfDifferentPicturesShareAThinLineWithNoRepeats` | A new file is handed over behind the backlog, unless a reader asks for it |
 | [sv3](sv3-kill-loses-a-confirmed-file.md) | A kill lost a confirmed file | fixed | `FileCustodyTest.aKillBetweenAMessageAndItsPinLosesNoFile` | A stock client's send of a file waits for its pin. After each start a server, or a phone that has files, reads its history once in the background, 256 events every 25 ms |
@@ -380,7 +397,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [sv16](sv16-one-badge-takes-the-room-for-files.md) | One badge took a server's room for files | fixed | `FileCustodyTest.unsentUploadsAreLimitedAndGiveWayToOtherPeoplesFiles` | A badge with 100 MB of unsent uploads must send some, or wait a day |
 | [sv17](sv17-repeat-of-a-sent-file-is-refused.md) | The repeat of a confirmed send was refused if it had a file | fixed | `FileServingIT.aRepeatIsConfirmedAfterAFailoverAndTheStandbyErasesItsFiles` | None measured |
 | [sv18](sv18-tight-disk-fetches-for-ever.md) | With under 512 MB free, a node fetched a file for ever | fixed | `FileCustodyTest.aTightDiskStillShowsPicturesAndAFullOneSaysSo` | The cache may take 32 MB of the history's reserve |
-| [sv19](sv19-full-server-erases-nothing.md) | A full server erased nothing | fixed | `ErasureWhenFullTest`, `ErasurePropertyTest`, `FullDiskTest` | Each SQLite store keeps a file of filler, 1 MiB larger than its log, so about 17 MiB in a busy one |
+| [sv19](sv19-full-server-erases-nothing.md) | A full server erased nothing | partly fixed | `ErasureWhenFullTest`, `ErasurePropertyTest`, `FullDiskTest`; expected to fail: `ErasureWhenFullTest.soItDoesIfTheAuthorHasSaidMoreMeanwhile` | Each SQLite store keeps a file of filler, 1 MiB larger than its log, so about 17 MiB in a busy one |
 | [sv20](sv20-standby-keeps-deleted-files.md) | A standby kept deleted files | fixed | `FileServingIT.aRepeatIsConfirmedAfterAFailoverAndTheStandbyErasesItsFiles` | A standby that has files looks their messages up every 20 s, and reads the history before it deletes any |
 | [sv21](sv21-gateway-trusts-a-joining-home.md) | A gateway forgot that it was behind once it dialled a home server that was behind too | fixed | `CutGuardTest.aGatewayIsNotMadeLevelByAHomeServerThatIsBehindToo` | A new extension of frames, sent only while a home server is not level. Its gateways and phones say that they are catching up for that time |
 | [sv22](sv22-revoke-trusts-a-stuck-office.md) | `venue revoke` trusted an office whose home server was full and behind | fixed | `CutGuardTest.anOfficeIsNotLevelWhileAHomeServerIsFull` | The commands and the desk refuse while any home server is full or behind a gateway. `--force` overrides that for the commands |
@@ -400,7 +417,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [tb3](tb3-a-block-is-forgotten.md) | Blocking someone on a second device unblocked those blocked on the first | fixed | `session.test.ts`, `choices.test.ts` | Each list remembers the last 100 that were taken out |
 | [tb4](tb4-an-old-notice-hides-new-alarms.md) | One notice from another hall hid every later urgent announcement | fixed | `urgent.test.ts` | None |
 | [tb5](tb5-deleted-words-come-back.md) | A deleted text and an edited message's old words came back at a host that was behind | fixed | `absent.test.ts` | One request every 30 s for each such event that the host lacks |
-| [tb5b](tb5b-a-withdrawn-message-comes-back.md) | What a ban has withdrawn shows again at a host that lacks the ban | partly fixed | `absent.test.ts`; after a reload, `openBugs.test.ts`, expected to fail | One request every 30 s for each such act, and for up to 20 reactions |
+| [tb5b](tb5b-a-withdrawn-message-comes-back.md) | What a ban has withdrawn shows again at a host that lacks the ban | fixed | `absent.test.ts`, `urgent.test.ts`, `WithdrawnByTest` | One request every 30 s for each such act, and for up to 20 reactions |
 | [tb6](tb6-signing-out-strands-a-file.md) | Signing out stranded a file with no warning | fixed | `SignOutIT.theFormWarnsOfAFileThatIsOnlyInTheBrowser` | None |
 | [tb7](tb7-six-tabs-jam-the-app.md) | With six tabs open, each message took 40 s | fixed | `session.test.ts` | News takes up to 3 s longer in a fourth tab, until it is touched |
 | [tb8](tb8-a-banned-person-gets-the-key.md) | Someone who was banned from the venue got a key from a writer who had seen the ban | fixed | `PrivateTalkIT.someoneSeenBannedFromTheVenueGetsNoKeyAtAGatewayThatHasNotHeardOfIt` | None |
@@ -435,7 +452,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [te9](te9-files-mark-stays-for-good.md) | A file held its message's mark back for good | fixed | `FileCustodyTest.aMessageThatWasSentAtTheOnlyServerWaitsForNoSecondOne` | At a home server, or a venue's only server, only the file's own mark and the app say that it has one copy |
 | [tf1](tf1-left-but-lost-with-its-phone.md) | A message that had left was lost with its phone, since only a lost gateway had its past | fixed | `StrangersReceiptsTest.itAlsoBringsWhatOnlyALostGatewayHad` | While no home server is in reach, each stranger that gives a receipt is handed all that the author has said in the room since then |
 | [tf2](tf2-directory-drops-later-pages.md) | A phone's directory dropped rooms that were on a later page | fixed | `PartialPhoneTest.butNotOneThatItWouldListOnALaterPage` | A closed room stays listed until a search has been read to its end |
-| [tf3](tf3-unfetched-room-loses-its-mark.md) | A room that was joined offline could lose its mark without being fetched | open | expected to fail: `PartialPhoneTest.anotherPhoneThatLacksTheRoomDoesNotVouchForIt`, `norDoesOneThatHasJoinedItToo` | None |
+| [tf3](tf3-unfetched-room-loses-its-mark.md) | A room that was joined offline could lose its mark without being fetched | fixed | `PartialPhoneTest.anotherPhoneThatLacksTheRoomDoesNotVouchForIt` | On a phone that has ever been partial, a new room stays marked until a server or another member that has fetched it is in reach, even if a stranger has given all of it |
 | [tf5](tf5-deposits-count-as-catching-up.md) | A new phone said "catching up" for as long as it took a server's deposits | fixed | `PartialPhoneTest.aPhoneIsNotCatchingUpWhileItTakesALoneServersDeposits` | None |
 | [TG1](tg1-restored-desk-without-a-ledger.md) | A desk that was restored from before its first badge issued numbers again | fixed | `BackupTest.soIsADeskThatHadIssuedNothingYet` | A gateway that was ever restored issues no badges if it is later made a desk |
 | [TG2](tg2-namesake-gets-her-badge.md) | `venue make` gave one person's badge to a later namesake | fixed | `VenueMakeTest.whoeverHasGainedAnEmailLosesNoBadgeToALaterNamesake` | None |
@@ -445,18 +462,18 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [ua1](ua1-file-stranded-on-the-standby.md) | A file was stranded on the machine that stood by | fixed | `FileServingIT.aStandbyGivesTheHolderTheFilesThatNoOtherNodeHas` | The holder, and each standby that has files, keep one more connection to PostgreSQL, with one small query a second. The database needs room for 16 MB for each standby |
 | [ua2](ua2-one-mark-stops-all-rereading.md) | One unsent message stopped a stock client's re-reading in all its rooms | fixed | `StockSyncTest.aMarkPutsOffTheReadingOfItsOwnRoomOnly` | The marked room's reading may come up to 30 s after its mark has gone |
 | [ua3](ua3-phones-file-is-never-marked-at-home.md) | A phone's message with a file was never marked as at the home server | fixed | `FileCustodyTest.aFileThatGoesHomeThroughGatewaysIsMarkedSoOnceItIsThere` | Two new datagrams, which earlier releases ignore: about 100 bytes for each file and hop |
-| [ua4](ua4-gateway-never-catches-up-through-a-phone.md) | A gateway with no line never got, through an online phone, what was said before that phone came | partly fixed | `StrangersBetweenTest.aGatewayWithNoLineIsLevelledThroughAStrangersPhone` | All that the gateway lacks crosses the phone's mobile data once. A gateway with no line sends a query to an online neighbour at most every 30 s. An older phone answers it from its own store |
+| [ua4](ua4-gateway-never-catches-up-through-a-phone.md) | A gateway with no line never got, through an online phone, what was said before that phone came | fixed | `StrangersBetweenTest.aGatewayWithNoLineIsLevelledThroughAStrangersPhone`, `StrangersTest` | All that the gateway lacks crosses the phone's mobile data once. A gateway with no line sends a query to a neighbour, or to each of a few, at most every 30 s. An older phone answers it from its own store |
 | [ub1](ub1-corrected-alarm-stays-pushed.md) | A corrected or ended alarm still waited for an offline phone | fixed | `NotifierTest.anAlarmThatHasEndedIsReplacedWhereverItWaits` | One more push to everyone when an urgent announcement ends |
 | [ub2](ub2-search-shows-deleted-words.md) | Search showed a deleted text, and an edit's old words, at a host that was behind | fixed | `returning.test.ts` | None |
 | [ub3](ub3-frozen-tabs-jam-the-app.md) | Five frozen tabs stopped the sixth from sending | fixed | `session.test.ts` | None |
 | [ub4](ub4-upgrade-undoes-unblocking.md) | The upgrade blocked and muted again what had been unblocked and unmuted | fixed | `returning.test.ts` | None |
 | [ub5](ub5-bot-misses-a-short-stay.md) | A bot heard nothing of a second stay that began and ended between two syncs | fixed | `BotTest.hearsASecondStayThatBeganAndEndedBetweenTwoSyncs` | None |
 | [uc1](uc1-erased-file-comes-back.md) | An erased file came back, and was served | fixed | `FileErasureTest`, `FileCustodyTest.withDeletionsRestoresAndATightHomeServerEachFileEndsAtHomeOrNowhere` | A note of about 60 bytes in the store for each erased file. The file of a deleted or withdrawn message can no longer be fetched from another node until the message shows again |
-| [uc1b](uc1b-node-without-a-tombstone.md) | A node without a tombstone can cache an erased file | open | `FileErasureTest.aNodeThatHasOnlyEverHadTheStubTakesNoFileFromOneThatKnowsOfNoDeletion` | None |
+| [uc1b](uc1b-node-without-a-tombstone.md) | A node without a tombstone cached an erased file | fixed | `FileErasureTest.aNodeThatHasOnlyEverHadTheStubTakesNoFileFromOneThatKnowsOfNoDeletion` and the two after it; `FileCustodyTest.withDeletionsRestoresAndATightHomeServerEachFileEndsAtHomeOrNowhere` | A new datagram, which is sent only for a removed file. A file that no message on the node names is stored a round trip later |
 | [uc2](uc2-tight-home-server-holds-files-up.md) | A home server with a tight disk kept files from the other one | fixed | `FileCustodyTest.aTightHomeServerKeepsNoFileFromTheOther`, `withDeletionsRestoresAndATightHomeServerEachFileEndsAtHomeOrNowhere` | For a file that nobody has, each other home server asks up to 64 neighbours every 200 s |
 | [uc3](uc3-ended-home-tells-nobody.md) | After the end, a home server whose sibling was off told nobody | fixed | `CutGuardTest.butAfterTheEndAHomeServerTellsItsClientsThoughItIsAlone` | None |
 | [uc4](uc4-new-home-passes-for-whole.md) | A home server that had lost its whole folder gave its empty history as whole | fixed | `CutGuardTest.norOneThatHasLostItsKeyTooAndSoSeemsNew` | At their first start, several home servers are not ready until each has met another server |
-| [uc6](uc6-restart-lets-a-correction-erase.md) | After a plain restart, a corrected clock still erased at once | fixed | `ErasureTest.clocksThatWereEquallyWrongShortenNoDayAfterARestartEither` | None |
+| [uc6](uc6-restart-lets-a-correction-erase.md) | After a plain restart, a corrected clock still erased at once | fixed | `ErasureTest.clocksThatWereEquallyWrongShortenNoDayAfterARestartEither` | A node whose time does not go back to the home server does not count the hours for which its machine was off. It erases up to a day later |
 | [uc7](uc7-postgres-home-needs-room-to-start.md) | A home server on PostgreSQL could not start while its own disk was full | fixed | `PostgresIT.aRestartDoesNotWriteItsAddressAgainWhichAFullDiskWouldRefuse` | None |
 | [uc8](uc8-muted-thief-costs-a-level.md) | A theft's victim lost her level if the thief was muted | fixed | `ReplacementBadgeTest.sheGetsTheLevelThatSheHadBeforeTheThiefWasMuted` | None |
 | [uc9](uc9-file-does-not-follow-its-text-back.md) | A text came back after its erasure, and its file did not | fixed | `FileErasureTest.aFileFollowsItsTextBack` | None |
@@ -469,21 +486,45 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [ue2](ue2-erasing-an-impostor-erases-his-victim.md) | Erasing an impostor erased his victim | fixed | `TwoDesksTest.aReplacementThatAnImpostorGotIsTakenBackWithoutHarmToTheHolder`, `DeskIT.aProgramIsOnlyToldOfThatBadge` | A program must call `/erase` for each badge |
 | [ue7](ue7-walk-in-takes-a-namesakes-place.md) | A walk-in took the place of a namesake who was listed later | fixed | `TwoDesksTest.aWalkInWhoIsListedLaterKeepsHerBadge` | A walk-in without an email who is listed later gets a second badge, with a note |
 | [ue8](ue8-recall-of-a-desk-lifts-bans.md) | Revoking a stolen desk lifted the bans of those whose badges it had replaced | fixed | `TwoDesksTest.aBanFromBeforeATheftIsStillHandedOn`, `soIsOneFromABadgeOfAStolenDesk` | None |
-| [uf1](uf1-query-stops-at-the-hub.md) | In a crowd on Bluetooth broadcasts, a query stopped at a hub that was a stranger | open | expected to fail: `StrangersBetweenTest.aQueryCrossesACrowdsHubToAGatewayThatFewHear` | None. With the patch: there, each sweep that only a stranger has answered is followed by one more, which the hubs pass on |
-| [uf2](uf2-gateway-cannot-end-catching-up.md) | A phone whose line failed in a catch-up stayed "catching up", though a gateway had given it all | partly fixed | `PartialPhoneTest.onlyALevelGatewayEndsACatchUpThatTheLineBrokeOff` | Such a phone now believes a gateway for rooms that the home server had not yet counted, as a phone that was never online does |
+| [uf1](uf1-query-stops-at-the-hub.md) | In a crowd on Bluetooth broadcasts, a query stopped at a hub that was a stranger | fixed | `StrangersBetweenTest.aQueryCrossesACrowdsHubToAGatewayThatFewHear` | There, a sweep that only a stranger has answered is followed by one more, which the hubs pass on. Until the first such search the phone says that it is catching up, which among 500 is about four minutes |
+| [uf2](uf2-gateway-cannot-end-catching-up.md) | A phone whose line failed in a catch-up stayed "catching up", though a gateway had given it all | fixed | `PartialPhoneTest.onlyALevelGatewayEndsACatchUpThatTheLineBrokeOff` | Such a phone now believes a gateway for rooms that the home server had not yet counted, as a phone that was never online does |
 | [ug1](ug1-withdrawn-file-counts-for-ever.md) | A withdrawn message's file counted as unsent for ever | fixed | `FileCustodyTest.aWithdrawnMessagesFileDoesNotCountAsUnsent` | None |
+| [ug5](ug5-moved-home-server-waits.md) | A home server whose folder was only moved says that it is catching up | partly fixed | `CutGuardTest.orOnlyOnce`; expected to fail: `aHomeServerWhoseFolderWasOnlyMovedWaitsForNoGateway` | None |
 | [ug7](ug7-lifted-mute-takes-restored-talk.md) | A mute that had long been lifted withdrew restored talk for good | fixed | `KeepTest.norDoesAMuteThatWasLiftedBeforeTheTalk` | None |
-| [ug8](ug8-an-empty-gateway-makes-a-loss-good.md) | An empty gateway makes a home server that has lost events pass for level | open | expected to fail: `CutGuardTest.norDoesAGatewayThatHasNothing` | None |
+| [ug8](ug8-an-empty-gateway-makes-a-loss-good.md) | An empty gateway makes a home server that has lost events pass for level | fixed | `CutGuardTest.norDoesAGatewayThatHasNothing`, `norDoesOneHallOfTwoWhileTheOtherHomeServerIsAway`, `norDoesAGatewayThatShowsThatItHasMoreAndGoes` | After a home server's loss, one gateway that is switched off and not revoked holds up closings, acts on the whole venue and `venue revoke` for 15 minutes |
 | [uh1](uh1-impostors-badge-stays-tied-to-hers.md) | An impostor's replacement stayed tied to his victim's badge | fixed | `TwoDesksTest.anOrganiserWhoReplacesASecondLostBadgeEndsTheFirstToo`, and the two tests after it | A desk reads the retirements at each refresh |
-| [uh5](uh5-restored-home-pushes-again.md) | A restored home server pushes again what it had pushed since its backup | no fix exists | none: a test would be that of late news, which must be pushed | None |
+| [uh5](uh5-restored-home-pushes-again.md) | A restored home server alerted people again to what it had pushed since its backup | fixed | `worker.test.ts`, `NotifierTest.onlyARepeatOfAPushHasItsIdAndEdition` | Up to 150 bytes more in a push. A browser keeps the ids of its last 500 |
 | [uh6](uh6-revoked-home-never-connected.md) | The status page said that a revoked home server had never connected | fixed | `MonitoringIT.aHomeServerThatDiesIsNamedByTheOther` | A revoked server's successor is missed only once it has connected |
 | [uh7](uh7-one-long-text-in-many-cells.md) | A small workbook still took all memory | fixed | `HostileWorkbookTest.orRepeatsALongTextTooOften` | None |
 | [uh8](uh8-unlisted-holder-of-a-desks-badge.md) | `venue make` was silent about someone off the list whose badge was a desk's | fixed | `TwoDesksTest.theFolderActsOnTheBadgeThatADeskGaveHer` | None |
-| [ui1](ui1-new-store-restores-no-older-deletion.md) | A server with a new store does not restore a deletion that raced an older ban | open | `KeepTest.aNewStoreRestoresADeletionFromBeforeABan`, expected to fail | None |
-| [ui2](ui2-late-server-revives-a-deletion.md) | A server that was off during a ban of the last release revives a deletion that the ban had withdrawn | open | `KeepTest.aBanFromBeforeTheUpgradeIsFinalAtAServerThatHadMissedIt`, expected to fail | None |
-| [ui3](ui3-older-store-undoes-a-sign-out.md) | An older copy of a server's store undoes its guests' sign-outs and logins | open | `SignInKeysTest.anOlderCopyOfTheStoreDoesNotUndoASignOut`, expected to fail | None |
-| [ui4](ui4-ban-undoes-a-pardon.md) | A later ban withdraws talk that an unmute had pardoned | open | `KeepTest.whatAnUnmuteHasPardonedOutlastsALaterBan`, expected to fail | None |
+| [ui1](ui1-new-store-restores-no-older-deletion.md) | A server with a new store does not restore a deletion that raced an older ban | fixed | `KeepTest.aNewStoreRestoresADeletionFromBeforeABan` | None |
+| [ui2](ui2-late-server-revives-a-deletion.md) | A server that was off during a ban of the last release revives a deletion that the ban had withdrawn | fixed | `KeepTest.aBanFromBeforeTheUpgradeIsFinalAtAServerThatHadMissedIt`, `whatABanWithdrewBeforeAnUpgradeStaysWithdrawn`, `soDoesWhatAKickWithdrew` | 20 bytes in each ban and kick. A ban from a phone that has not been upgraded is final, as it was |
+| [ui3](ui3-older-store-undoes-a-sign-out.md) | An older copy of a server's store undid its guests' sign-outs and logins | fixed | `SignInKeysTest.anOlderCopyOfTheStoreDoesNotUndoASignOut`, `norDoesItUndoALogin`, `norDoesItUndoARevocation`, `itBringsBackNoTokenOrPasswordThatHadEndedAndKeepsTheOthers` | One more note in the store for each guest, and two lines in `hosted-devices`. Drawing a password waits for that file, as a login does |
+| [ui4](ui4-ban-undoes-a-pardon.md) | A later ban withdraws talk that an unmute had pardoned | fixed | `KeepTest.whatAnUnmuteHasPardonedOutlastsALaterBan` | A search for withdrawn talk resolves the room up to four more times for one author |
 | [ui5](ui5-kill-loses-the-reserve.md) | A kill on a small disk lost the reserve for good | fixed | `FullDiskTest.aStoreThatHasFilledItsDiskCanStillEraseAndBeEmptied` | None |
+| [va1](va1-half-refilled-gateway-denies-a-member.md) | A half-refilled gateway told a member that she was not in the room | fixed | `CutGuardTest.norDoesItDenyAJoinOrAMessageThatItHasLost` | At such a server, someone who really may not write is told to try again until the line is back |
+| [vb1](vb1-overdraft-undoes-what-home-had.md) | An overdraft undid deletions that the home server had, beyond 16 rooms or devices | fixed | `KeepTest.norThoseInManyRoomsOrFromManyDevices` | A moderator who overdraws costs a server about 2.6 kB of its share for each room in which she has moderated |
+| [vb2](vb2-twice-renamed-namesake.md) | A namesake who had set his name twice stayed unknown to a phone | fixed | `PartialPhoneTest.evenIfItWasOffWhenAnOutsiderTookThatName` | A phone fetches a namesake's earlier names too |
+| [vb3](vb3-event-waits-for-another-room.md) | An event that rested on another room's was never placed on a partial phone | fixed | `PartialPhoneTest.aJoinThatRestsOnAnotherRoomsEventsIsPlacedThoughItComesUnasked` | Such an event is placed 15 to 30 s late, with no mark meanwhile. One that cites what nobody has costs a query at gaps that double to 16 minutes. While any event of its rooms waits, a phone reads its waiting events every 15 s |
+| [vb4](vb4-levelled-gateway-refuses-bans.md) | A gateway that a phone had brought level stayed "catching up" | fixed | `PartialPhoneTest.aGatewayWhoseLineBrokeOffACatchUpEndsThatThroughAnOnlinePhone` | Such a gateway now believes what a phone passes on as a server's word, as one that was never online does. That word is not signed |
+| [vc1](vc1-who-had-a-badge-was-guessed.md) | Revoking a second lost badge untied it from the first | fixed | `TwoDesksTest.aSecondBadgeThatIsRevokedStaysHersAndTheFirstStaysListed`, and the four tests after it; `OneBadgeEachTest`; `DeskIT.anOrganiserTakesBackAReplacementThatTheWrongPersonGot` | One more opaque kind, 27, and one more button at a desk |
+| [vc2](vc2-erased-impostor-strands-his-victim.md) | Erasing an impostor in the app stranded his victim | fixed | `TwoDesksTest.anImpostorWhoIsErasedAloneInTheAppLeavesHisVictimFree`, `OneBadgeEachTest` | None |
+| [vc5](vc5-a-leavers-message-waits-for-its-key.md) | A late invitee never got the key to a leaver's message | fixed | `LateKeysTest.theLastOfThemReadsWhatEarlierOnesWroteBeforeTheyLeft` | Grants of others' epochs can take up to half of a badge, where they took 32 grants in each room |
+| [vc6](vc6-check-misses-the-homes-https.md) | `check-network` never tried a home server's HTTPS port or certificate | fixed | `CertificateCheckIT` | Up to 8 s more for each home server that does not answer |
+| [vc7](vc7-archive-warns-of-a-desks-room.md) | `archive` told the organiser to export a desk's own room | fixed | `ExportTest.theArchiveDoesNotMissARoomInWhichNothingWasSaid` | None |
+| [vc8](vc8-steps-of-the-guide-fail.md) | Steps of the operator's guide failed, and `restore` as root left a node that could not start | fixed | `RestoreCommandTest.rootRestoresANodeForTheOwnerOfItsSetUpFolder`, `rootHandsAnotherUsersNodeNoFilesThatItCouldNotRead`, which run only as root. The corrected sentences have none | None |
+| [vc9](vc9-stores-set-aside-outlast-the-end.md) | Stores that were set aside kept their texts after the event's end | fixed | `MessageNoticesTest.theEndOfTheEventLeavesNoTextInANoticeOrInAnEarlierBadgesStore`, `StoreSetAsideIT` | What an earlier badge had never sent is deleted unseen |
+| [vc10](vc10-ended-alarm-stays.md) | An alarm that was ended after a restart stayed among the notifications | fixed | `MessageNoticesTest.eachAlarmStaysUntilItIsEndedItselfAlsoAcrossARestart`, `aMentionThatIsDeletedAfterARestartGoes` | Up to 20 notifications are read again after any change but a new message |
+| [vc11](vc11-second-alarm-hides-the-first.md) | A second alarm replaced the first, and an edited mention kept its old words | fixed | `MessageNoticesTest.eachAlarmStaysUntilItIsEndedItselfAlsoAcrossARestart`, `aMentionHasTheWordsThatItsMessageHasNow`; `MainActivityTest` | None |
+| [vd1](vd1-resting-node-refuses-a-repeat.md) | A resting full node refused the repeat of a confirmed upload | fixed | `RefusalsWhenFullTest.aRepeatOfWhatItHoldsIsConfirmedMeanwhile` | None |
+| [vd2](vd2-full-node-drops-a-burst-of-deletions.md) | A full node dropped most of a burst of deletions | fixed | `ErasureWhenFullTest.aFullNodeHearsOfSixtyDeletionsAtOnce` | None |
+| [vd3](vd3-later-ban-takes-restored-late-talk.md) | A later ban withdrew late talk that a server had restored | fixed | `KeepTest.soDoesWhatCameLateAndWasRestoredAfterAKickOrAnUnban` | None |
+| [vd4](vd4-gateway-goes-back-to-a-cut-off-home.md) | A gateway left a sound home server for one that was cut off from it | fixed | `HomeDiallerTest.butNotToOneThatIsCutOffFromItsPresentOne` | With several home servers, each tells its gateways of the others every 10 s, in up to 29 bytes |
+| [vd5](vd5-kept-lists-announce-no-rules.md) | An old node judged a listed sanction otherwise, and was not told to upgrade | fixed | `KeepTest.soDoesAKeptList` | None |
+| [vd6](vd6-full-server-restores-nothing.md) | A server that took a revocation while it was full never restored the lost badge's talk | fixed | `RestoringWhenFullTest` | A few notes come out of the store's reserve |
+| [ve1](ve1-faults-of-taking-a-device-over.md) | A device that was taken over leaked talk, lost it, and never signed out | partly fixed | `SignInKeysTest.theHeirOfADeviceThatWasTakenOverReadsNoMoreThanThatDid`, `aHalfSpentBadgeStillInherits`, `andStillSignsOut`. `soDoesOneThatIsThreeQuartersSpent` is expected to fail | Each start of the host can cost such a badge one more device |
+| [vf1](vf1-spare-gateway-levels-an-emptied-home.md) | An empty gateway still made a home server that had lost events pass for level | partly fixed | `CutGuardTest.norDoesAStandInWithThatHallsBadge`; expected to fail: `norDoesASpareIfTheWholeStoreIsLost` | A gateway's earlier device that is not revoked costs a home server 15 minutes after a loss |
+| [vf2](vf2-the-muted-are-told-to-try-again.md) | A gateway that was behind told the muted and the kicked to try again | fixed | `CutGuardTest.butWhomItHasKickedOrMutedIsToldSo` | None |
 | [W1](w1-refused-after-a-move.md) | After a move between split halls, queued messages were refused for good, and the user's rooms vanished | fixed | `MovingIT.aReplyToWhatTheNextGatewayLacksGoesAfterTheHealWithNoTap`, `BrowserKeyTest.aHostThatLacksWhatTheUserHasSeenNeitherCutsNorRefusesForGood`, `aMessageCanTakeAPlaceThatWasKeptBeforeLaterOnes`, `roaming.test.ts`: "a reply keeps its quote and its place…", "a reply whose target never comes…", `outbox.test.ts` | The browser keeps the bytes of all its events; the client API gains `chat.harbor.at`; a reply that waited for its target is inserted late, like a message from across a split, so it can appear after its writer's later ones have; a reaction whose target is missing may come after later messages |
 | [W2](w2-killed-browser-loses-outbox.md) | A message that the app called stored was lost if the browser was killed within a minute | fixed | `BrowserStorageIT.aKillThatLosesLocalStorageLosesNeitherTheKeyNorAMessage`, `outbox.test.ts` | One more synchronous disk write before the composer clears, and one read before the app opens |
 | [W3 (P1)](w3-p1-lost-target-strands-messages.md) | A reaction or reply to a message that was lost with its gateway stranded all that the user wrote afterwards | fixed | `MovingIT.sheBringsAlongWhatSheReactedToAndWhatSheWroteBeforeSheSignedOut`, `BrowserKeyTest.aBrowserIsGivenAllThatMayBeLostWithItsHostAndBringsItToTheNext`, `aBrowserBringsAlongALongTalkThatItsHostHadFromAnotherNode`, `whatTheHomeServerHasAcknowledgedIsCarriedOnlyIfItIsNearAndNotDeleted`, `knowingAnIdIsNotEnoughToReadAnEventAmongNeeds`, `RandomFaultsIT` | The client API gains `needs`, `more_needs` and `POST /needs`; without a home server, a browser's first reply in a room can fetch much of that room, 256 events a request; a member's browser can be given a deleted text that has not reached the home server |
