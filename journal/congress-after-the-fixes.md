@@ -1,7 +1,7 @@
 # `congress` after the fixes
 
 It was simulated once, on the new seed 9101, with phones that hold only their own rooms. The build ended with "Flood through no peer that the last flood has reached", so it lacks the later fixes to sync.
-The run took 76 minutes of processor time. The lab's own checker judged it.
+The run took 76 minutes of processor time. The lab's checker and the referee agree on it.
 
 Nothing was lost or left undelivered, and all views were equal at the end. Three checks broke:
 

@@ -3,15 +3,16 @@
 **The problem.** The build checks each scenario on one seed, and every change to sync is fitted to that seed. Nobody had run them all on others, with phones that hold only their own rooms.
 
 **The method.** The scenarios were made with the seeds 9101, 9102 and 9103, and simulated once each at `70df813c`. The outside referee judged each record.
-The rows of `keynote-hall`, `keynote-narrow-slow`, `congress-wing` and `summit` on those seeds also have the fix of [rs6](bugs/rs6-enrolments-spend-the-reserve-before-a-rush.md).
+The rows of `keynote-narrow-slow` and `congress-wing` also have the fix of [rs6](bugs/rs6-enrolments-spend-the-reserve-before-a-rush.md), whose file has later figures for `keynote-hall`.
 A name that ends in `-past` has 6,000 old messages in a room that no phone is in. In `keynote-narrow-slow` the phones are switched on 1.2 s apart, and the rush comes 50 s after the last.
 
 A first pass on seed 9101 found [rs5](bugs/rs5-a-trickle-sets-a-whole-crowd-sweeping.md), so that seed is no longer new to the keynotes. Nor are the three to `keynote-hall`.
 
-**The result.** 94 of 105 runs kept every promise. No message was lost, and no step was refused. In one run a view differed at the end: that phone was still fetching its room.
+**The result.** 94 of 109 runs kept every promise. No message was lost, and no step was refused. In one run a view differed at the end: that phone was still fetching its room.
 
 On seed 1, `summit` kept every promise but one: a single room had 88% of its talk in time, for a limit of 90. That run took 54 minutes of processor time and 12.4 GiB.
-`summit-floor`, `summit-links` and `summit-10k` have not been run with this start. The build checks the first two, and `summit`, with phones that hold the whole set-up.
+On the same seed, `summit-floor` missed only its catch-up: one phone took 62 s, for a limit of 45. `congress-wing` was run on one new seed, and the summits on none.
+`summit-links` and `summit-10k` have not been run with this start. The build checks the summits of 3,000 with phones that hold the whole set-up.
 
 The misses come first. Where a run has several figures of a kind, the worst is given.
 
@@ -23,9 +24,13 @@ The misses come first. Where a run has several figures of a kind, the worst is g
 | `keynote-hall` | 9101 | 3.27 | 57.8 | 4.23 |  | **caught_up; airtime** |
 | `keynote-hall` | 9102 | 3.92 | 48.4 | 4.36 |  | **caught_up; airtime** |
 | `keynote-hall` | 9103 | 2.92 | 84.8 | 3.79 |  | **caught_up; airtime** |
+| `keynote-narrow-slow` | 9101 | 4.20 | 46.1 | 3.72 |  | **airtime** |
+| `keynote-narrow-slow` | 9102 | 2.61 | 82.2 | 6.18 |  | **caught_up; airtime** |
+| `keynote-narrow-slow` | 9103 | 4.16 | 47.3 | 3.88 |  | **airtime** |
 | `late-arrival` | 9101 | 2.68 | 89.9 |  | 61.8 | **recent; latency** |
 | `late-arrival` | 9102 | 2.27 | 95.1 |  | 45.0 | **recent** |
 | `late-arrival` | 9103 | 2.36 | 101.3 |  | 32.5 | **recent** |
+| `congress-wing` | 9101 | 0.99 | 17.3 |  | 13.7 | **latency** |
 | `hall` | 9101 | 5.19 | 28.5 | 3.18 |  | **airtime** |
 | `real-phones` | 9103 | 1.35 | 90.6 | 2.14 |  | **caught_up** |
 | `hall` | 9102 | 4.86 | 14.4 | 1.82 |  |  |

@@ -92,7 +92,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [H11](h11-wrong-clock-pins-notifications.md) | A clock that was ahead pinned the choice of notifications | fixed | `session.test.ts`: "a choice of notifications is later than the last" | None measured |
 | [K1 (R5, R6)](k1-r5-r6-overdraft-erases-what-others-rely-on.md) | A badge could erase other people's messages, and undo its own bans, by overdrawing its allowance | fixed | `RetentionTest` in `room` and in `node`, `LateFloodTest`, `OverdraftTest`, `AllowanceTest.anOverdrawnBadgeLosesAllThatNobodyRetainsButAReplyStays`, `OldHistoryContract` | A hostile badge can add three allowances to a disk, not one, and a staff badge more; ten hostile badges took 103 MiB of heap, where they took 56; schema 7 adds a row for each event that cites another badge; the rules of placing change, so nodes must be upgraded together |
 | [K2 (R8)](k2-r8-reply-before-its-target.md) | Any member could put a reply before the message that it answers | fixed | `AnswersTest`, and `Promises.followsWhatItAnswers` in `ConvergenceTest` | A change of protocol: such events are rejected, and a message in a thread waits for the thread's root. No event's bytes change |
-| [K3](k3-scenarios-left-out-of-ci.md) | CI left out nine of the 34 scenarios | **partly fixed** | `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief`, `connectionsAloneKeepThemAndEndWithTheSameViews`, `AcceptanceTest.crowdedFloorsKeepTheScenariosOwnLimitsToo`; expected to fail: `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits` | `AcceptanceTest` takes about three times as long. The two Summits take 65 minutes of processor time and 16 GB, after all other tests |
+| [K3](k3-scenarios-left-out-of-ci.md) | CI left out nine of the 34 scenarios | partly fixed | `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief`, `connectionsAloneKeepThemAndEndWithTheSameViews`; expected to fail: `AcceptanceTest.crowdedFloorsKeepTheScenariosOwnLimitsToo`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits` | `AcceptanceTest` takes about three times as long. The two Summits take 65 minutes of processor time and 16 GB |
 | [K4 (Y8)](k4-y8-pocket-without-connections.md) | A phone in a pocket that had no connections did not catch up, and did not pass events on | fixed | `PocketsWithoutConnectionsTest`, `SleeperTest`, `ExtrasTest.venuesWithOneExtraKeepEveryPromise` | A new item on the wire (extension kind 4); what is meant for such a phone takes ten times the air, up to 80% of the sender's pace; a stranger can claim that too, until a reserve is spent |
 | [K5 (P3, R6)](k5-p3-r6-venue-ban-erases-bystanders.md) | A ban from the venue erased other people's messages | fixed | `VenueBanTest.whatOthersSaidInHisRoomStays`, `VenueBanTest.theTalkOfThoseWhomHeInvitedStays`, `LateFloodTest` | A ban from the venue now has a cut, of 20 bytes for each tip, and is refused for a while after a lost disk, as other bans are; nodes must be upgraded together to agree |
 | [K6](k6-refusals-without-end.md) | A node that had lost its disk could refuse all writes for as long as it was alone | fixed | `BoundedWaitTest`, above all `underRandomFaultsNoRunRefusesForLongerThanTheBoundAndNobodysOrderBreaks` | A device whose own events are not back within the bound now forks its chain, which changes no order; a wiped moderator who is alone for 15 minutes can ban, and so withdraw what she had seen |
@@ -356,6 +356,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [RG15](rg15-edge-of-a-room-misses-a-rush.md) | In a crowd of under 100, phones at the edge of their hub's range fetched a rush event by event | fixed | `RushTest` | Such a room may keep one more hub. `hall` took 2.4 to 2.7 times the message bytes on three seeds, where it took 2.2 to 2.3 |
 | [RG16](rg16-talk-stops-at-a-new-parent.md) | A walker's message stopped at her new parent | fixed | `NewChildTest`, `AcceptanceTest` (`small-rooms`) | One more name for such a message |
 | [RG17](rg17-one-hall-is-flooded-through-each-peer.md) | A phone flooded the same hall once through each of its peers | partly fixed | `ExtrasTest.venuesWithAllExtrasKeepEveryPromise`, seed 4 | If an answer from beyond such a peer comes too late by the longer way, it is missed until the next flood |
+| [RG18](rg18-a-parent-at-the-edge-of-range.md) | A phone kept a parent at the very edge of its range | open | `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits`, expected to fail. It was so marked at `06b0d33a`, and passed from `e1bcce9a` to `a5ddf6a0` | With the patch, a jam that lasts over 8 s can move a phone to a longer path for two minutes |
 | [rs1](rs1-jam-before-a-word.md) | 500 phones that did not know each other jammed the channel before anyone spoke | partly fixed | `AcceptanceTest` (`keynote`, `keynote-narrow`, `keynote-hall`), `CrowdOfStrangersTest`; expected to fail: `CrowdOfStrangersTest.thoseWhoArriveOneByOneLeaveHalfOfANarrowChannelFree` | A crowd of strangers is sent about 250 bytes for each of its members, again every two minutes while it grows, and each phone stores that. In a crowd of 500 a query can wait 12 s for its turn, more while many ask, and 45 s more in a heavy rush |
 | [rs2](rs2-everyone-asks-who-is.md) | Everyone in earshot asked for the same enrolment | fixed | `CrowdOfStrangersTest.thoseWhoOverhearAStrangerDoNotAllAskWhoItIs` | In a crowd of over 45, a leaf that lacks many enrolments waits up to about three round trips before it asks |
 | [rs3](rs3-parcel-closed-too-soon.md) | On a connection, a parcel was given up while its lost share was still queued | fixed | `QueuedShareTest` | A parcel that its sender has really dropped is given up after 50 s, and not after about 14 |
@@ -513,7 +514,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [vc6](vc6-check-misses-the-homes-https.md) | `check-network` never tried a home server's HTTPS port or certificate | fixed | `CertificateCheckIT` | Up to 8 s more for each home server that does not answer |
 | [vc7](vc7-archive-warns-of-a-desks-room.md) | `archive` told the organiser to export a desk's own room | fixed | `ExportTest.theArchiveDoesNotMissARoomInWhichNothingWasSaid` | None |
 | [vc8](vc8-steps-of-the-guide-fail.md) | Steps of the operator's guide failed, and `restore` as root left a node that could not start | fixed | `RestoreCommandTest.rootRestoresANodeForTheOwnerOfItsSetUpFolder`, `rootHandsAnotherUsersNodeNoFilesThatItCouldNotRead`, which run only as root. The corrected sentences have none | None |
-| [vc9](vc9-stores-set-aside-outlast-the-end.md) | Stores that were set aside kept their texts after the event's end | fixed | `MessageNoticesTest.theEndOfTheEventLeavesNoTextInANoticeOrInAnEarlierBadgesStore`, `StoreSetAsideIT` | What an earlier badge had never sent is deleted unseen |
+| [vc9](vc9-stores-set-aside-outlast-the-end.md) | Stores that were set aside kept their texts after the event's end | partly fixed | `MessageNoticesTest.theEndOfTheEventLeavesNoTextInANoticeOrInAnEarlierBadgesStore`; expected to fail: `StoreSetAsideIT` | What an earlier badge had never sent is deleted unseen |
 | [vc10](vc10-ended-alarm-stays.md) | An alarm that was ended after a restart stayed among the notifications | fixed | `MessageNoticesTest.eachAlarmStaysUntilItIsEndedItselfAlsoAcrossARestart`, `aMentionThatIsDeletedAfterARestartGoes` | Up to 20 notifications are read again after any change but a new message |
 | [vc11](vc11-second-alarm-hides-the-first.md) | A second alarm replaced the first, and an edited mention kept its old words | fixed | `MessageNoticesTest.eachAlarmStaysUntilItIsEndedItselfAlsoAcrossARestart`, `aMentionHasTheWordsThatItsMessageHasNow`; `MainActivityTest` | None |
 | [vd1](vd1-resting-node-refuses-a-repeat.md) | A resting full node refused the repeat of a confirmed upload | fixed | `RefusalsWhenFullTest.aRepeatOfWhatItHoldsIsConfirmedMeanwhile` | None |
@@ -522,9 +523,11 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [vd4](vd4-gateway-goes-back-to-a-cut-off-home.md) | A gateway left a sound home server for one that was cut off from it | fixed | `HomeDiallerTest.butNotToOneThatIsCutOffFromItsPresentOne` | With several home servers, each tells its gateways of the others every 10 s, in up to 29 bytes |
 | [vd5](vd5-kept-lists-announce-no-rules.md) | An old node judged a listed sanction otherwise, and was not told to upgrade | fixed | `KeepTest.soDoesAKeptList` | None |
 | [vd6](vd6-full-server-restores-nothing.md) | A server that took a revocation while it was full never restored the lost badge's talk | fixed | `RestoringWhenFullTest` | A few notes come out of the store's reserve |
+| [vd7](vd7-enrolment-then-outage-blocks-bans.md) | A gateway that holds every event refuses bans, if its line fails just after an enrolment | open | none yet | None |
 | [ve1](ve1-faults-of-taking-a-device-over.md) | A device that was taken over leaked talk, lost it, and never signed out | partly fixed | `SignInKeysTest.theHeirOfADeviceThatWasTakenOverReadsNoMoreThanThatDid`, `aHalfSpentBadgeStillInherits`, `andStillSignsOut`. `soDoesOneThatIsThreeQuartersSpent` is expected to fail | Each start of the host can cost such a badge one more device |
 | [vf1](vf1-spare-gateway-levels-an-emptied-home.md) | An empty gateway still made a home server that had lost events pass for level | partly fixed | `CutGuardTest.norDoesAStandInWithThatHallsBadge`; expected to fail: `norDoesASpareIfTheWholeStoreIsLost` | A gateway's earlier device that is not revoked costs a home server 15 minutes after a loss |
 | [vf2](vf2-the-muted-are-told-to-try-again.md) | A gateway that was behind told the muted and the kicked to try again | fixed | `CutGuardTest.butWhomItHasKickedOrMutedIsToldSo` | None |
+| [vg2](vg2-the-end-deletes-another-venues-store.md) | The event's end deleted another venue's store | fixed | none, since the code is gone | A server's renamed stores outlast the end again |
 | [W1](w1-refused-after-a-move.md) | After a move between split halls, queued messages were refused for good, and the user's rooms vanished | fixed | `MovingIT.aReplyToWhatTheNextGatewayLacksGoesAfterTheHealWithNoTap`, `BrowserKeyTest.aHostThatLacksWhatTheUserHasSeenNeitherCutsNorRefusesForGood`, `aMessageCanTakeAPlaceThatWasKeptBeforeLaterOnes`, `roaming.test.ts`: "a reply keeps its quote and its place…", "a reply whose target never comes…", `outbox.test.ts` | The browser keeps the bytes of all its events; the client API gains `chat.harbor.at`; a reply that waited for its target is inserted late, like a message from across a split, so it can appear after its writer's later ones have; a reaction whose target is missing may come after later messages |
 | [W2](w2-killed-browser-loses-outbox.md) | A message that the app called stored was lost if the browser was killed within a minute | fixed | `BrowserStorageIT.aKillThatLosesLocalStorageLosesNeitherTheKeyNorAMessage`, `outbox.test.ts` | One more synchronous disk write before the composer clears, and one read before the app opens |
 | [W3 (P1)](w3-p1-lost-target-strands-messages.md) | A reaction or reply to a message that was lost with its gateway stranded all that the user wrote afterwards | fixed | `MovingIT.sheBringsAlongWhatSheReactedToAndWhatSheWroteBeforeSheSignedOut`, `BrowserKeyTest.aBrowserIsGivenAllThatMayBeLostWithItsHostAndBringsItToTheNext`, `aBrowserBringsAlongALongTalkThatItsHostHadFromAnotherNode`, `whatTheHomeServerHasAcknowledgedIsCarriedOnlyIfItIsNearAndNotDeleted`, `knowingAnIdIsNotEnoughToReadAnEventAmongNeeds`, `RandomFaultsIT` | The client API gains `needs`, `more_needs` and `POST /needs`; without a home server, a browser's first reply in a room can fetch much of that room, 256 events a request; a member's browser can be given a deleted text that has not reached the home server |

@@ -22,3 +22,5 @@ On the floor, only a handful of phones are late. The latest had lost their conne
 In `changeover` the gateway stands in the corridor, where the air of all four rooms meets. Wells that miss broadcasts there fetch 300 joins as talk over their connections. Fetching other rooms' events as catch-up is left to try.
 
 [The latest runs on five new seeds](../scenarios-after-the-fixes.md) list every miss.
+
+The last phone of `summit-floor` has since been traced: see [RG18](rg18-a-parent-at-the-edge-of-range.md).

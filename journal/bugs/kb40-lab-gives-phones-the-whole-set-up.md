@@ -24,4 +24,4 @@ No limit, workload or seed changed. Where a test failed with the new start, it n
 The audit of "left" takes the set-up for kept elsewhere, also in a scenario that has no server.
 
 **The summits.** `./harbor lab run` starts them as it does every scenario, and only their tests ask for the whole set-up. `summit` was tried without that, on the build's seed. Nothing was lost and all views were equal, but one room had 88% of its talk in time.
-It took 54 minutes of processor time, about twice as much, since 3,000 phones first fetch each other's events. So its test was left as it is. The other two were not tried.
+It took 54 minutes of processor time, about twice as much, since 3,000 phones first fetch each other's events. So its test was left as it is. `summit-floor` missed only its catch-up ([RG18](rg18-a-parent-at-the-edge-of-range.md)). `summit-links` was not tried.

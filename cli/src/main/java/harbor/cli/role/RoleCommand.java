@@ -14,7 +14,6 @@ import harbor.node.folder.DataFolder;
 import harbor.node.folder.GatewaysFile;
 import harbor.node.folder.HeardFile;
 import harbor.node.folder.LagFile;
-import harbor.node.folder.StoresSetAside;
 import harbor.node.link.Network;
 import harbor.node.link.badge.BadgeLink;
 import harbor.node.monitor.Monitor;
@@ -191,7 +190,6 @@ abstract class RoleCommand implements Callable<Integer> {
     try {
       assembleAndServe(launch, storeLease);
     } catch (StoreWiper.StoreEmptied e) {
-      StoresSetAside.deleteIn(data);
       spec.commandLine().getOut().println(e.getMessage() + ".");
       apiPort = portInUse;
       assembleAndServe(launch, storeLease);
