@@ -6,14 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.microsoft.playwright.BrowserContext;
 import com.microsoft.playwright.Request;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The key at the end of a badge's code, in the spellings in which it might leak. */
 final class BadgeSecret {
@@ -56,12 +54,6 @@ final class BadgeSecret {
             + tab.page().content();
     assertThat(kept).contains("harbor.login").doesNotContain(spellings);
 
-    try (Stream<Path> files = Files.walk(nodeFolder)) {
-      for (Path file : files.filter(Files::isRegularFile).toList()) {
-        assertThat(spellings)
-            .as("%s", file)
-            .noneMatch(Files.readString(file, ISO_8859_1)::contains);
-      }
-    }
+    assertThat(LiveFolder.filesWith(nodeFolder, spellings)).isEmpty();
   }
 }

@@ -1,6 +1,5 @@
 package harbor.cli.browser;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -138,13 +136,7 @@ abstract class BrowserTest {
   }
 
   final List<String> filesWith(String words) throws IOException {
-    List<String> found = new ArrayList<>();
-    try (Stream<Path> files = Files.walk(folder)) {
-      for (Path file : files.filter(Files::isRegularFile).toList())
-        if (Files.readString(file, ISO_8859_1).contains(words))
-          found.add(folder.relativize(file).toString());
-    }
-    return found;
+    return LiveFolder.filesWith(folder, List.of(words));
   }
 
   /** Opens the app as the node's owner. */

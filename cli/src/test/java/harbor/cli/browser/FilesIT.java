@@ -22,7 +22,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -152,10 +151,7 @@ class FilesIT extends BrowserTest {
     assertThat(back.headers().map())
         .containsEntry("content-type", List.of("application/octet-stream"))
         .containsEntry("content-disposition", List.of("attachment"));
-    try (Stream<Path> files = Files.walk(folder)) {
-      for (Path file : files.filter(Files::isRegularFile).toList())
-        assertThat(Files.readString(file, ISO_8859_1)).doesNotContain("walrus", "back.html");
-    }
+    assertThat(LiveFolder.filesWith(folder, List.of("walrus", "back.html"))).isEmpty();
     assertThat(overheardOnAir() + gateway.toBrowsers().overheard()).doesNotContain("walrus");
 
     byte[] tooLarge = new byte[(8 << 20) + 1];
