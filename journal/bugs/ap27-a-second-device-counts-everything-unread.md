@@ -1,8 +1,8 @@
 # ap27. A second device at another gateway counted everything as unread
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Found by:** an outside test of the app
-- **Test:** `RoamingIT.aSecondDeviceAtAnotherGatewayKnowsWhatSheHasRead`
+- **Test:** `RoamingIT.aSecondDeviceAtAnotherGatewayKnowsWhatSheHasRead`. What stays has `aPageThatStaysOpenHearsWhatSheReadsAtAnotherGateway`, which is expected to fail
 - **Cost:** a user's further browser calls at each host whenever its page is opened
 
 **How it showed.** She had read everything on her phone. Her laptop showed hundreds unread, and old mentions.

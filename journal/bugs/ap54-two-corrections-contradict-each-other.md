@@ -11,6 +11,8 @@
 
 **Fix.** The unpinning names the announcement that takes the place. A correction follows those names, and ends the last.
 
-**Across a split** neither correction knows of the other, and both ran. Their two unpinnings have one key, so the later stands. A correction whose own unpinning has lost to another's now ends, on the banner, in pushes and on Android (`NotifierTest.ofTwoCorrectionsThatWereMadeApartTheLaterEndsTheEarlier`, `urgent.test.ts`). It stays in the list of pins.
+**Across a split** neither correction knows of the other, and both ran. Each correction is now followed back, by the unpinning that names it, to the announcement that it came from. Of those that come from one announcement, the latest ends the others, on the banner, in pushes and on Android (`NotifierTest`, `urgent.test.ts`). They stay in the list of pins.
 
-**Limit.** If the losing correction had itself been corrected before the sides met, its successor runs beside the winner until an organiser ends one.
+**What failed.** The first rule ended only a correction whose own unpinning had lost to another's. If that one had itself been corrected before the sides met, its successor ran beside the winner (`aCorrectionEndsWhatBecameOfItsRival`, `theLatestCorrectionStandsThoughItCorrectsOneThatHasLost`).
+
+**Limit.** A wording is followed back over 32 corrections. Beyond that both banners stay until an organiser ends one.

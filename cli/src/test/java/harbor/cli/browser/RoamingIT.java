@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A browser that keeps its own key, and outlives its hosts. */
 class RoamingIT extends BrowserTest {
@@ -158,6 +159,24 @@ class RoamingIT extends BrowserTest {
     internet.mend();
     ana.awaitDelivery("Back again", "reached_home", "Reached the home server");
     assertThat(textsIn(ana)).hasText(new String[] {"At the venue", "On the train", "Back again"});
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/ap27-a-second-device-counts-everything-unread.md")
+  void aPageThatStaysOpenHearsWhatSheReadsAtAnotherGateway() throws Exception {
+    List<Host> gateways = startGateways();
+    Chat ana = arrive(gateways.get(0), "u3");
+    Chat ben = arrive(gateways.get(1), "u4");
+    ana.tab().button("^Back$").click();
+    ben.send("Read this");
+    Tab laptop = browsers.open(linkOf(gateways.get(1), "u3"));
+    laptop.button("Start chatting").click();
+    assertThat(laptop.find(IMG, "^1 unread")).isVisible();
+
+    ana.tab().find(LINK, "^Hall").click();
+    assertThat(ana.page()).hasTitle("Hall · Harbor");
+
+    assertThat(laptop.find(IMG, "^1 unread")).isHidden();
   }
 
   @Test

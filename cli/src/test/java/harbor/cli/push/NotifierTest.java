@@ -40,6 +40,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A home server, at which Ben's browser has subscribed. Olga is an organiser. */
 class NotifierTest {
@@ -197,6 +198,55 @@ class NotifierTest {
   }
 
   @Test
+  void aCorrectionEndsWhatBecameOfItsRival() throws Exception {
+    EventId first = act(olga, news, new Action.Post("North door", null));
+    assertThat(nextBody()).isEqualTo("North door");
+    EventId south = correct(first, "South door");
+    EventId east = correct(south, "East door");
+    assertThat(service.next().toString()).contains(south.toString(), "ended");
+
+    correct(first, "West door");
+
+    assertThat(service.next().toString()).contains(east.toString(), "ended");
+    assertNothingElseComes();
+  }
+
+  @Test
+  void theLatestCorrectionStandsThoughItCorrectsOneThatHasLost() throws Exception {
+    EventId first = act(olga, news, new Action.Post("North door", null));
+    assertThat(nextBody()).isEqualTo("North door");
+    EventId south = correct(first, "South door");
+    EventId west = correct(first, "West door");
+    assertThat(service.next().toString()).contains(south.toString(), "ended");
+
+    correct(south, "East door");
+
+    assertThat(service.next().toString()).contains(west.toString(), "ended");
+    assertNothingElseComes();
+  }
+
+  @Test
+  void aCorrectionLeavesAnotherAnnouncementsCorrectionRunning() throws Exception {
+    for (String subject : List.of("Fire", "Flood")) {
+      EventId first = act(olga, news, new Action.Post(subject, null));
+      assertThat(nextBody()).isEqualTo(subject);
+      correct(first, subject + " in the cellar");
+    }
+
+    assertNothingElseComes();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/kb14-present-names-and-listed-levels.md")
+  void aMentionThatAnEditAddsIsPushed() throws Exception {
+    EventId message = act(eve, lobby, new Action.Post("Look", null));
+    act(eve, lobby, new Action.Edit(message, "@Ben, look"));
+    act(olga, news, new Action.Post("Lunch", null));
+
+    assertThat(nextBody()).isEqualTo("@Ben, look");
+  }
+
+  @Test
   void aDeletedMessageDoesNotTakeAnEarlierOnesWaitingPushAlong() throws Exception {
     service.failures.set(Integer.MAX_VALUE);
     act(olga, lobby, new Action.Post("@Ben, come to the stage", null));
@@ -280,6 +330,13 @@ class NotifierTest {
     Event alarm = sign(olga, news, new Action.Post(text, null), 0);
     hear(alarm, sign(olga, news, pin(alarm.id(), "urgent"), 0));
     return alarm.id();
+  }
+
+  private EventId correct(EventId announcement, String text) throws Exception {
+    EventId correction = raiseAlarm(text);
+    assertThat(nextBody()).isEqualTo(text);
+    act(olga, news, pin(announcement, "$" + correction));
+    return correction;
   }
 
   private static Action pin(EventId message, String value) {

@@ -3,12 +3,14 @@ package harbor.matrix.account;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.room.Entry;
+import harbor.room.History;
 import harbor.room.Room;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,6 +23,7 @@ public record UrgentAnnouncement(Placed pin, Entry message) {
   private static final String PIN = "pin.";
   private static final String URGENT = "urgent";
   private static final int UNPINNING_WITHIN = 64;
+  private static final int CORRECTIONS_MAX = 32;
   private static final Pattern PIN_KEY = Pattern.compile("pin\\.([0-9a-f]{40})");
 
   public static List<UrgentAnnouncement> allIn(Room room, Replica replica) {
@@ -42,32 +45,52 @@ public record UrgentAnnouncement(Placed pin, Entry message) {
     if (pin == null || message == null) return null;
     if (message.kind() != Kind.MESSAGE || !message.room().equals(room.id())) return null;
     Entry entry = room.entry(message);
-    boolean isShown = entry.verdict().isAccepted() && endOf(entry, room) == null;
+    boolean isShown = entry.verdict().isAccepted() && endOf(entry, room, replica.history()) == null;
     return isShown ? new UrgentAnnouncement(pin, entry) : null;
   }
 
   /** The deletion, the unpinning or the later correction by which a message is urgent no more. */
-  public static @Nullable Placed endOf(Entry message, Room room) {
+  public static @Nullable Placed endOf(Entry message, Room room, History history) {
     if (message.redaction() != null) return message.redaction();
     EventId id = message.placed().id();
     Placed pin = room.settings().get(PIN + id);
-    return pin != null && URGENT.equals(room.setting(PIN + id)) ? rivalOf(id, pin, room) : pin;
+    return pin != null && URGENT.equals(room.setting(PIN + id))
+        ? rivalOf(id, pin, room, history)
+        : pin;
   }
 
-  /**
-   * Just after its pin, a correction is named in the unpinning of what it corrects. Of two that
-   * were made apart, only the later is still named there.
-   */
-  private static @Nullable Placed rivalOf(EventId message, Placed pin, Room room) {
-    if (room.settings().values().stream().noneMatch(each -> isRival(each, message, pin)))
-      return null;
-    for (Entry next : room.acceptedPage(false, pin.key(), UNPINNING_WITHIN)) {
+  /** Of the corrections that lead back to one announcement, the latest ends the others. */
+  private static @Nullable Placed rivalOf(EventId message, Placed pin, Room room, History history) {
+    List<Placed> later = new ArrayList<>(room.settings().values());
+    later.removeIf(each -> !isRival(each, message, pin));
+    EventId corrected = later.isEmpty() ? null : correctedBy(message, pin, room);
+    if (corrected == null) return null;
+    EventId original = originalOf(corrected, room, history);
+    later.sort(Comparator.comparing(Placed::key));
+    for (Placed each : later) {
+      EventId unpinned = pinnedBy(((Body.Setting) each.roomEvent().body()).key());
+      if (unpinned != null && originalOf(unpinned, room, history).equals(original)) return each;
+    }
+    return null;
+  }
+
+  private static EventId originalOf(EventId wording, Room room, History history) {
+    EventId earliest = wording;
+    for (int step = 0; step < CORRECTIONS_MAX; step++) {
+      Placed message = history.placed(earliest);
+      EventId before = message == null ? null : correctedBy(earliest, message, room);
+      if (before == null) break;
+      earliest = before;
+    }
+    return earliest;
+  }
+
+  /** Just after its pin, a correction is named in the unpinning of what it corrects. */
+  private static @Nullable EventId correctedBy(EventId correction, Placed after, Room room) {
+    for (Entry next : room.acceptedPage(false, after.key(), UNPINNING_WITHIN)) {
       if (next.placed().kind() == Kind.SETTING
           && next.placed().roomEvent().body() instanceof Body.Setting own
-          && own.value().equals("$" + message)) {
-        Placed inForce = room.settings().get(own.key());
-        return inForce != null && isRival(inForce, message, pin) ? inForce : null;
-      }
+          && own.value().equals("$" + correction)) return pinnedBy(own.key());
     }
     return null;
   }

@@ -84,7 +84,7 @@ final class AlertsApi {
       Placed message = replica.history().placed(Ids.parseEvent(name));
       if (message == null || !message.room().equals(view.room().id())) continue;
       Entry entry = view.room().entry(message);
-      putStep(ends, name, UrgentAnnouncement.endOf(entry, view.room()));
+      putStep(ends, name, UrgentAnnouncement.endOf(entry, view.room(), replica.history()));
       if (ends.has(name) || entry.verdict().isAccepted()) continue;
       EventId act = view.sanctionBehind(Map.of(message.id(), entry.verdict()));
       if (act != null) ends.putObject(name).put("event_id", Ids.event(act)).put("order", AFTER_ALL);
