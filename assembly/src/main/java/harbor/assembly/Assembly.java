@@ -4,6 +4,7 @@ import harbor.assembly.monitor.Health;
 import harbor.assembly.monitor.OverviewApi;
 import harbor.matrix.MatrixServer;
 import harbor.matrix.http.Routes;
+import harbor.matrix.session.AccountData;
 import harbor.matrix.session.DeviceLedger;
 import harbor.matrix.session.Sessions;
 import harbor.node.Node;
@@ -170,6 +171,11 @@ public final class Assembly implements AutoCloseable {
   /** To be said before {@link #serve}. Without it a lost store takes its guests' keys along. */
   public void keepHostedDevicesIn(Path file) throws IOException {
     ledger = new DeviceLedger(file, openWriter("harbor-devices"));
+  }
+
+  /** Only after {@link #serve}. */
+  public AccountData accountData() {
+    return Objects.requireNonNull(api).accountData();
   }
 
   private EventExecutor openWriter(String name) {

@@ -4,6 +4,7 @@ import harbor.matrix.api.Api;
 import harbor.matrix.http.HttpLimits;
 import harbor.matrix.http.HttpServer;
 import harbor.matrix.http.Routes;
+import harbor.matrix.session.AccountData;
 import harbor.matrix.session.DeviceLedger;
 import harbor.matrix.session.Sessions;
 import harbor.node.Node;
@@ -23,8 +24,11 @@ public final class MatrixServer implements AutoCloseable {
   private final HttpServer http;
   private final HttpLimits limits;
   private final Sessions sessions;
+  private final AccountData accountData;
 
-  private MatrixServer(HttpServer http, HttpLimits limits, Sessions sessions) {
+  private MatrixServer(
+      HttpServer http, HttpLimits limits, Sessions sessions, AccountData accountData) {
+    this.accountData = accountData;
     this.http = http;
     this.limits = limits;
     this.sessions = sessions;
@@ -53,23 +57,29 @@ public final class MatrixServer implements AutoCloseable {
       EventLoopGroup loops)
       throws IOException {
     Sessions sessions = new Sessions(node, password, ledger, clock);
+    AccountData accountData = new AccountData(node, clock);
     Routes routes =
         Api.routes(
             node,
             media,
             sessions,
+            accountData,
             (millis, task) -> {
               var unused = loops.schedule(task, millis, TimeUnit.MILLISECONDS);
             });
     pages.accept(routes, sessions);
     HttpLimits limits = HttpLimits.forHeap(Runtime.getRuntime().maxMemory());
     return new MatrixServer(
-        new HttpServer(address, https, routes, limits, loops), limits, sessions);
+        new HttpServer(address, https, routes, limits, loops), limits, sessions, accountData);
   }
 
   /** With the port that was chosen, if 0 was asked for. */
   public InetSocketAddress address() {
     return http.address();
+  }
+
+  public AccountData accountData() {
+    return accountData;
   }
 
   public Reading.Clients clients() {

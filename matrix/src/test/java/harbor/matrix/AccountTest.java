@@ -5,6 +5,9 @@ import static harbor.matrix.Follower.joined;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import harbor.matrix.session.AccountData;
+import harbor.node.time.Clock;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -70,6 +73,20 @@ class AccountTest {
     assertThat(ana.get(marker.formatted(room)).path("event_id").asText()).isEqualTo(event);
     assertThat(ana.call("GET", marker.formatted("!%040x:harbor".formatted(1)), "").status())
         .isEqualTo(404);
+  }
+
+  @Test
+  void aRestoreAddsWhatAnEarlierReleaseKeptAndReplacesNothing() {
+    String large = "{'a': '" + "a".repeat(20_000) + "'}";
+    ana.put(DATA + "one", large);
+    String saved = json("{'': {'one': {}, 'two': " + large + "}}").toString();
+
+    new AccountData(phone.node(), Clock.SYSTEM).restore("account/u17", saved).join();
+
+    assertThat(List.of(ana.get(DATA + "one"), ana.get(DATA + "two"))).containsOnly(json(large));
+    // Together they are beyond the bound, which refuses only more.
+    ana.post("/rooms/" + ana.createRoom() + "/read_markers", "{'m.fully_read': '$e'}");
+    assertThat(ana.call("PUT", DATA + "three", "{}").error()).isEqualTo("413 M_TOO_LARGE");
   }
 
   @Test

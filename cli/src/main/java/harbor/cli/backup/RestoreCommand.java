@@ -1,6 +1,6 @@
 package harbor.cli.backup;
 
-import harbor.cli.role.RestoredDevices;
+import harbor.cli.role.RestoredNotes;
 import harbor.node.Replica;
 import harbor.node.folder.Bundle;
 import harbor.node.folder.DataFolder;
@@ -54,7 +54,7 @@ public final class RestoreCommand implements Callable<Integer> {
       paramLabel = "DATA",
       description =
           "A new folder becomes the node again. A node's folder, which may be running, keeps all"
-              + " that it has and gains the backup's events.")
+              + " that it has and gains the backup's events, files and account data.")
   Path data;
 
   @Override
@@ -132,7 +132,7 @@ public final class RestoreCommand implements Callable<Integer> {
     try (DataFolder folder = new DataFolder(unpacked);
         Store store = folder.openStore(Sqlite.NO_QUOTA)) {
       Bundle.Source events = store.events()::forEachEvent;
-      Map<String, Set<String>> notes = RestoredDevices.notesIn(store, enrolmentsIn(events));
+      Map<String, Set<String>> notes = RestoredNotes.notesIn(store, enrolmentsIn(events));
       handOver(events, store.ownUnderway(), notes, device.id().equals(saved.id()));
     }
     RestoredFiles.handOver(unpacked.resolve(DataFolder.FILES), data.resolve(DataFolder.FILES));
@@ -151,8 +151,10 @@ public final class RestoreCommand implements Callable<Integer> {
     Path bundle = data.resolve(DataFolder.RESTORED);
     Path unsentBundle = data.resolve(DataFolder.RESTORED_UNSENT);
     Path carriedBundle = data.resolve(DataFolder.RESTORED_CARRIED);
-    RestoredDevices devices = new RestoredDevices(data);
+    RestoredNotes devices = RestoredNotes.ofDevices(data);
+    RestoredNotes accounts = RestoredNotes.ofAccounts(data);
     if (devices.isWaiting()
+        || accounts.isWaiting()
         || Files.exists(bundle)
         || Files.exists(unsentBundle)
         || Files.exists(carriedBundle)) {
@@ -169,6 +171,9 @@ public final class RestoreCommand implements Callable<Integer> {
     if (!unsent.isEmpty()) write(all, unsent::contains, venue, unsentBundle);
     if (!carried.isEmpty()) write(all, carried::contains, venue, carriedBundle);
     write(all, id -> !unsent.contains(id) && !carried.contains(id), venue, bundle);
+    // In a damaged store of another venue, the same numbers mean other people.
+    if (enrolmentsIn(all).stream().anyMatch(each -> ((Enrolment) each).isGenuine(venue)))
+      accounts.handOver(notes);
   }
 
   /** All enrolments come first, since no signature can be checked before its device's. */

@@ -4,6 +4,7 @@ import harbor.assembly.Assembly;
 import harbor.assembly.monitor.ServerReport;
 import harbor.cli.venue.KnownNodes;
 import harbor.matrix.http.Routes;
+import harbor.matrix.session.Devices;
 import harbor.matrix.session.Sessions;
 import harbor.matrix.view.Ids;
 import harbor.node.Eraser;
@@ -229,7 +230,8 @@ abstract class RoleCommand implements Callable<Integer> {
           new Importer(unsent, device.venue(), node, end, Replica::restoreUnsent);
       Path carried = data.resolve(DataFolder.RESTORED_CARRIED);
       Importer carriedRestorer = new Importer(carried, device.venue(), node, end, Replica::adopt);
-      RestoredDevices devices = new RestoredDevices(data);
+      RestoredNotes devices = RestoredNotes.ofDevices(data);
+      RestoredNotes accounts = RestoredNotes.ofAccounts(data);
       HeardFile heard = new HeardFile(data, Clock.SYSTEM);
       GatewaysFile gateways = new GatewaysFile(data);
       try (LagFile lag = new LagFile(data)) {
@@ -237,10 +239,13 @@ abstract class RoleCommand implements Callable<Integer> {
         if (!end.isDone()) announce(facts, device);
         while (!endsSoon(end)) {
           importers.forEach(Importer::poll);
-          devices.consume(node, end);
+          // Read markers are to follow the events, whose file is written before theirs.
+          boolean hasAccounts = accounts.isWaiting();
+          devices.consume((name, saved) -> Devices.restore(node, name, saved), end);
           unsentRestorer.consume();
           carriedRestorer.consume();
           restorer.consume();
+          if (hasAccounts) accounts.consume(assembly.accountData()::restore, end);
           lag.say(lagOf(node));
           heard.say(answerOf(node, Replica::lastHeardAt, OptionalLong.empty()));
           gateways.say(answerOf(node, Replica::gatewaysNear, Set.of()));

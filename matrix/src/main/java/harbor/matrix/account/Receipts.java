@@ -81,6 +81,14 @@ public final class Receipts {
     return receipts;
   }
 
+  /** The content, as if each of its receipts had been made at that arrival. */
+  public static JsonNode withArrival(JsonNode content, long arrival) {
+    JsonNode copy = content.deepCopy();
+    for (JsonNode data : copy.findParents("ts"))
+      ((ObjectNode) data).put(ARRIVAL, Long.toString(arrival));
+    return copy;
+  }
+
   /** The content, with each new receipt in place of any other of its type and thread. */
   public static ObjectNode with(
       JsonNode content, UserId user, List<Receipt> added, History history) {

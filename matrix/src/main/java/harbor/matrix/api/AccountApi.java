@@ -32,11 +32,10 @@ final class AccountApi {
   private record Marker(String type, String event, @Nullable String thread) {}
 
   private final AccountData data;
-  private final Syncs syncs;
 
   AccountApi(AccountData data, Syncs syncs) {
     this.data = data;
-    this.syncs = syncs;
+    data.watch(syncs::announce);
   }
 
   void addTo(Api api) {
@@ -66,9 +65,7 @@ final class AccountApi {
 
   private CompletableFuture<JsonNode> update(Exchange exchange, AccountData.Change change) {
     UserId user = exchange.session().user();
-    return data.update(user, change)
-        .thenCompose(items -> syncs.announce(user, items))
-        .thenApply(announced -> Json.object());
+    return data.update(user, change).thenApply(announced -> Json.object());
   }
 
   private static CompletableFuture<JsonNode> get(Exchange exchange) {

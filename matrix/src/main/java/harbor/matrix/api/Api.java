@@ -55,7 +55,11 @@ public final class Api {
   }
 
   public static Routes routes(
-      Node node, @Nullable Media media, Sessions sessions, FairScheduler.Timer timer) {
+      Node node,
+      @Nullable Media media,
+      Sessions sessions,
+      AccountData accountData,
+      FairScheduler.Timer timer) {
     ReadCache cache = ReadCache.of(node, IgnoreList::of);
     ReadThrottle throttle = new ReadThrottle(sessions::userCount);
     Api api =
@@ -73,7 +77,7 @@ public final class Api {
     LongSupplier nodeDelay = LoadShedder.delayOf(node);
     LongSupplier delay =
         () -> Math.max(nodeDelay.getAsLong(), Math.max(syncs.delayMillis(), streams.delayMillis()));
-    new AccountApi(new AccountData(node), syncs).addTo(api);
+    new AccountApi(accountData, syncs).addTo(api);
     KeysApi.addTo(api);
     SealingApi.addTo(api, api.signing.cursors);
     UserDirectoryApi.addTo(api);

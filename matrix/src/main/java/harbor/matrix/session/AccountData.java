@@ -1,21 +1,20 @@
 package harbor.matrix.session;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.account.Receipts;
-import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.node.time.Clock;
+import harbor.room.identity.Badge;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +25,8 @@ public final class AccountData {
   /** For all but read markers. More is refused. */
   public static final int BYTES_MAX = 32 * 1024;
 
-  /**
-   * No call deletes a read marker, so beyond this the rooms that were read longest ago lose theirs.
-   */
-  private static final int MARKER_BYTES_MAX = 64 * 1024;
-
-  private static final List<String> MARKERS = List.of(Receipts.TYPE, Receipts.FULLY_READ);
+  /** What the name of each user's note begins with. */
+  public static final String NOTES = "account/";
 
   /** Stands for a room, in what belongs to none. */
   public static final String GLOBAL = "";
@@ -45,22 +40,26 @@ public final class AccountData {
   }
 
   private final Node node;
+  private final Clock clock;
   // Each write starts from what the one before it made durable.
   private final Map<UserId, CompletableFuture<List<Item>>> lastWrites = new ConcurrentHashMap<>();
 
-  public AccountData(Node node) {
+  private volatile BiFunction<UserId, List<Item>, CompletableFuture<?>> watcher =
+      (user, items) -> CompletableFuture.completedFuture(items);
+
+  public AccountData(Node node, Clock clock) {
     this.node = node;
+    this.clock = clock;
+  }
+
+  /** The watcher is told of each write once that is durable, and the write waits for it. */
+  public void watch(BiFunction<UserId, List<Item>, CompletableFuture<?>> watcher) {
+    this.watcher = watcher;
   }
 
   /** On the node's thread. */
   public static List<Item> of(Replica replica, UserId user) {
-    List<Item> items = new ArrayList<>();
-    for (Map.Entry<String, JsonNode> room : stored(replica, user).properties()) {
-      for (Map.Entry<String, JsonNode> type : room.getValue().properties()) {
-        items.add(new Item(room.getKey(), type.getKey(), type.getValue()));
-      }
-    }
-    return items;
+    return stored(replica, user).items();
   }
 
   /** The content of one item; a missing node if there is none. */
@@ -76,44 +75,89 @@ public final class AccountData {
    *
    * @return those items, once they are durable
    */
-  public synchronized CompletableFuture<List<Item>> update(UserId user, Change change) {
+  public CompletableFuture<List<Item>> update(UserId user, Change change) {
+    return revise(
+        user,
+        (replica, note) -> {
+          // A restore may have brought more together.
+          int bytesMax = Math.max(BYTES_MAX, note.settingBytes());
+          List<Item> items = change.apply(replica, note.items());
+          for (Item item : items)
+            note.put(item, Math.max(clock.wallMillis(), note.timeOf(item) + 1));
+          if (note.settingBytes() > bytesMax)
+            throw MatrixError.tooLarge("There is too much account data.");
+          return items;
+        });
+  }
+
+  /**
+   * Takes in a note of another store, whose events should have come first. Of each item the version
+   * that was written last stays, so a restore undoes nothing, and can be repeated.
+   *
+   * @param saved a line for every version of the note that was found
+   */
+  public CompletableFuture<?> restore(String name, String saved) {
+    UserId user = new UserId(Integer.parseInt(name.substring((NOTES + "u").length())));
+    return revise(
+        user,
+        (replica, note) -> {
+          List<Item> taken = new ArrayList<>();
+          if (!isKeptFor(replica, user)) return taken;
+          for (String line : Sessions.lines(saved)) {
+            AccountNote version = new AccountNote(line);
+            for (Item item : version.items()) {
+              if (version.timeOf(item) <= note.timeOf(item)) continue;
+              note.put(inThisStore(replica, item), version.timeOf(item));
+              taken.add(item);
+            }
+          }
+          return taken;
+        });
+  }
+
+  private static boolean isKeptFor(Replica replica, UserId user) {
+    Badge host = replica.device().enrolment().badge();
+    return replica.history().end() == null
+        && (host.user().equals(user) || !BadgeSignIn.isPersonal(host));
+  }
+
+  /** Each store numbers its arrivals by itself. */
+  private static Item inThisStore(Replica replica, Item item) {
+    if (!item.type().equals(Receipts.TYPE)) return item;
+    long arrival = replica.arrivals().latestArrival();
+    return new Item(item.room(), item.type(), Receipts.withArrival(item.content(), arrival));
+  }
+
+  /**
+   * @param edit changes the note, and gives the items that it has put there
+   */
+  private synchronized CompletableFuture<List<Item>> revise(
+      UserId user, BiFunction<Replica, AccountNote, List<Item>> edit) {
     CompletableFuture<@Nullable Void> durable = new CompletableFuture<>();
     CompletableFuture<List<Item>> written =
         lastWrites
             .getOrDefault(user, CompletableFuture.completedFuture(List.of()))
-            .handle((done, failure) -> change)
-            .thenCompose(
-                next ->
-                    node.ask(
-                        replica ->
-                            write(replica, user, next.apply(replica, of(replica, user)), durable)))
+            .handle((done, failure) -> edit)
+            .thenCompose(next -> node.ask(replica -> write(replica, user, next, durable)))
             .thenCompose(items -> durable.thenApply(done -> items));
     lastWrites.put(user, written);
-    return written;
+    return written.thenCompose(items -> watcher.apply(user, items).thenApply(told -> items));
   }
 
   private static List<Item> write(
-      Replica replica, UserId user, List<Item> items, CompletableFuture<@Nullable Void> durable) {
-    ObjectNode all = stored(replica, user);
-    for (Item item : items) {
-      ObjectNode room = all.withObjectProperty(item.room()).set(item.type(), item.content());
-      if (!MARKERS.contains(item.type())) continue;
-      // Rooms are kept in the order in which they were read.
-      all.remove(item.room());
-      all.set(item.room(), room);
+      Replica replica,
+      UserId user,
+      BiFunction<Replica, AccountNote, List<Item>> edit,
+      CompletableFuture<@Nullable Void> durable) {
+    AccountNote note = stored(replica, user);
+    List<Item> items = edit.apply(replica, note);
+    if (items.isEmpty()) {
+      durable.complete(null);
+      return items;
     }
-    ObjectNode settings = all.deepCopy();
-    for (String room : roomsIn(all)) dropMarkers(settings, room);
-    int settingBytes = Json.bytes(settings).length;
-    if (settingBytes > BYTES_MAX) throw MatrixError.tooLarge("There is too much account data.");
-    int surplus = Json.bytes(all).length - settingBytes - MARKER_BYTES_MAX;
-    for (String room : roomsIn(all)) if (surplus > 0) surplus -= dropMarkers(all, room);
-    byte[] bytes = Json.bytes(all);
-    // What is stored must be readable, and it now lies deeper than it did in the request.
-    Json.parse(bytes);
     replica.putNote(
-        noteFor(user),
-        new String(bytes, UTF_8),
+        noteOf(user),
+        note.trimmedText(),
         refusal -> {
           if (refusal == null) durable.complete(null);
           else durable.completeExceptionally(refusal);
@@ -121,27 +165,11 @@ public final class AccountData {
     return items;
   }
 
-  private static List<String> roomsIn(ObjectNode all) {
-    List<String> rooms = new ArrayList<>();
-    all.fieldNames().forEachRemaining(rooms::add);
-    return rooms;
+  private static AccountNote stored(Replica replica, UserId user) {
+    return new AccountNote(replica.note(noteOf(user)));
   }
 
-  /** Returns at least how many bytes that saved. */
-  private static int dropMarkers(ObjectNode all, String room) {
-    ObjectNode types = all.withObjectProperty(room);
-    int bytes = 0;
-    for (String type : MARKERS) if (types.has(type)) bytes += Json.bytes(types.remove(type)).length;
-    if (types.isEmpty()) all.remove(room);
-    return bytes;
-  }
-
-  private static ObjectNode stored(Replica replica, UserId user) {
-    String note = replica.note(noteFor(user));
-    return note == null ? Json.object() : Json.parse(note.getBytes(UTF_8)).copy();
-  }
-
-  private static String noteFor(UserId user) {
-    return "account/" + user;
+  public static String noteOf(UserId user) {
+    return NOTES + user;
   }
 }

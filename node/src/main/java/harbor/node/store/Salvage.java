@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -103,7 +104,7 @@ public final class Salvage {
    * @param hasAllOwn whether those are all, so that any other event came from another node
    * @param owners the device whose enrolment is the first row, since a node stores its own before
    *     anything else. Damage may leave none, or several
-   * @param notes by name, every value that was found, old ones too
+   * @param notes by name, every value that was found, old ones too: the file's, and then the log's
    */
   public record Finds(
       List<Event> events,
@@ -436,7 +437,7 @@ public final class Salvage {
     String name = text(row, nameType);
     String value = text(row, valueType);
     if (integer(row, checksumType) == Checksum.ofRow(number, name, value))
-      notes.computeIfAbsent(name, none -> new HashSet<>()).add(value);
+      notes.computeIfAbsent(name, none -> new LinkedHashSet<>()).add(value);
   }
 
   private static String text(ByteBuffer row, long type) {
