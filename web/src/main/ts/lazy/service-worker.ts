@@ -81,8 +81,12 @@ async function show({ title, body, tag, route, urgent, id, edition }: Push) {
     .then((kept) => kept?.text())
     .catch(() => undefined);
   if (last && last === edition) return showNothing(title);
-  const options = { body, tag, data: route, renotify: true, requireInteraction: urgent };
+  const data = `?${id}${route}`;
+  const options = { body, tag, data, renotify: true, requireInteraction: urgent };
   await registration.showNotification(title, { ...options, icon: "/icon.png" });
+  // An announcement is pushed as a plain message until its pin has come.
+  for (const each of await registration.getNotifications())
+    if (each.data === data && each.tag !== tag) each.close();
   const shown = await caches.open(SHOWN);
   await shown.put(`/${id}`, new Response(edition));
   for (const old of (await shown.keys()).slice(0, -SHOWN_MAX)) await shown.delete(old);

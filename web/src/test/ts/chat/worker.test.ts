@@ -68,7 +68,7 @@ test("a push that a restored server repeats alerts nobody, and each change of an
     },
     registration: {
       showNotification: (_: string, options: NotificationOptions) => shown.push(options),
-      getNotifications: ({ tag }: NotificationOptions) =>
+      getNotifications: ({ tag }: NotificationOptions = {}) =>
         shown.filter((each) => each.tag === tag).map(() => ({ close: () => shown.pop() })),
     },
   });
@@ -86,6 +86,31 @@ test("a push that a restored server repeats alerts nobody, and each change of an
   assert.deepEqual(
     shown.map(({ body }) => body),
     ["one plain", "two plain", "alarm north", "alarm south", "alarm north", "three plain"],
+  );
+});
+
+test("an alarm takes the place of the plain notification that came before its pin", async () => {
+  const shown = new Set<NotificationOptions>();
+  Object.assign(globalThis, {
+    caches: { match: async () => undefined, open: async () => ({ put() {}, keys: () => [] }) },
+    registration: {
+      showNotification: (_: string, options: NotificationOptions) => shown.add(options),
+      getNotifications: () => [...shown].map((it) => ({ ...it, close: () => shown.delete(it) })),
+    },
+  });
+  const push = (id: string, tag: string) =>
+    new Promise((waitUntil) => {
+      const json = () => ({ id, tag, route: "#/room/news" });
+      handlers.get("push")!({ data: { json }, waitUntil });
+    });
+
+  await push("other", "lobby");
+  await push("fire", "news");
+  await push("fire", "alarm");
+
+  assert.deepEqual(
+    [...shown].map(({ tag, data }) => tag + new URL(data, "https://chat").hash),
+    ["lobby#/room/news", "alarm#/room/news"],
   );
 });
 

@@ -118,6 +118,10 @@ export class Room {
     );
     this.readers = session.readersOf(id);
     this.mentions = new Mentions(session.user, this.state.roll);
+    const isWrittenHere = ({ sender, event_id }: RoomEvent) =>
+      session.hosts
+        ? session.hosts.signer.log.nameOf(event_id) !== undefined
+        : sender === session.user;
     this.timeline = new Timeline(id, session.request, {
       named: (members) => this.state.roll.fill(members),
       given: (event) => {
@@ -135,7 +139,7 @@ export class Room {
         this.reading.arrived(event);
         this.arrivals.push(event);
       },
-      outlivesHost: (event) => isMessage(event) && event.sender !== session.user,
+      outlivesHost: (event) => isMessage(event) && !isWrittenHere(event),
       changed: () => {
         this.reading.changed();
         this.shareSeenTime();

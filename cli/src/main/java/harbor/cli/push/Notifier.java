@@ -56,6 +56,19 @@ final class Notifier implements Listener {
     this.queue = queue;
     this.names = new Names(replica);
     this.wording = new Wording(replica, names);
+    replica.followers().followedByAll().forEach(this::recallAlarms);
+  }
+
+  /** Those that run at a start may have been pushed before it. */
+  private void recallAlarms(EventId announcements) {
+    Room room = replica.room(announcements);
+    if (room == null) return;
+    for (UrgentAnnouncement each : UrgentAnnouncement.allIn(room, replica)) {
+      EventId id = each.message().placed().id();
+      editions.put(id, new Edition(each.pin().id(), each.text()));
+      wording.noteUrgent(id);
+      wording.noteRaised(id);
+    }
   }
 
   @Override
@@ -68,10 +81,10 @@ final class Notifier implements Listener {
   public void placed(Placed placed) {
     names.placed(placed);
     consider(placed);
-    if (placed.kind() == Kind.SETTING && !editions.isEmpty()) takeBackEnded(placed.room());
+    if (placed.kind() != Kind.MESSAGE && !editions.isEmpty()) takeBackEnded(placed.room());
   }
 
-  /** A correction also ends its rival, which it does not name. */
+  /** A deletion ends one, and a correction also ends its rival, which it does not name. */
   private void takeBackEnded(EventId id) {
     for (EventId each : List.copyOf(editions.keySet())) {
       Placed message = replica.history().placed(each);

@@ -41,6 +41,27 @@ class LostHostIT extends BrowserTest {
   }
 
   @Test
+  void soDoesOneThatSheWroteOnAnotherDevice() throws Exception {
+    List<Host> gateways = startGateways();
+    Host east = gateways.get(0);
+    Host west = gateways.get(1);
+    Chat ana = arrive(west, "u3");
+    west.toBrowsers().cut();
+    ana.tab().awaitNotice("Now connected through Gateway.");
+    west.leaveHall();
+    Tab laptop = browsers.open(linkOf(east, "u3"));
+    laptop.button("Start chatting").click();
+    Chat.open(laptop, venue.room).send("Use the south door");
+    assertThat(ana.message("Use the south door")).isVisible();
+    laptop.page().navigate("about:blank");
+
+    west.toBrowsers().mend();
+    east.crash();
+
+    assertThat(ana.message("Use the south door")).containsText("Not on this gateway yet");
+  }
+
+  @Test
   void aMarkGoesOnAtAnotherGatewayAndNeverBack() throws Exception {
     Host home = startHome();
     Cable internet = internetTo(home);

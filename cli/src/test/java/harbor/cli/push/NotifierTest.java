@@ -8,12 +8,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import harbor.cli.Organiser;
 import harbor.cli.role.Shell;
 import harbor.matrix.http.Json;
+import harbor.node.Listener;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.folder.Bundle;
 import harbor.node.store.MemoryStore;
 import harbor.node.time.Clock;
 import harbor.room.Action;
+import harbor.room.Change;
 import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.event.Device;
@@ -22,6 +24,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
+import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.SigningKey;
@@ -59,6 +62,19 @@ class NotifierTest {
   private Device eve;
   private EventId news;
   private EventId lobby;
+  private Notifier notifier;
+
+  private final class ToTheLatestNotifier implements Listener {
+    @Override
+    public void placed(Placed placed) {
+      notifier.placed(placed);
+    }
+
+    @Override
+    public void changed(Change change) {
+      notifier.changed(change);
+    }
+  }
 
   @BeforeEach
   void open(@TempDir Path folder) throws Exception {
@@ -89,7 +105,8 @@ class NotifierTest {
     List<URI> origins = List.of(URI.create(service.origin()), URI.create(silentOrigin()));
     queue = new PushQueue(new PushServices(home.key(), origins), gone -> {});
     subscriptions = node.ask(Subscriptions::new).join();
-    node.tell(replica -> replica.listen(new Notifier(node, replica, subscriptions, queue)));
+    notifier = node.ask(replica -> new Notifier(node, replica, subscriptions, queue)).join();
+    node.tell(replica -> replica.listen(new ToTheLatestNotifier()));
     subscribe(ben.id(), service.subscription());
   }
 
@@ -195,6 +212,33 @@ class NotifierTest {
     act(olga, news, pin(south, ""));
     act(olga, news, pin(south, "urgent"));
     assertThat(nextBody()).isEqualTo("South door");
+  }
+
+  @Test
+  void aDeletedAlarmIsTakenBack() throws Exception {
+    EventId alarm = raiseAlarm("North door");
+    assertThat(nextBody()).isEqualTo("North door");
+
+    act(olga, news, new Action.Redact(alarm));
+
+    assertThat(service.next().toString()).contains(alarm.toString(), "ended");
+    assertNothingElseComes();
+  }
+
+  @Test
+  void anAlarmThatRanBeforeARestartIsTakenBackAndOneThatHadEndedIsNot() throws Exception {
+    EventId over = raiseAlarm("Fire");
+    assertThat(nextBody()).isEqualTo("Fire");
+    act(olga, news, pin(over, ""));
+    assertThat(service.next().toString()).contains(over.toString(), "ended");
+    EventId alarm = raiseAlarm("North door");
+    assertThat(nextBody()).isEqualTo("North door");
+    node.tell(replica -> notifier = new Notifier(node, replica, subscriptions, queue));
+
+    act(olga, news, pin(alarm, ""));
+
+    assertThat(service.next().toString()).contains(alarm.toString(), "ended");
+    assertNothingElseComes();
   }
 
   @Test
