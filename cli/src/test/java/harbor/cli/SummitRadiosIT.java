@@ -13,7 +13,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The whole venue on a real phone's radio, and on connections alone. Both are simulated at once,
@@ -61,7 +60,6 @@ class SummitRadiosIT {
 
   /** One test for both, since {@code summit-floor} does on some seeds. */
   @Test
-  @ExpectedToFail(value = "A parent at the edge of range", withExceptions = AssertionError.class)
   void bothCatchUpWithinTheirScenariosOwnLimits() throws Exception {
     for (String name : SCENARIOS)
       assertThat(verdictOf(name)).noneMatch(line -> line.startsWith(LATE));

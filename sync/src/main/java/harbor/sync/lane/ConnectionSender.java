@@ -21,6 +21,7 @@ final class ConnectionSender extends Sender implements SendQueue.Flow {
   private static final int SPARSE_BYTES = 1_000;
   private static final long STAMP_GAP_MIN_MILLIS = 100;
 
+  final LagDetector lag;
   private final SharedChannel channel;
   private final PeerDelay delay;
   private final RetransmitBuffer kept;
@@ -68,6 +69,7 @@ final class ConnectionSender extends Sender implements SendQueue.Flow {
     super(lane, context);
     this.channel = lane.channel;
     this.delay = new PeerDelay(timers);
+    this.lag = new LagDetector(timers);
     this.kept = new RetransmitBuffer(lane, context, this::signal, compressor::delivered);
     this.received = new ReceiveWindow(lane, timers, this::signal, this::restarted);
     if (lane.isHurried()) pacer.beginWithSlowStart();
@@ -90,7 +92,9 @@ final class ConnectionSender extends Sender implements SendQueue.Flow {
 
   private void heard(Item.Pulse pulse) {
     boolean wasExempt = delay.deniesQueue();
-    channel.measured(delay, delay.read(pulse));
+    long millis = delay.read(pulse);
+    lag.note(millis);
+    channel.measured(delay, millis);
     // The pacer takes over, and its first guess for Wi-Fi may never have been tested.
     if (!wasExempt && delay.deniesQueue() && lane.link.medium() == Link.Medium.WIFI)
       pacer.expect(0);
