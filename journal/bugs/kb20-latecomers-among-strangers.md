@@ -27,3 +27,9 @@ But the floor is full for 210 s, and the scenario allows only 200 s after the la
 
 On [three new seeds](../scenarios-on-new-seeds.md) both scenarios missed, and no post was refused. One run of `overnight` ended with a phone still fetching a room.
 That phone got about 20 frames of events in two minutes from a jammed parent, and then none for a minute and a half. On the empty floor afterwards it still got under ten a second, which was not traced.
+
+With [RG18](rg18-a-parent-at-the-edge-of-range.md) mended, `overnight` ended with equal views on that seed, 9103, and on the new seed 9401. Nothing was aimed at it, so that may be chance.
+Both still miss: the newest talk had a p90 of 187 and 154 s, new talk of 85 and 61 s, and the hall caught up in 203 and 168 s.
+
+A lead from reading the code, which no run has confirmed: stamps wrap round in 8.2 s, so `OneWayDelay` takes a frame that is 5.1 to 8.2 s late for an early one, and lowers its base.
+Prompt frames then seem up to 3 s late, for up to three minutes. That would hold a relay's rate down on an empty floor, and could make `LagDetector` avoid a peer that has recovered.
