@@ -1,11 +1,11 @@
 # KB11. Some of the fuzzer's seeds still fail
 
-- **Status:** open
+- **Status:** partly fixed
 - **Found by:** the fuzzer
-- **Test:** `OpenSeedsTest`, expected to fail
-- **Cost:** none
+- **Test:** `FuzzTest.whatOnceFailed` with `lone-phone-searches-too-slowly`, `NeighbourhoodTest`; expected to fail: `OpenSeedsTest`
+- **Cost:** about 120 bytes a second for six minutes, from a phone whose user writes with no neighbour, on a venue's Wi-Fi without multicast
 
-**How it shows.** Of the 1,500 plain seeds from 910001, 12 fail, and one of the 150 halls of strangers from 920001. The first finds, in which a phone did not say that it was catching up, are [mended](rs4-wide-count-hides-a-gap.md). The third day's 70032 and 70089 pass, but by a new draw and not by a fix.
+**How it shows.** Of the 1,500 plain seeds from 910001, 12 failed, and one of the 150 halls of strangers from 920001. The first finds, in which a phone did not say that it was catching up, are [mended](rs4-wide-count-hides-a-gap.md). The third day's 70032 and 70089 pass, as does 911162 with its idle air, but by a new draw and not by a fix.
 
 | Seeds | What breaks | Cause |
 | --- | --- | --- |
@@ -13,10 +13,12 @@
 | 5054, 910401, 910574 | A server has not taken a ban when it goes down, 6 to 13 s later | Most likely the guard on cuts, which waits for other nodes' word |
 | 910044 | A gateway refuses a kick | Not traced |
 | 910087, 911059, 911313 | Talk from after a ban is shown in the end | The ban is dated ahead of the restoring server's time: [KB34](kb34-a-creator-spends-what-a-server-restores.md) |
-| 911358 | A phone stays alone, so its message reaches nobody | On a Wi-Fi without multicast, it and its only neighbour have both lost their disks, and do not meet again |
 | 910713 | For a second, a window starts at a message that is not in the room's final view | Not traced |
-| 911162 | An idle cell carries 151 bytes a second, for a limit of 120 | Not traced |
 | 70068 of the third day | The newest talk comes after 107 to 129 s, for a limit of 90 | See below |
+
+**911358 is fixed.** A phone stayed alone on a Wi-Fi without multicast, so its message reached nobody. The lost disks were not the cause. Its only neighbour had a configured peer, and so made no search. The phone's own scan probed that neighbour three times in 13 minutes, and a run of losses took every answer.
+The scan grows slower and wider, so in the end it comes back to a near address only after hours. Now a message that is written with no neighbour has the 64 nearest addresses probed twelve times over (`SubnetScan.hurry`).
+Four passes were tried first, and were too few: the seed loses eleven answers in a row. A phone that only reads, or whose neighbours are at far addresses, still depends on the slow scan.
 
 **The third day's 70068.** Dozens of queries on the broadcasts ran into their limit of 28 s. In the one that was traced, a hub passed the query to a gateway that answered only its fifth try, 22 s later.
 A hub takes for its upstream whichever beacon has the fewest hops (`GatewayRoute`), however badly it is heard. To prefer a hub that is heard well was not tried.

@@ -399,6 +399,7 @@ public final class Sync {
   /** Presses for a receipt for an own event, until {@link #hasLeft}. */
   public void seekCustody(EventId id) {
     receiptRequester.add(id);
+    if (!hasNeighbours()) ports.links().forEach(Link::seekNeighbours);
   }
 
   /**

@@ -90,6 +90,11 @@ final class OutboxLink implements Link {
   }
 
   @Override
+  public void seekNeighbours() {
+    outbox.execute(link::seekNeighbours);
+  }
+
+  @Override
   public void setInTree(long peer, boolean inTree) {
     outbox.execute(() -> link.setInTree(peer, inTree));
   }

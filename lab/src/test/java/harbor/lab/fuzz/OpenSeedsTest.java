@@ -31,7 +31,7 @@ class OpenSeedsTest {
   @Test
   @ExpectedToFail(value = "Each fails in its own way", withExceptions = AssertionError.class)
   void theOtherSeedsKeepEveryPromise() {
-    assertHold(Generator::scenario, 911358, 910713, 911162);
+    assertHold(Generator::scenario, 910713);
     assertHold(ThirdDay::scenario, 70068);
   }
 

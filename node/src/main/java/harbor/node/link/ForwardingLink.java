@@ -85,6 +85,11 @@ public abstract class ForwardingLink implements Link {
   }
 
   @Override
+  public void seekNeighbours() {
+    link.seekNeighbours();
+  }
+
+  @Override
   public void setInTree(long peer, boolean inTree) {
     link.setInTree(peer, inTree);
   }

@@ -138,6 +138,12 @@ public interface Link {
    */
   default void receiptIsOverdue() {}
 
+  /**
+   * Says that an own event waits, and that there is nobody to take it. A link whose search has
+   * slowed down should look again.
+   */
+  default void seekNeighbours() {}
+
   /** Names the partition whose broadcasts this node hears, for a link that can advertise it. */
   default void setPartition(OptionalInt name) {}
 

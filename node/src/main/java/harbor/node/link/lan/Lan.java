@@ -170,6 +170,11 @@ public final class Lan {
     }
 
     @Override
+    public void seekNeighbours() {
+      if (mode == Mode.UNICAST) thread.execute(() -> neighbourhood.seekNeighbours(now()));
+    }
+
+    @Override
     public void setProved(long peer, boolean proved) {
       thread.execute(() -> neighbourhood.setProved(peer, proved, now()));
     }

@@ -146,6 +146,10 @@ final class Neighbourhood {
     multicastCheck.doubt(nowMillis);
   }
 
+  void seekNeighbours(long nowMillis) {
+    subnetScan.hurry(nowMillis);
+  }
+
   void setWorking(long peer, boolean working) {
     peers.setWorking(peer, working);
   }

@@ -33,6 +33,9 @@ final class SubnetScan {
 
   private static final int SCAN_DOUBLINGS_MAX = 10;
 
+  /** Time to probe the nearest addresses twelve times over, since losses may come in runs. */
+  private static final long HURRY_MILLIS = 12 * 2 * SCAN_RADIUS * Neighbourhood.TICK_MILLIS;
+
   /** The longest untried first. */
   private final Set<InetSocketAddress> known = new LinkedHashSet<>();
 
@@ -47,6 +50,8 @@ final class SubnetScan {
   private boolean scansNext;
   private int round = 1;
   private int step;
+  private long hurriesUntilMillis = Long.MIN_VALUE;
+  private int hurriedStep;
 
   SubnetScan(Wire wire, Cookies cookies, long nowMillis) {
     this.wire = wire;
@@ -89,6 +94,14 @@ final class SubnetScan {
   }
 
   /**
+   * A node that is alone then probes the nearest addresses at every tick for a while, since a slow,
+   * wide round may not come back to them for hours. That round goes on meanwhile.
+   */
+  void hurry(long nowMillis) {
+    hurriesUntilMillis = nowMillis + HURRY_MILLIS;
+  }
+
+  /**
    * @param inTouch the addresses that need no probe
    * @param configured only their subnets are scanned, so as to leave other networks alone
    */
@@ -100,6 +113,10 @@ final class SubnetScan {
       long nowMillis) {
     long pauseMillis =
         Math.max(PAUSE_MILLIS_MIN, Math.min((nowMillis - sinceMillis) / 64, PAUSE_MILLIS_MAX));
+    if (peers == 0 && nowMillis < hurriesUntilMillis && pauseMillis > PAUSE_MILLIS_MIN) {
+      addressesAt(hurriedStep, subnetsOf(configured)).forEach(this::probe);
+      hurriedStep = (hurriedStep + 1) % (2 * SCAN_RADIUS);
+    }
     if (nowMillis - probedMillis < pauseMillis * (1 + peers)) return;
     probedMillis = nowMillis;
     InetSocketAddress old =
@@ -117,17 +134,12 @@ final class SubnetScan {
   /** Outwards from the node's own address, since servers mostly hand out neighbouring ones. */
   private boolean scan(List<InetSocketAddress> configured, long nowMillis) {
     scannedMillis = nowMillis;
+    List<Subnet> subnets = subnetsOf(configured);
     for (int tries = 0; tries < 2 * SCAN_RADIUS; tries++) {
       int radius =
           SCAN_RADIUS << Math.min(Integer.numberOfTrailingZeros(round), SCAN_DOUBLINGS_MAX);
-      int distance = 1 + step / 2;
-      List<InetSocketAddress> addresses = new ArrayList<>();
-      for (Subnet subnet : wire.subnets()) {
-        if (configured.stream().noneMatch(each -> subnet.contains(each.getAddress()))) continue;
-        radius = (int) Math.min(radius, subnet.size());
-        var host = subnet.neighbour(step % 2 == 0 ? distance : -distance);
-        if (host != null) addresses.add(new InetSocketAddress(host, Lan.COMMON_PORT));
-      }
+      for (Subnet subnet : subnets) radius = (int) Math.min(radius, subnet.size());
+      List<InetSocketAddress> addresses = addressesAt(step, subnets);
       if (++step >= 2 * radius) {
         step = 0;
         round++;
@@ -136,6 +148,23 @@ final class SubnetScan {
       if (!addresses.isEmpty()) return true;
     }
     return false;
+  }
+
+  private List<Subnet> subnetsOf(List<InetSocketAddress> configured) {
+    List<Subnet> subnets = new ArrayList<>(wire.subnets());
+    subnets.removeIf(
+        subnet -> configured.stream().noneMatch(each -> subnet.contains(each.getAddress())));
+    return subnets;
+  }
+
+  private static List<InetSocketAddress> addressesAt(int step, List<Subnet> subnets) {
+    int distance = 1 + step / 2;
+    List<InetSocketAddress> addresses = new ArrayList<>();
+    for (Subnet subnet : subnets) {
+      var host = subnet.neighbour(step % 2 == 0 ? distance : -distance);
+      if (host != null) addresses.add(new InetSocketAddress(host, Lan.COMMON_PORT));
+    }
+    return addresses;
   }
 
   private void probe(InetSocketAddress address) {

@@ -345,6 +345,45 @@ class NeighbourhoodTest {
   }
 
   @Test
+  void aPhoneThatHasLongBeenAloneSearchesAgainWhenItHasSomethingToSend() {
+    Phone alone = startAloneForAnHour(Hall.address(0));
+    // With no configured address, this one makes no search of its own.
+    hall.start(alone.number + 6);
+
+    alone.node.seekNeighbours(hall.nowMillis);
+    hall.pass(130);
+
+    assertThat(hall.floodByUnicast()).isEqualTo(2);
+  }
+
+  @Test
+  void thatSearchEndsSoonThoughItFindsNobody() {
+    startAloneForAnHour(Hall.address(0)).node.seekNeighbours(hall.nowMillis);
+
+    assertThat(hall.bytesPerSecondOver(390)).isLessThan(120);
+    assertThat(hall.bytesPerSecondOver(300)).isLessThan(15);
+  }
+
+  @Test
+  void thatSearchLeavesOtherNetworksAlone() {
+    Phone alone = startAloneForAnHour(new InetSocketAddress("192.0.2.1", 9000));
+    hall.start(alone.number + 1);
+
+    alone.node.seekNeighbours(hall.nowMillis);
+    hall.pass(130);
+
+    assertThat(hall.peersEverMade).isZero();
+  }
+
+  private Phone startAloneForAnHour(InetSocketAddress gateway) {
+    blockMulticast();
+    hall.broadcastWorks = false;
+    Phone alone = hall.start(1_000, gateway);
+    hall.pass(3_600);
+    return alone;
+  }
+
+  @Test
   void aNetworkThatHoldsNoneOfTheConfiguredAddressesIsNotScanned() {
     blockMulticast();
     hall.broadcastWorks = false;
