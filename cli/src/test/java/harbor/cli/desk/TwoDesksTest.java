@@ -385,6 +385,28 @@ class TwoDesksTest {
     assertThat(venue.side.lineages().of(own)).containsExactly(own);
   }
 
+  @ParameterizedTest
+  @CsvSource({"badge", "desk"})
+  void norFromOneThatKeptNothingOrCameFromAStolenDesk(String stolen, @TempDir Path folder)
+      throws Exception {
+    try (TwoDesks other = new TwoDesks(folder, List.of("Lu"))) {
+      UserId own = other.signIn(other.printedFor("Lu")).user();
+      UserId impostor = other.signIn(other.front.replace(own.number(), false)).user();
+      other.sync();
+      if (stolen.equals("desk"))
+        other.revoke(other.front.ask(Replica::device).user(), "--reason=stolen");
+      else other.organiser.venue(0, "revoke", impostor.toString(), "--keep-nothing");
+      other.make();
+      other.sync();
+
+      other.olgaAt(other.side).erase(impostor.number());
+      other.sync();
+
+      assertThat(other.office.erasures().isErased(impostor)).isTrue();
+      assertThat(other.office.erasures().isErased(own)).isFalse();
+    }
+  }
+
   @Test
   void aBadgeThatACutOffDeskMadeBesideABannedReplacementIsListedToBeRetired() throws Exception {
     UserId first = signIn("Sam");
