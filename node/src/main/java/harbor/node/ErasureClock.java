@@ -67,7 +67,7 @@ final class ErasureClock {
   long millisSince(long millis) {
     Reading now = read();
     long counted = now.millis() - millis;
-    if (time.agreesWithOthers() && !time.isProvisional())
+    if (time.isBorneOutByAServer())
       for (Reading stop : stops)
         if (millis <= stop.millis()) return counted + Math.max(0, now.lag() - stop.lag());
     return counted;

@@ -67,6 +67,11 @@ public final class Timekeeper {
     return venueClock.agreesWithOthers();
   }
 
+  /** Whether a home server has given this time, or a gateway whose own goes back to one. */
+  public boolean isBorneOutByAServer() {
+    return venueClock.isBorneOutByAServer();
+  }
+
   /** Whether it rests on neighbours' clocks alone, and does not go back to the home server. */
   public boolean isProvisional() {
     return venueClock.isProvisional();

@@ -170,6 +170,10 @@ final class VenueClock implements TimeExchange.Source {
     return basis != Basis.NOTHING;
   }
 
+  boolean isBorneOutByAServer() {
+    return basis == Basis.HOME || basis == Basis.GATEWAY;
+  }
+
   @Override
   public boolean differsFromWallClock() {
     return correction != 0;

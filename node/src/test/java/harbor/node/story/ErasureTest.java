@@ -268,6 +268,46 @@ class ErasureTest {
     assertThat(gateway.shows(message) && has(gateway, "walrus")).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHomeServerThatARebootSetsRightShortensNoDay(boolean hearsAPhone) {
+    Peer home = venue.home();
+    home.skewMillis = -72 * HOUR;
+    home.reboot();
+    ana.act(new Action.Redact(ana.post("walrus").id()));
+    ana.replica().arrivals().placedAfter(0, 1_000).forEach(each -> home.publish(each.event()));
+    venue.pass(60_000);
+
+    home.skewMillis = 0;
+    home.reboot();
+    if (hearsAPhone) venue.internet.connect(ben);
+    venue.pass(60_000);
+    ben.post("penguin");
+    venue.pass(2 * HOUR);
+
+    assertThat(has(home, "penguin")).isEqualTo(hearsAPhone);
+    assertThat(has(home, "walrus")).isTrue();
+    pass(22, home);
+    assertThat(has(home, "walrus")).isFalse();
+  }
+
+  @Test
+  void aHomeServersDayWithThePowerOffCountsOnceAGatewayBearsItOut() {
+    Peer home = venue.home();
+    venue.internet.connect(gateway);
+    ana.act(new Action.Redact(ana.post("walrus").id()));
+    ana.replica().arrivals().placedAfter(0, 1_000).forEach(each -> home.publish(each.event()));
+    venue.pass(60_000);
+    assertThat(has(home, "walrus")).isTrue();
+    home.switchOff();
+    venue.pass(24 * HOUR);
+
+    home.reboot();
+    venue.internet.connect(gateway);
+
+    venue.within(60_000, () -> !has(home, "walrus"));
+  }
+
   @Test
   void allThatAnEarlierReleaseHadQueuedGoesADayAfterTheUpgrade() {
     ana.act(new Action.Redact(ana.post("walrus").id()));
