@@ -180,9 +180,9 @@ public final class Siblings {
     for (Sibling each : byPeer.values()) each.send(report);
   }
 
-  /** Two that have both lost their disks prove nothing to each other while a third may come. */
+  /** The first that it meets proves nothing while another may come, which may hold more. */
   private void tryToJoin(long now) {
-    if (!lost.isEmpty()) return;
+    if (!lost.isEmpty() || isSearching()) return;
     if (any(each -> !each.wasLevel() && each.stalledMillis(now) < STALL_MILLIS)) return;
 
     boolean isLevel = !any(each -> !each.wasLevel());
@@ -225,7 +225,7 @@ public final class Siblings {
   /** Whether it has only just begun to join, and has yet to meet some of the others. */
   public boolean isSearching() {
     return state == State.JOINING
-        && byPeer.size() < expected
+        && missingCount() > 0
         && clock.getAsLong() - joiningSince < SEARCH_MILLIS;
   }
 

@@ -233,6 +233,36 @@ class SiblingsTest {
   }
 
   @Test
+  void oneOfThreeIsNotLevelByTheFirstThatItMeets() {
+    Home back = new Home(2, List.of());
+    back.meet(new Home(0, List.of()));
+    pass(2_000);
+    assertThat(back.siblings.state()).isEqualTo(State.JOINING);
+    assertThat(back.isProved).isFalse();
+
+    List<EventId> missed = events(3);
+    back.meet(new Home(0, missed));
+    pass(20_000);
+    assertThat(back.siblings.state()).isEqualTo(State.JOINING);
+
+    missed.forEach(back::place);
+    pass(1_000);
+    assertThat(back.siblings.state()).isEqualTo(State.SERVING);
+    assertThat(back.isProved).isTrue();
+  }
+
+  @Test
+  void butItWaitsNoLongerForTheThirdThanItWouldAlone() {
+    Home back = new Home(2, List.of());
+    back.knowsOfLoss = true;
+    back.meet(new Home(0, List.of()));
+    pass(Siblings.SEARCH_MILLIS + 100);
+
+    assertThat(back.siblings.state()).isEqualTo(State.SERVING);
+    assertThat(back.isProved).isTrue();
+  }
+
+  @Test
   void anEventThatNeverComesDoesNotCloseAServerForGood() {
     Home back = new Home(1, List.of());
     back.meet(new Home(0, events(1)));
