@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Found by:** a developer, while working on rushes
-- **Test:** none
+- **Test:** `OpenRushesTest.aHallWithSeveralHubsOnANarrowChannelIsLevelWithinAMinute`, expected to fail
 - **Cost:** none so far
 - **Known issue:** When hundreds post at once in a hall that needs several relays, on a channel of 250 kbit/s, some phones can still be behind a minute later.
 
@@ -10,4 +10,4 @@
 
 **Cause.** Not traced. Each hub airs the whole rush, so the load grows with their number.
 
-It has not been measured again, and no fix was tried.
+In the test, 150 phones in a square of 30 m say 1,000 messages in ten seconds, and are level 111 s later. Nothing is lost. No fix was tried.
