@@ -23,7 +23,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [ap24](ap24-a-waiting-vote-shows-nothing.md) | A vote that waited showed nothing, so a second tap took it back | fixed | `SpeakersIT.aVoteSaysHowFarItHasComeAndAnEditedQuestionSaysSo` | None |
 | [ap25](ap25-a-caption-is-no-question.md) | A question in a file's caption was left out | fixed | `SpeakersIT.aFilesCaptionIsAQuestion` | None |
 | [ap26](ap26-an-edited-question-is-unmarked.md) | An edited question kept its votes, unmarked | fixed | `SpeakersIT.aVoteSaysHowFarItHasComeAndAnEditedQuestionSaysSo` | None |
-| [ap27](ap27-a-second-device-counts-everything-unread.md) | A second device at another gateway counted everything as unread | fixed | `RoamingIT.aSecondDeviceAtAnotherGatewayKnowsWhatSheHasRead` | A user's further browser calls at each host whenever its page is opened |
+| [ap27](ap27-a-second-device-counts-everything-unread.md) | A second device at another gateway counted everything as unread | partly fixed | `RoamingIT.aSecondDeviceAtAnotherGatewayKnowsWhatSheHasRead`. What stays has `aPageThatStaysOpenHearsWhatSheReadsAtAnotherGateway`, which is expected to fail | A user's further browser calls at each host whenever its page is opened |
 | [ap28](ap28-search-misses-a-files-name.md) | Search missed the name of a file that had a caption | fixed | `FilterTest.aFileIsFoundByItsUrlAndItsName` | None |
 | [ap29](ap29-a-word-after-a-fence-is-dropped.md) | The first word of a block of code was dropped | fixed | `text.test.ts` | None |
 | [ap40](ap40-the-end-leaves-a-signed-out-users-texts.md) | The event's end left a signed-out user's texts in the browser | fixed | `SignOutIT.afterTheEndHerBadgeShowsWhatWasUnsentAndEmptiesTheBrowser` | If someone else hears of the end in that browser first, her unsent messages are deleted unseen |
@@ -128,14 +128,14 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [KB7](kb7-stranger-brings-no-answers-in.md) | A stranger who walked to a cut-off group did not bring its talk in | partly fixed | `FerryTest`; expected to fail: `FerryTest.aStrangerBringsTheTalkInOnHerFirstVisit`, `aGroupWithAWifiOfItsOwnIsServedToo` | A walker fetches the recent talk of the rooms that a group wants, up to 1,000 events of each. Each end serves four walkers at a time |
 | [KB8](kb8-fuzzing-with-eviction.md) | With room for 30 events, 84 of 200 fuzzed venues failed | partly fixed | `FullOfCargoTest`, `PledgesTest.aReceiptForAnEnrolmentKeepsItToo`; expected to fail: `EvictingPhonesTest.everyVenueFallsQuiet` | A receipt for an enrolment takes a pledge |
 | [KB8b](kb8b-hub-knows-no-member.md) | With no server, a hub that was a stranger to a room never brought two of its members together | fixed | `StrangerAsHubTest` | A node remembers one question for each of up to 1,024 rooms. A query that has found no keeper is passed on once more, if another asker is known to hold more |
-| [KB11](kb11-seeds-that-still-fail.md) | Some of the fuzzer's seeds still fail | open | `OpenSeedsTest`, expected to fail | None |
+| [KB11](kb11-seeds-that-still-fail.md) | Some of the fuzzer's seeds still fail | partly fixed | `FuzzTest.whatOnceFailed` with `lone-phone-searches-too-slowly`, `NeighbourhoodTest`; expected to fail: `OpenSeedsTest` | About 120 bytes a second for six minutes, from a phone whose user writes with no neighbour, on a venue's Wi-Fi without multicast |
 | [KB12](kb12-two-copies-of-a-desk.md) | Two copies of a desk's folder print the same numbers | partly fixed | `TwoDesksTest.aCopyOfADeskStopsBeforeAnyBadgeOfTheOtherIsUsed`; expected to fail: `twoCopiesOfADeskThatNeverMeetIssueNoNumberTwice` | That of tc4 |
 | [KB13](kb13-old-app-opens-after-an-upgrade.md) | After an upgrade, the old app opens once more and does not say why it cannot send | partly fixed | `worker.test.ts`: a page that was opened from an older release's copy reloads; expected to fail: a page that stays open learns of a new release | One reload after an upgrade |
 | [KB14](kb14-present-names-and-listed-levels.md) | A mention without an id goes by the present name, and an organiser shows at her listed level | open | `OwnDataTest.aMentionByNameOutlastsAChangeOfThatName`, which is expected to fail. The level has none | None |
 | [KB20](kb20-latecomers-among-strangers.md) | Among phones that hold only their own rooms, latecomers wait minutes for the newest talk | partly fixed | `AcceptanceTest` (`small-rooms`); expected to fail: `AcceptanceTest.latecomersAmongStrangersSoonShowTheNewestTalk`, `AcceptanceTest.soDoPhonesThatWereOffOvernight` | In a dense crowd with a server in reach, cargo waits for one more offer, 15 s or more, before a neighbour fetches it |
 | [KB21](kb21-gateway-pauses-in-its-catch-up.md) | A gateway stored nothing for half a minute, while it lacked events | partly fixed | `DroppedOrderTest` | A request is repeated on a stream that has brought no catch-up for about 7 s |
 | [KB22](kb22-talk-waits-behind-joins.md) | While thousands join their room, phones get its talk minutes late | open | none | None |
-| [KB23](kb23-a-rush-jams-several-hubs-on-a-narrow-channel.md) | A rush jams a channel of 250 kbit/s that has several hubs | open | none | None so far |
+| [KB23](kb23-a-rush-jams-several-hubs-on-a-narrow-channel.md) | A rush jams a channel of 250 kbit/s that has several hubs | open | `OpenRushesTest.aHallWithSeveralHubsOnANarrowChannelIsLevelWithinAMinute`, expected to fail | None so far |
 | [KB24](kb24-window-over-a-recent-rush.md) | With no server, a room that is opened soon after a rush shows only its last message | open | `ProvedWindowTest.withNoServerAMembersPageOfARecentRushIsShown`, expected to fail | None |
 | [KB25](kb25-phone-keeps-rooms-it-is-out-of.md) | A phone went on fetching and keeping rooms that its user was out of | partly fixed | `EvictionTest.whatIsSaidInAFormerRoomIsEvictedAndWhatSheCouldReadStays`, `aRoomIsFetchedAgainIfTheKickIsWithdrawnHoursLater`, `PartialPhoneTest.aPhoneStopsFetchingARoomLongAfterItsUserWasKicked` | One more note in a phone's store. Someone whose kick or ban was withdrawn is told of up to 64 more events with her memberships |
 | [KB26](kb26-full-server-reads-its-indexes-again.md) | On a full disk, each refused write made a server read its indexes again | partly fixed | `RefusalsWhenFullTest` | While it rests, a full node also refuses a small write that might have fitted |
@@ -356,7 +356,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [RG15](rg15-edge-of-a-room-misses-a-rush.md) | In a crowd of under 100, phones at the edge of their hub's range fetched a rush event by event | fixed | `RushTest` | Such a room may keep one more hub. `hall` took 2.4 to 2.7 times the message bytes on three seeds, where it took 2.2 to 2.3 |
 | [RG16](rg16-talk-stops-at-a-new-parent.md) | A walker's message stopped at her new parent | fixed | `NewChildTest`, `AcceptanceTest` (`small-rooms`) | One more name for such a message |
 | [RG17](rg17-one-hall-is-flooded-through-each-peer.md) | A phone flooded the same hall once through each of its peers | partly fixed | `ExtrasTest.venuesWithAllExtrasKeepEveryPromise`, seed 4 | If an answer from beyond such a peer comes too late by the longer way, it is missed until the next flood |
-| [RG18](rg18-a-parent-at-the-edge-of-range.md) | A phone kept a parent at the very edge of its range | open | `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits`, expected to fail. It was so marked at `06b0d33a`, and passed from `e1bcce9a` to `a5ddf6a0` | With the patch, a jam that lasts over 8 s can move a phone to a longer path for two minutes |
+| [RG18](rg18-a-parent-at-the-edge-of-range.md) | A phone kept a parent at the very edge of its range | fixed | `LaggingParentTest`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits` | A jam that lasts over 8 s can move a phone to a longer path for two minutes |
 | [rs1](rs1-jam-before-a-word.md) | 500 phones that did not know each other jammed the channel before anyone spoke | partly fixed | `AcceptanceTest` (`keynote`, `keynote-narrow`, `keynote-hall`), `CrowdOfStrangersTest`; expected to fail: `CrowdOfStrangersTest.thoseWhoArriveOneByOneLeaveHalfOfANarrowChannelFree` | A crowd of strangers is sent about 250 bytes for each of its members, again every two minutes while it grows, and each phone stores that. In a crowd of 500 a query can wait 12 s for its turn, more while many ask, and 45 s more in a heavy rush |
 | [rs2](rs2-everyone-asks-who-is.md) | Everyone in earshot asked for the same enrolment | fixed | `CrowdOfStrangersTest.thoseWhoOverhearAStrangerDoNotAllAskWhoItIs` | In a crowd of over 45, a leaf that lacks many enrolments waits up to about three round trips before it asks |
 | [rs3](rs3-parcel-closed-too-soon.md) | On a connection, a parcel was given up while its lost share was still queued | fixed | `QueuedShareTest` | A parcel that its sender has really dropped is given up after 50 s, and not after about 14 |
@@ -513,7 +513,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [vc5](vc5-a-leavers-message-waits-for-its-key.md) | A late invitee never got the key to a leaver's message | fixed | `LateKeysTest.theLastOfThemReadsWhatEarlierOnesWroteBeforeTheyLeft` | Grants of others' epochs can take up to half of a badge, where they took 32 grants in each room |
 | [vc6](vc6-check-misses-the-homes-https.md) | `check-network` never tried a home server's HTTPS port or certificate | fixed | `CertificateCheckIT` | Up to 8 s more for each home server that does not answer |
 | [vc7](vc7-archive-warns-of-a-desks-room.md) | `archive` told the organiser to export a desk's own room | fixed | `ExportTest.theArchiveDoesNotMissARoomInWhichNothingWasSaid` | None |
-| [vc8](vc8-steps-of-the-guide-fail.md) | Steps of the operator's guide failed, and `restore` as root left a node that could not start | fixed | `RestoreCommandTest.rootRestoresANodeForTheOwnerOfItsSetUpFolder`, `rootHandsAnotherUsersNodeNoFilesThatItCouldNotRead`, which run only as root. The corrected sentences have none | None |
+| [vc8](vc8-steps-of-the-guide-fail.md) | Steps of the operator's guide failed, and `restore` as root left a node that could not start | fixed | `RestoreCommandTest.rootRestoresANodeForTheOwnerOfItsSetUpFolder`, `rootHandsAnotherUsersNodeNoFilesThatItCouldNotRead`, which run only as root; `RestoredAccountsIT`, `AccountTest.aRestoreAddsWhatAnEarlierReleaseKeptAndReplacesNothing`. The corrected sentences have none | A user's note of account data has a time for each item. A restore leaves one more file, `restored-accounts`, until the node has taken it in |
 | [vc9](vc9-stores-set-aside-outlast-the-end.md) | Stores that were set aside kept their texts after the event's end | partly fixed | `MessageNoticesTest.theEndOfTheEventLeavesNoTextInANoticeOrInAnEarlierBadgesStore`; expected to fail: `StoreSetAsideIT` | What an earlier badge had never sent is deleted unseen |
 | [vc10](vc10-ended-alarm-stays.md) | An alarm that was ended after a restart stayed among the notifications | fixed | `MessageNoticesTest.eachAlarmStaysUntilItIsEndedItselfAlsoAcrossARestart`, `aMentionThatIsDeletedAfterARestartGoes` | Up to 20 notifications are read again after any change but a new message |
 | [vc11](vc11-second-alarm-hides-the-first.md) | A second alarm replaced the first, and an edited mention kept its old words | fixed | `MessageNoticesTest.eachAlarmStaysUntilItIsEndedItselfAlsoAcrossARestart`, `aMentionHasTheWordsThatItsMessageHasNow`; `MainActivityTest` | None |
@@ -528,6 +528,17 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [vf1](vf1-spare-gateway-levels-an-emptied-home.md) | An empty gateway still made a home server that had lost events pass for level | partly fixed | `CutGuardTest.norDoesAStandInWithThatHallsBadge`; expected to fail: `norDoesASpareIfTheWholeStoreIsLost` | A gateway's earlier device that is not revoked costs a home server 15 minutes after a loss |
 | [vf2](vf2-the-muted-are-told-to-try-again.md) | A gateway that was behind told the muted and the kicked to try again | fixed | `CutGuardTest.butWhomItHasKickedOrMutedIsToldSo` | None |
 | [vg2](vg2-the-end-deletes-another-venues-store.md) | The event's end deleted another venue's store | fixed | none, since the code is gone | A server's renamed stores outlast the end again |
+| [wb1](wb1-a-deleted-alarm-is-not-taken-back.md) | A deleted alarm was not taken back | fixed | `NotifierTest.aDeletedAlarmIsTakenBack` | None |
+| [wb2](wb2-an-ended-alarm-stays-as-a-plain-push.md) | An ended alarm's words stayed as a plain notification | fixed | `worker.test.ts`: an alarm takes the place of the plain notification that came before its pin | None |
+| [wb3](wb3-her-other-devices-words-vanish.md) | What she wrote on another device vanished at a host that was behind | fixed | `LostHostIT.soDoesOneThatSheWroteOnAnotherDevice` | None |
+| [wb4](wb4-a-restart-forgets-running-alarms.md) | After a restart, a corrected alarm stayed beside its correction | fixed | `NotifierTest.anAlarmThatRanBeforeARestartIsTakenBackAndOneThatHadEndedIsNot` | A server that is restored from a time when an alarm ran takes it back a second time |
+| [wc1](wc1-stolen-replacement-erases-its-victim.md) | Erasing a stolen replacement erased its victim | fixed | `TwoDesksTest.norFromOneThatKeptNothingOrCameFromAStolenDesk` | If such a badge was its holder's after all, her older one must be erased too |
+| [wc2](wc2-rebooted-home-erases-at-once.md) | A rebooted home server erased at once | fixed | `ErasureTest.aHomeServerThatARebootSetsRightShortensNoDay`, `aHomeServersDayWithThePowerOffCountsOnceAGatewayBearsItOut` | A home server that hears a phone before a gateway has borne out its time does not count the hours for which it was off. It erases up to a day later |
+| [wc3](wc3-restored-home-stays-catching-up.md) | A restored home server went on saying that it was catching up | open | none shows it. `NeedlessWaitsTest.aRestoredHomeServerIsLevelOnceItsGatewayHasDialled` tells the story with one gateway in virtual time, and passes | None |
+| [wc4](wc4-replaced-gateway-is-awaited.md) | After a loss, a home server waits for a gateway's disk that was replaced | open | expected to fail: `NeedlessWaitsTest.thoughThatGatewaysDiskWasOnceReplaced` | None |
+| [wz1](wz1-level-by-the-first-sibling.md) | One of three home servers passed for level by the first other that it met | fixed | `SiblingsTest.oneOfThreeIsNotLevelByTheFirstThatItMeets`, `butItWaitsNoLongerForTheThirdThanItWouldAlone` | While one of three or more home servers is down, another that starts or wakes serves after 9.5 s, and not at once |
+| [wz2](wz2-a-test-reads-a-file-that-has-just-gone.md) | A test read a file that a node had just deleted | fixed | `ErasureIT.theEndEmptiesEveryNodeAndTellsAuthorsOfWhatNeverLeft` | None |
+| [KB41](kb41-few-phones-miss-ten-seconds.md) | A few phones missed the 10 s about one run in 30 | open | `FewPhonesTest`, in the patch. Without the fix 82 of its 6,400 waits are over 8 s, and under 32 may be | With the patch, three to seven phones on Bluetooth send up to twice the frames while they talk, and for 30 s after. The battery was not measured |
 | [W1](w1-refused-after-a-move.md) | After a move between split halls, queued messages were refused for good, and the user's rooms vanished | fixed | `MovingIT.aReplyToWhatTheNextGatewayLacksGoesAfterTheHealWithNoTap`, `BrowserKeyTest.aHostThatLacksWhatTheUserHasSeenNeitherCutsNorRefusesForGood`, `aMessageCanTakeAPlaceThatWasKeptBeforeLaterOnes`, `roaming.test.ts`: "a reply keeps its quote and its place…", "a reply whose target never comes…", `outbox.test.ts` | The browser keeps the bytes of all its events; the client API gains `chat.harbor.at`; a reply that waited for its target is inserted late, like a message from across a split, so it can appear after its writer's later ones have; a reaction whose target is missing may come after later messages |
 | [W2](w2-killed-browser-loses-outbox.md) | A message that the app called stored was lost if the browser was killed within a minute | fixed | `BrowserStorageIT.aKillThatLosesLocalStorageLosesNeitherTheKeyNorAMessage`, `outbox.test.ts` | One more synchronous disk write before the composer clears, and one read before the app opens |
 | [W3 (P1)](w3-p1-lost-target-strands-messages.md) | A reaction or reply to a message that was lost with its gateway stranded all that the user wrote afterwards | fixed | `MovingIT.sheBringsAlongWhatSheReactedToAndWhatSheWroteBeforeSheSignedOut`, `BrowserKeyTest.aBrowserIsGivenAllThatMayBeLostWithItsHostAndBringsItToTheNext`, `aBrowserBringsAlongALongTalkThatItsHostHadFromAnotherNode`, `whatTheHomeServerHasAcknowledgedIsCarriedOnlyIfItIsNearAndNotDeleted`, `knowingAnIdIsNotEnoughToReadAnEventAmongNeeds`, `RandomFaultsIT` | The client API gains `needs`, `more_needs` and `POST /needs`; without a home server, a browser's first reply in a room can fetch much of that room, 256 events a request; a member's browser can be given a deleted text that has not reached the home server |

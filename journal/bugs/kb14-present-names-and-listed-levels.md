@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Found by:** a review of the code
-- **Test:** `OwnDataTest.aMentionByNameOutlastsAChangeOfThatName`, which is expected to fail. The level has none
+- **Test:** `OwnDataTest.aMentionByNameOutlastsAChangeOfThatName` and `NotifierTest.aMentionThatAnEditAddsIsPushed`, which are expected to fail. The level has none
 - **Cost:** none
 
 **How it shows.** A mention that an edit adds, or that a client sends with no ids, stops counting when its subject changes her name. An organiser whom a room's levels list is shown at that level, though she has every right.

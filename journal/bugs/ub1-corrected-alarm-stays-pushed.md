@@ -11,4 +11,4 @@
 
 **Fix.** When an alarm that this server has pushed stops running, it pushes "An earlier announcement has been corrected or ended" under that tag. Browsers require each push to show something, so the old one cannot simply be removed.
 
-**What stays.** A server that was restarted in between does not know what it had pushed. Taking back every ended alarm instead would notify everyone after each restore.
+A deletion ([wb1](wb1-a-deleted-alarm-is-not-taken-back.md)) and a restart ([wb4](wb4-a-restart-forgets-running-alarms.md)) needed fixes of their own.

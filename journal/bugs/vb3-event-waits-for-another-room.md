@@ -13,3 +13,5 @@
 To follow all references at once would have failed behind a relay, which holds none of them.
 
 **Tried and dropped.** With a gap for each event alone, many hopeless events kept every phone asking, and an idle hall carried 1,367 bytes a second (the fuzzer's seed 159). So fruitless rounds grow rare too, and after those a real case can wait eight minutes.
+
+**Tried.** [A patch](vb3-say-catching-up.patch) has the phone say that it is catching up meanwhile. It is not applied: the scenarios were not run with it, and a member who keeps citing what nobody has could keep that mark on.
