@@ -27,7 +27,7 @@ public final class Receipts {
   /** The thread id of the events that are in no thread. */
   public static final String MAIN = "main";
 
-  private static final String ARRIVAL = "chat.harbor.arrival";
+  public static final String ARRIVAL = "chat.harbor.arrival";
 
   /** Account data is small, so only the threads that were read last are remembered. */
   private static final int THREADS_MAX = 16;
@@ -79,14 +79,6 @@ public final class Receipts {
     }
     receipts.sort(Comparator.comparingLong(Receipt::millis));
     return receipts;
-  }
-
-  /** The content, as if each of its receipts had been made at that arrival. */
-  public static JsonNode withArrival(JsonNode content, long arrival) {
-    JsonNode copy = content.deepCopy();
-    for (JsonNode data : copy.findParents("ts"))
-      ((ObjectNode) data).put(ARRIVAL, Long.toString(arrival));
-    return copy;
   }
 
   /** The content, with each new receipt in place of any other of its type and thread. */

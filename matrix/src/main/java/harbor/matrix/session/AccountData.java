@@ -2,6 +2,7 @@ package harbor.matrix.session;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.account.Receipts;
 import harbor.matrix.http.MatrixError;
 import harbor.node.Node;
@@ -125,7 +126,10 @@ public final class AccountData {
   private static Item inThisStore(Replica replica, Item item) {
     if (!item.type().equals(Receipts.TYPE)) return item;
     long arrival = replica.arrivals().latestArrival();
-    return new Item(item.room(), item.type(), Receipts.withArrival(item.content(), arrival));
+    JsonNode content = item.content().deepCopy();
+    for (JsonNode receipt : content.findParents("ts"))
+      ((ObjectNode) receipt).put(Receipts.ARRIVAL, Long.toString(arrival));
+    return new Item(item.room(), item.type(), content);
   }
 
   /**
