@@ -1,5 +1,6 @@
 package harbor.room;
 
+import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import harbor.room.state.Verdict;
 import org.jspecify.annotations.Nullable;
@@ -12,4 +13,14 @@ import org.jspecify.annotations.Nullable;
  *     content is then not to be shown
  */
 public record Entry(
-    Placed placed, Verdict verdict, @Nullable Placed edit, @Nullable Placed redaction) {}
+    Placed placed, Verdict verdict, @Nullable Placed edit, @Nullable Placed redaction) {
+  /** Whether it is a message that stands in its place folded and labelled. */
+  public boolean isUnwitnessed() {
+    return verdict == Verdict.UNWITNESSED && placed.kind() == Kind.MESSAGE;
+  }
+
+  /** Whether it is a line of its room's timeline, folded or not. */
+  public boolean isShown() {
+    return verdict.isAccepted() || isUnwitnessed();
+  }
+}

@@ -29,7 +29,12 @@ public enum Verdict {
   /** This version cannot read it. */
   UNKNOWN_KIND,
   /** Talk whose link never came. Only a node that had a gap in the room has placed it. */
-  STRANDED;
+  STRANDED,
+  /**
+   * Talk that a cut withdraws, and for which only its author's word speaks: section 5.5 of the
+   * protocol. It is not accepted, so it notifies nobody and moves no clock, but it can be read.
+   */
+  UNWITNESSED;
 
   public boolean isAccepted() {
     return this == ACCEPTED;

@@ -456,7 +456,7 @@ final class Promises {
               .beside(event, BAN)
               .filter(ban -> subject(ban).equals(subject(event)))
               .anyMatch(blindCut);
-      case UNKNOWN_KIND, WRONG_ROOM, BAD_TARGET, STRANDED -> false;
+      case UNKNOWN_KIND, WRONG_ROOM, BAD_TARGET, STRANDED, UNWITNESSED -> false;
     };
   }
 }

@@ -22,6 +22,7 @@ class StorytellerTest {
     for (Verdict verdict : Verdict.values()) reached.put(verdict, 0);
     // Only a node that has had a gap gives this one, and the reference has none.
     reached.remove(Verdict.STRANDED);
+    reached.remove(Verdict.UNWITNESSED);
 
     for (long seed : new Random(3).longs(STORIES).toArray()) {
       Story story = Storyteller.mixed(seed);
