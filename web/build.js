@@ -1,8 +1,10 @@
 // Bundles each page under src/main/ts, a folder with an index.html, into the files that a node serves.
 // NAME/index.html becomes NAME.html; NAME/main.tsx, NAME.js; and NAME/style.css, NAME.css.
 // lazy/NAME.ts becomes NAME.js too: a page loads it when it needs it, with import("/NAME.js").
+// chat/later/screens.ts becomes screens-HASH.js, which takes what it shares with the app from chat.js.
 // What is in src/main/static is served as it is.
 import { execFileSync } from "node:child_process";
+import { createHash } from "node:crypto";
 import * as fs from "node:fs";
 import { basename } from "node:path";
 
@@ -17,15 +19,7 @@ if (changed("node_modules/.package-lock.json") < changed("package-lock.json")) {
 const { build } = await import("esbuild");
 
 const pages = fs.readdirSync(SOURCES).filter((page) => changed(`${SOURCES}/${page}/index.html`));
-const { outputFiles } = await build({
-  entryPoints: [
-    ...pages.flatMap((page) =>
-      ["main.tsx", "style.css"].map((file) => ({ in: `${SOURCES}/${page}/${file}`, out: page })),
-    ),
-    ...fs
-      .readdirSync(`${SOURCES}/lazy`)
-      .map((file) => ({ in: `${SOURCES}/lazy/${file}`, out: basename(file, ".ts") })),
-  ],
+const options = {
   bundle: true,
   minify: true,
   format: "esm",
@@ -36,7 +30,35 @@ const { outputFiles } = await build({
   loader: { ".svg": "dataurl" },
   outdir: SITE,
   write: false,
+};
+const scriptOf = (page) => ({ in: `${SOURCES}/${page}/main.tsx`, out: page });
+const others = await build({
+  ...options,
+  entryPoints: [
+    ...pages.filter((page) => page !== "chat").map(scriptOf),
+    ...pages.map((page) => ({ in: `${SOURCES}/${page}/style.css`, out: page })),
+    ...fs
+      .readdirSync(`${SOURCES}/lazy`)
+      .map((file) => ({ in: `${SOURCES}/lazy/${file}`, out: basename(file, ".ts") })),
+  ],
 });
+// The later screens import the app, so all of it is in the shared chunk, and its entry is empty.
+const chat = await build({
+  ...options,
+  entryPoints: [
+    { ...scriptOf("chat"), out: "empty" },
+    { in: `${SOURCES}/chat/later/screens.ts`, out: "screens-HASH" },
+  ],
+  splitting: true,
+  chunkNames: "chat",
+});
+const outputFiles = [...others.outputFiles, ...chat.outputFiles].filter(
+  ({ path }) => basename(path) !== "empty.js",
+);
+const hash = createHash("sha256");
+for (const { contents } of chat.outputFiles) hash.update(contents);
+const screensFile = `screens-${hash.digest("hex").slice(0, 12)}.js`;
+const withHash = (text) => text.replaceAll("screens-HASH.js", screensFile);
 
 // A private method's name is shortened if the sources use that word for nothing else.
 const textOf = (path) =>
@@ -60,8 +82,8 @@ const privateNames = [...source.matchAll(PRIVATE_METHOD)]
 
 // What every guest loads is minified again, which takes seconds and saves 4% after gzip.
 const { minify } = await import("terser");
-const smallest = async ({ path, text, contents }) =>
-  ["chat.js", "qr-reader.js"].includes(basename(path))
+const smallest = async ({ path, text }) =>
+  ["chat.js", "screens-HASH.js", "qr-reader.js"].includes(basename(path))
     ? (
         await minify(text, {
           module: true,
@@ -72,7 +94,7 @@ const smallest = async ({ path, text, contents }) =>
           },
         })
       ).code
-    : contents;
+    : text;
 
 // Zopfli's gzip is 4% smaller than zlib's.
 const { gzipAsync } = (await import("@gfx/zopfli")).default;
@@ -80,7 +102,8 @@ const keep = async (name, bytes) =>
   fs.writeFileSync(`${SITE}/${name}.gz`, await gzipAsync(Buffer.from(bytes), { numiterations: 5 }));
 fs.rmSync(SITE, { recursive: true, force: true });
 fs.mkdirSync(SITE, { recursive: true });
-for (const file of outputFiles) await keep(basename(file.path), await smallest(file));
+for (const file of outputFiles)
+  await keep(withHash(basename(file.path)), withHash(await smallest(file)));
 for (const file of fs.readdirSync(STATIC)) await keep(file, fs.readFileSync(`${STATIC}/${file}`));
 for (const page of pages)
   await keep(`${page}.html`, fs.readFileSync(`${SOURCES}/${page}/index.html`));

@@ -8,6 +8,7 @@ import { endSignIn } from "./entry/signOut";
 import { takeLeave } from "./entry/farewell";
 import { storage } from "./entry/storage";
 import { isTooOld, TooOld } from "./entry/TooOld";
+import { loadLaterScreens } from "./later/later";
 import { requestWithin } from "./model/requests";
 import { Session } from "./model/Session";
 import { finishLogouts } from "./roaming/logouts";
@@ -70,6 +71,7 @@ render(
   ),
   document.body,
 );
+void loadLaterScreens();
 holdPressedControls();
 keepAppOffline();
 finishLogouts(owedLogouts);

@@ -23,9 +23,9 @@ const CACHE = "harbor";
 /** The edition that was last shown of each event. A restored server pushes them again. */
 const SHOWN = "harbor pushes";
 const SHOWN_MAX = 500;
-const FILES = ["/", "/chat.js", "/chat.css", "/app.webmanifest", "/icon.png"];
+const FILES = ["/", "/chat.js", "/screens-HASH.js", "/chat.css", "/app.webmanifest", "/icon.png"];
 /** The host's other pages and scripts. */
-const OTHER_FILE = /^\/[a-z-]+(\.[a-z]+)?$/;
+const OTHER_FILE = /^\/[a-z0-9-]+(\.[a-z]+)?$/;
 /** A host that has lost power refuses nothing, so silence must be given up on. */
 const PATIENCE_MILLIS = 2_000;
 /** For so long after a failure the copy is served at once, so that a page is of one version. */
@@ -44,6 +44,8 @@ const on = (type: string, handle: (event: WorkerEvent) => void) =>
 async function renew(mode: RequestCache) {
   const cache = await caches.open(CACHE);
   await cache.addAll(FILES.map((file) => new Request(file, { cache: mode })));
+  for (const kept of await cache.keys())
+    if (!FILES.includes(new URL(kept.url).pathname)) await cache.delete(kept);
 }
 
 async function fromHostOrCopy(path: string): Promise<Response> {

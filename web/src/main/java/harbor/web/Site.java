@@ -29,6 +29,10 @@ public final class Site {
   private static final List<String> KEPT = List.of("chat.html", "chat.js", "chat.css");
   private static final String KEPT_FOR_A_WEEK = "max-age=604800";
 
+  // The name has the file's hash, so a copy needs no renewing.
+  private static final String LATER_SCREENS = "screens-[0-9a-f]+\\.js";
+  private static final String KEPT_FOR_A_YEAR = "max-age=31536000";
+
   // A message that slipped into the page as markup could still run nothing, and fetch nothing.
   // Only a page of this same machine, as the demo's, may put the app in a frame.
   private static final String POLICY =
@@ -74,7 +78,7 @@ public final class Site {
   }
 
   private Document file(String name) {
-    if (!name.matches("[a-z-]+(\\.(js|css|png|webmanifest))?")) throw noSuchPage();
+    if (!name.matches("[a-z-]+(\\.(js|css|png|webmanifest))?|" + LATER_SCREENS)) throw noSuchPage();
     return files.computeIfAbsent(name.contains(".") ? name : name + ".html", this::load);
   }
 
@@ -91,11 +95,16 @@ public final class Site {
               "Service-Worker-Allowed",
               "/",
               "Cache-Control",
-              keptByBrowsers && KEPT.contains(file) ? KEPT_FOR_A_WEEK : "no-cache");
+              cachingOf(file));
       return new Document(type, Streams.readAll(in), true, headers);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private String cachingOf(String file) {
+    if (keptByBrowsers && file.matches(LATER_SCREENS)) return KEPT_FOR_A_YEAR;
+    return keptByBrowsers && KEPT.contains(file) ? KEPT_FOR_A_WEEK : "no-cache";
   }
 
   private static MatrixError noSuchPage() {

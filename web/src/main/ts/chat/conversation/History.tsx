@@ -5,7 +5,6 @@ import { firstFrom, orderOf } from "../model/events";
 import { keepViewing } from "../model/gaps";
 import type { Room } from "../model/Room";
 import { UNEXPLAINED } from "../model/Timeline";
-import { ReportDialog } from "../reports/ReportDialog";
 import { Icon } from "../ui/Icon";
 import { toast } from "../ui/Toasts";
 import { GapRow } from "./GapRow";
@@ -17,8 +16,7 @@ import { PassedPointer } from "./PassedPointer";
 import { continues, rowsOf, withGap, type Row } from "./rows";
 import { RowWindow } from "./RowWindow";
 import { counted, dayOf, sameDay } from "./words";
-import { MemberCard } from "../members/MemberCard";
-import { VenueBan } from "../members/VenueBan";
+import { MemberCard, ReportDialog, VenueBan } from "../later/later";
 
 const LOAD_WITHIN_ROWS = 60;
 /** Fewer, since this takes the air from others. */

@@ -10,7 +10,7 @@ import { Menu } from "../ui/Menu";
 import { attempt, toggleReaction } from "./Reactions";
 import { mayPin, pinsIn, setPin } from "../model/pins";
 import { toast } from "../ui/Toasts";
-import { mayBanFromVenue } from "../members/VenueBan";
+import { mayBanFromVenue } from "../members/mayBanFromVenue";
 
 const REACTIONS = ["👍", "❤️", "😂", "🎉", "😮", "🙏"];
 

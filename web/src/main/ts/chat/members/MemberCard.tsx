@@ -12,7 +12,8 @@ import { Icon } from "../ui/Icon";
 import { blockingOf, deedsUpon, titleOf, type Deed } from "./deeds";
 import { StaffMark } from "./StaffMark";
 import { useAnyway } from "./useAnyway";
-import { mayBanFromVenue, VenueBan } from "./VenueBan";
+import { mayBanFromVenue } from "./mayBanFromVenue";
+import { VenueBan } from "./VenueBan";
 
 export function standingOf(room: Room, { user, membership }: Member): string | undefined {
   return {

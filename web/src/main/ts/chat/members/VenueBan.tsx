@@ -6,9 +6,6 @@ import { capped } from "../model/SeenEvents";
 import { FormDialog } from "../ui/FormDialog";
 import { useAnyway } from "./useAnyway";
 
-export const mayBanFromVenue = ({ session, state }: Room, user: string) =>
-  state.roll.isStaff(session.user) && !state.roll.isStaff(user);
-
 interface Props {
   room: Room;
   user: string;

@@ -2,11 +2,9 @@ import { useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { keepTrying } from "../model/requests";
 import type { Session } from "../model/Session";
-import { Icon } from "../ui/Icon";
 import { Bar, Blank } from "../ui/Pane";
-import { hrefOf } from "../ui/route";
 import { staffOf } from "./filing";
-import { caseOf, isStaff, queueOf } from "./queue";
+import { caseOf, queueOf } from "./queue";
 import type { Case } from "./report";
 import { ReportCard } from "./ReportCard";
 
@@ -64,23 +62,5 @@ export function Reports({ session }: { session: Session }) {
         </div>
       </div>
     </section>
-  );
-}
-
-export function ReportsLink({ session }: { session: Session }) {
-  if (!isStaff(session)) return null;
-  const open = queueOf(session).filter((room) => caseOf(room).status === "open").length;
-  return (
-    <a class="row browse" href={hrefOf("reports")}>
-      <span class="avatar square">
-        <Icon name="shield" />
-      </span>
-      Reports
-      {open > 0 && (
-        <span class="count" role="img" aria-label={`${open} open`}>
-          {open}
-        </span>
-      )}
-    </a>
   );
 }

@@ -10,10 +10,10 @@ import { Icon, IconButton } from "../ui/Icon";
 import { SearchBox } from "../ui/SearchBox";
 import { counted } from "../ui/words";
 import { EVERYONE } from "./audience";
-import { NewRoom } from "./NewRoom";
 import { venueSetting } from "./order";
 import { RoomAvatar } from "./RoomAvatar";
 import { type Listing, useListings } from "./useListings";
+import { NewRoom } from "../later/later";
 
 const SUGGESTED_MAX = 3;
 

@@ -3,7 +3,7 @@ import { waitingTalkIn } from "../model/restorable";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { ProgrammeLink } from "../programme/Programme";
-import { ReportsLink } from "../reports/Reports";
+import { ReportsLink } from "../reports/ReportsLink";
 import { Lock } from "../sealing/Privacy";
 import { shortened } from "../text/scripts";
 import { Blank, IconLink } from "../ui/Pane";

@@ -1,11 +1,9 @@
 import { signal } from "@preact/signals";
 import { Conversation } from "../conversation/Conversation";
-import { RoomDetails } from "../members/RoomDetails";
 import { roomPath } from "../model/requests";
 import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { ENCRYPTED, NOT_ENCRYPTED, PrivacyNotes } from "../sealing/Privacy";
-import { Projector } from "../stage/Projector";
 import { Bar, Blank, IconLink } from "../ui/Pane";
 import { hrefOf, replaceRoute } from "../ui/route";
 import { ActionButton } from "../ui/ActionButton";
@@ -13,12 +11,11 @@ import { Welcome } from "../rooms/Directory";
 import { audienceOf } from "../rooms/audience";
 import { listedRooms } from "../rooms/order";
 import { useListings } from "../rooms/useListings";
-import { Votes } from "../rooms/Votes";
 import { RoomAvatar } from "../rooms/RoomAvatar";
-import { Search } from "../rooms/Search";
 import { StaffMark } from "../members/StaffMark";
 import { OfficialJoin } from "./OfficialJoin";
 import { UrgentButton } from "./Urgent";
+import { Projector, RoomDetails, Search, Votes } from "../later/later";
 
 const roomForThree = matchMedia("(min-width: 1120px)");
 const wide = signal(roomForThree.matches);

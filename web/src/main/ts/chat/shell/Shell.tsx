@@ -1,14 +1,11 @@
 import { useEffect, useLayoutEffect } from "preact/hooks";
 import type { Session } from "../model/Session";
-import { People } from "../people/People";
 import { Programme } from "../programme/Programme";
 import { useOpeningOnProgramme } from "../programme/useProgramme";
 import { loadWhatCountsNeed } from "../rooms/counts";
-import { Reports } from "../reports/Reports";
 import { Directory } from "../rooms/Directory";
 import { RoomList } from "../rooms/RoomList";
 import { RoomPane } from "./RoomPane";
-import { Search } from "../rooms/Search";
 import { Toasts } from "../ui/Toasts";
 import { followKeyboard } from "./keyboard";
 import { followKeys } from "./keys";
@@ -16,9 +13,9 @@ import { notify } from "./notifications";
 import { Blank } from "../ui/Pane";
 import { Reach } from "./Reach";
 import { followRoute, hrefOf, replaceRoute, route } from "../ui/route";
-import { Settings } from "./Settings";
 import { followUse } from "./tabs";
 import { UrgentBanners } from "./Urgent";
+import { People, Reports, Search, Settings } from "../later/later";
 
 interface Props {
   session: Session;

@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SiteTest {
   private static final int BUDGET_BYTES = 150_000;
+  private static final int LATER_SCREENS_BUDGET_BYTES = 50_000;
   private static final Pattern FILE = Pattern.compile("[\"'`](/[\\w-]+\\.(?:js|css))[\"'`]");
   private static final Pattern ADDRESS = Pattern.compile("(\\w+://[\\w-]+\\.[\\w./-]+)");
   private static final Pattern REFERENCE =
@@ -53,13 +54,22 @@ class SiteTest {
   }
 
   @Test
-  void theChatAppFitsItsBudgetWithAllThatItLoadsLater() throws Exception {
+  void allThatItTakesToSignInReadAndWriteFitsItsBudget() throws Exception {
+    List<String> files = filesOfTheChatApp();
+    files.remove(laterScreens());
     int bytes = 0;
-    for (String file : filesOfTheChatApp())
-      bytes += get(file, "Accept-Encoding", "gzip").body().length;
+    for (String file : files) bytes += get(file, "Accept-Encoding", "gzip").body().length;
 
-    assertThat(filesOfTheChatApp()).contains("/chat.js", "/chat.css");
+    assertThat(files).contains("/chat.js", "/chat.css", "/qr-reader.js");
     assertThat(bytes).isLessThanOrEqualTo(BUDGET_BYTES);
+  }
+
+  @Test
+  void theLaterScreensFitTheirsAndTheServiceWorkerKeepsThem() throws Exception {
+    assertThat(get(laterScreens(), "Accept-Encoding", "gzip").body())
+        .hasSizeLessThanOrEqualTo(LATER_SCREENS_BUDGET_BYTES);
+    assertThat(found(FILE, "/service-worker.js")).contains(laterScreens());
+    assertThat(get("/screens-000000000000.js").statusCode()).as("another release's").isEqualTo(404);
   }
 
   @Test
@@ -143,6 +153,13 @@ class SiteTest {
       })
   void anOddPathFindsNothing(String path) throws Exception {
     assertThat(get(path).statusCode()).isEqualTo(404);
+  }
+
+  private String laterScreens() throws Exception {
+    return found(FILE, "/chat.js").stream()
+        .filter(file -> file.startsWith("/screens-"))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** The page, the files that it names, and those that they name. */

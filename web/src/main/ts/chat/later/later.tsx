@@ -1,0 +1,61 @@
+import { signal } from "@preact/signals";
+import type { FunctionComponent } from "preact";
+import { pause } from "../model/requests";
+import { Dialog } from "../ui/Dialog";
+import { Bar } from "../ui/Pane";
+import type * as All from "./screens";
+
+type Screens = typeof All;
+
+// The build puts the file's hash in its name, so that no page runs the halves of two releases.
+const FILE = "/screens-HASH.js";
+const RETRY_MILLIS = 3_000;
+const NOT_LOADED = "This screen has not been loaded yet. It shows once Harbor can be reached.";
+
+const screens = signal<Screens>();
+const hasFailed = signal(false);
+
+/** At once, and not when a screen is opened, since the host may be gone by then. */
+export async function loadLaterScreens() {
+  for (let failures = 0; !screens.value; failures++) {
+    try {
+      // A browser remembers that an import has failed, so each try has another address.
+      screens.value = await import(failures ? `${FILE}?${failures}` : FILE);
+    } catch {
+      hasFailed.value = true;
+      await pause(RETRY_MILLIS);
+    }
+  }
+}
+
+function later<Name extends keyof Screens>(name: Name): Screens[Name] {
+  return ((props: { onClose?(): void }) => {
+    const Screen = screens.value?.[name] as FunctionComponent<typeof props> | undefined;
+    if (Screen) return <Screen {...props} />;
+    if (!hasFailed.value) return null;
+    return props.onClose ? (
+      <Dialog title="Loading…" onClose={props.onClose}>
+        <p>{NOT_LOADED}</p>
+      </Dialog>
+    ) : (
+      <section class="pane">
+        <Bar>
+          <h1>Loading…</h1>
+        </Bar>
+        <p class="footnote">{NOT_LOADED}</p>
+      </section>
+    );
+  }) as Screens[Name];
+}
+
+export const MemberCard = later("MemberCard");
+export const NewRoom = later("NewRoom");
+export const People = later("People");
+export const Projector = later("Projector");
+export const ReportDialog = later("ReportDialog");
+export const Reports = later("Reports");
+export const RoomDetails = later("RoomDetails");
+export const Search = later("Search");
+export const Settings = later("Settings");
+export const VenueBan = later("VenueBan");
+export const Votes = later("Votes");
