@@ -29,9 +29,14 @@ record Cost(int seconds, double cores, double gibibytes, int shards, List<String
     return costs;
   }
 
+  /** Whether it measures promises about real time. */
+  boolean hasDeadlines() {
+    return marks.contains("deadlines");
+  }
+
   /** Who gets a core first when all are full. */
   int niceness() {
-    if (marks.contains("deadlines")) return 0;
+    if (hasDeadlines()) return 0;
     if (marks.contains("critical")) return 3;
     return marks.contains("patient") ? 19 : 10;
   }

@@ -121,7 +121,7 @@ public final class Fork implements TestExecutionListener {
         if (test.isTest()) report(Kind.PASSED, test, "");
       }
       case ABORTED ->
-          report(isExpectedToFail(test) ? Kind.EXPECTED_TO_FAIL : Kind.SKIPPED, test, why);
+          report(isExpectedToFail(test, why) ? Kind.EXPECTED_TO_FAIL : Kind.SKIPPED, test, why);
       case FAILED -> {
         report(Kind.FAILED, test, why);
         System.out.println("FAILED: " + owner + " " + test.getLegacyReportingName());
@@ -135,10 +135,12 @@ public final class Fork implements TestExecutionListener {
     results.println(new Result(kind, owner, test.getLegacyReportingName(), detail).line());
   }
 
-  private static boolean isExpectedToFail(TestIdentifier test) {
-    return method(test.getSource()).stream()
-        .flatMap(method -> Arrays.stream(method.getJavaMethod().getAnnotations()))
-        .anyMatch(mark -> mark.annotationType().getSimpleName().equals("ExpectedToFail"));
+  /** A gate that misses only one of its limits says so itself, and has no such mark. */
+  private static boolean isExpectedToFail(TestIdentifier test, String why) {
+    return why.contains("expected to fail")
+        || method(test.getSource()).stream()
+            .flatMap(method -> Arrays.stream(method.getJavaMethod().getAnnotations()))
+            .anyMatch(mark -> mark.annotationType().getSimpleName().equals("ExpectedToFail"));
   }
 
   private static Optional<MethodSource> method(Optional<TestSource> source) {

@@ -1,5 +1,7 @@
 package suite;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,9 +18,10 @@ record Job(String name, Cost cost, Path folder, List<String> command, Path log, 
   }
 
   /** A hang fails its job, so that the run still ends with a report. */
-  List<Result> run(long secondsMax) throws InterruptedException {
+  List<Result> run(List<Integer> processors, long secondsMax) throws InterruptedException {
     List<String> words = new ArrayList<>(command);
-    words.addAll(0, List.of("nice", "-n", "" + cost.niceness()));
+    String pinned = processors.stream().map(String::valueOf).collect(joining(","));
+    words.addAll(0, List.of("taskset", "-c", pinned, "nice", "-n", "" + cost.niceness()));
     try {
       Process process =
           new ProcessBuilder(words)

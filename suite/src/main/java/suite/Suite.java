@@ -4,15 +4,18 @@ import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.lang.management.ManagementFactory;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 
 /**
  * Runs the built tests and the static checks side by side. scripts/test starts it at the root of
@@ -49,7 +52,7 @@ public final class Suite {
               .plan();
       // Jobs also start up and wait, so a quarter more are let in than the cores could carry flat
       // out.
-      Budget budget = new Budget(1.25 * cores, 0.85 * bytes / (1 << 30), plan.jobs());
+      Budget budget = new Budget(1.25 * cores, 0.85 * bytes / (1 << 30), processors(), plan.jobs());
       Report report = run(budget, plan.jobs().size(), System.out);
       System.exit(report.sumUp(leftOut(plan, selection, root), root) ? 0 : 1);
     } catch (IllegalArgumentException wrong) {
@@ -65,12 +68,13 @@ public final class Suite {
     CompletionService<Report.Done> ends = new ExecutorCompletionService<>(threads);
     long zero = second();
     for (int ended = 0; ended < jobs; ended++) {
-      for (Job job : budget.start()) {
+      for (Map.Entry<Job, List<Integer>> started : budget.start().entrySet()) {
+        Job job = started.getKey();
         long start = second();
         var unused =
             ends.submit(
                 () -> {
-                  List<Result> results = job.run(budget.secondsMax(job));
+                  List<Result> results = job.run(started.getValue(), budget.secondsMax(job));
                   return new Report.Done(job, start - zero, second() - start, results);
                 });
       }
@@ -92,6 +96,14 @@ public final class Suite {
       lines.add(
           "the comparisons with others' vectors and with the referee, since there is no ../shared");
     return lines;
+  }
+
+  /** Those on which this process may run. */
+  static List<Integer> processors() throws IOException {
+    String status = Files.readString(Path.of("/proc/self/status"));
+    String mask = status.replaceAll("(?s).*Cpus_allowed:\\s*(\\S+).*", "$1").replace(",", "");
+    BigInteger allowed = new BigInteger(mask, 16);
+    return IntStream.range(0, allowed.bitLength()).filter(allowed::testBit).boxed().toList();
   }
 
   private static long second() {

@@ -9,6 +9,7 @@ import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +20,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real forks run the samples below, which their names keep out of the suite itself. */
 class SuiteTest {
+  private static final List<Integer> FOUR = List.of(0, 1, 2, 3);
+
   @TempDir Path folder;
 
   static class Mixed {
@@ -105,7 +108,8 @@ class SuiteTest {
 
   @Test
   void aJobThatHangsIsStopped() throws Exception {
-    assertThat(sleeper(1, 1, 1).run(0)).anyMatch(result -> result.detail().contains("was stopped"));
+    assertThat(sleeper(1, 1, 1).run(Suite.processors(), 0))
+        .anyMatch(result -> result.detail().contains("was stopped"));
   }
 
   @Test
@@ -114,25 +118,65 @@ class SuiteTest {
     Job first = sleeper(30, 2, 5);
     Job second = sleeper(20, 1, 3);
     Job hungry = sleeper(10, 1, 1);
-    Budget budget = new Budget(4, 8, List.of(hungry, second, huge, first));
+    Budget budget = new Budget(4, 8, FOUR, List.of(hungry, second, huge, first));
 
-    assertThat(budget.start()).containsExactly(huge);
+    assertThat(budget.start().keySet()).containsExactly(huge);
     budget.release(huge);
-    assertThat(budget.start()).containsExactly(first, second);
+    assertThat(budget.start().keySet()).containsExactly(first, second);
     budget.release(second);
-    assertThat(budget.start()).containsExactly(hungry);
+    assertThat(budget.start().keySet()).containsExactly(hungry);
+  }
+
+  @Test
+  void aJobWithDeadlinesStartsFirstAndSharesItsProcessorsWithNobody() {
+    Job first = sleeper(20, 2, 1, "deadlines");
+    Job second = sleeper(10, 1, 1, "deadlines");
+    Job longest = sleeper(90, 1, 1);
+    Job wide = sleeper(80, 2, 1);
+    Budget budget = new Budget(8, 8, FOUR, List.of(longest, wide, second, first));
+
+    assertThat(budget.start())
+        .isEqualTo(Map.of(first, List.of(0, 1), second, List.of(2), longest, List.of(3)));
+    budget.release(second);
+    assertThat(budget.start()).isEqualTo(Map.of(wide, List.of(3, 2)));
+  }
+
+  @Test
+  void onASmallMachineAJobWithDeadlinesRunsAlone() {
+    Job timed = sleeper(20, 4, 1, "deadlines");
+    Job other = sleeper(90, 1, 1);
+    Budget budget = new Budget(8, 8, List.of(0, 1), List.of(other, timed));
+
+    assertThat(budget.start()).isEqualTo(Map.of(timed, List.of(0, 1)));
+    budget.release(timed);
+    assertThat(budget.start()).isEqualTo(Map.of(other, List.of(0, 1)));
+  }
+
+  @Test
+  void aJobRunsOnlyOnTheProcessorsThatItIsGiven() throws Exception {
+    List<String> command = List.of("grep", "Cpus_allowed_list", "/proc/self/status");
+    Job job =
+        new Job(
+            "grep", Cost.QUICK_CLASSES, folder, command, folder.resolve("log"), Job::readExitCode);
+    int processor = Suite.processors().get(0);
+
+    assertThat(job.run(List.of(processor), 600)).isEmpty();
+    assertThat(job.log()).content().endsWith("\t" + processor + "\n");
   }
 
   private String run(List<Job> jobs) throws Exception {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     Report report =
-        Suite.run(new Budget(2, 8, jobs), jobs.size(), new PrintStream(text, true, UTF_8));
+        Suite.run(
+            new Budget(2, 8, Suite.processors(), jobs),
+            jobs.size(),
+            new PrintStream(text, true, UTF_8));
     assertThat(report.sumUp(List.of(), folder)).isFalse();
     return text.toString(UTF_8);
   }
 
-  private Job sleeper(int seconds, int cores, int gibibytes) {
-    Cost cost = new Cost(seconds, cores, gibibytes, 1, List.of());
+  private Job sleeper(int seconds, int cores, int gibibytes, String... marks) {
+    Cost cost = new Cost(seconds, cores, gibibytes, 1, List.of(marks));
     return new Job(
         "sleep", cost, folder, List.of("sleep", "600"), folder.resolve("log"), Job::readExitCode);
   }
