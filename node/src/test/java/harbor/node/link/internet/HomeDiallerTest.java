@@ -30,11 +30,18 @@ import org.junit.jupiter.api.Timeout;
 class HomeDiallerTest {
   private static final InetAddress HERE = InetAddress.getLoopbackAddress();
 
+  /** An address of this process alone, so a port that it holds elsewhere is free here. */
+  private static final String UNSHARED = addressOf(ProcessHandle.current().pid());
+
   private final Organiser organiser = new Organiser(1);
   private final Device gateway = organiser.device(Role.GATEWAY);
   private final Device home = organiser.device(Role.HOME);
   private final Network network = new Network();
   private final Recorder atGateway = new Recorder();
+
+  private static String addressOf(long pid) {
+    return "127.%d.%d.%d".formatted(1 + (pid >> 16), pid >> 8 & 255, pid & 255);
+  }
 
   @AfterEach
   void close() {
@@ -164,7 +171,7 @@ class HomeDiallerTest {
     Recorder atOther = new Recorder();
     HomeListener other = new HomeListener(network, atOther, home, new InetSocketAddress(HERE, 0));
     other.start();
-    InetSocketAddress own = new InetSocketAddress("127.0.0.2", other.port());
+    InetSocketAddress own = new InetSocketAddress(UNSHARED, other.port());
     List<InetSocketAddress> homes = List.of(own, new InetSocketAddress(HERE, other.port()));
     List<InetSocketAddress> ownFirst = HomeDialler.inOrderFor(gateway.user().number(), homes);
     HomeDialler dialler = new HomeDialler(network, atGateway, gateway, ownFirst, 500);
@@ -195,7 +202,7 @@ class HomeDiallerTest {
             .loop()
             .scheduleWithFixedDelay(
                 () -> other.send(0, new byte[1]), 0, 100, TimeUnit.MILLISECONDS);
-    InetSocketAddress own = new InetSocketAddress("127.0.0.2", other.port());
+    InetSocketAddress own = new InetSocketAddress(UNSHARED, other.port());
     List<InetSocketAddress> homes = List.of(own, new InetSocketAddress(HERE, other.port()));
     List<InetSocketAddress> ownFirst = HomeDialler.inOrderFor(gateway.user().number(), homes);
     new HomeDialler(network, atGateway, gateway, ownFirst, 300).dial();
