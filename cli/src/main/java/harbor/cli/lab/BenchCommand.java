@@ -17,6 +17,7 @@ import picocli.CommandLine.Option;
       BenchCommand.Rooms.class,
       BenchClientsCommand.class,
       BenchVenueCommand.class,
+      BenchStormCommand.class,
       BenchIngestCommand.class,
       BenchDaysCommand.class,
       BenchNewcomerCommand.class,

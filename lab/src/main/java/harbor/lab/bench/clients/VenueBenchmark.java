@@ -94,6 +94,12 @@ public final class VenueBenchmark {
 
   /** Prints the figures, and returns whether every promise held. */
   public boolean check(List<Path> files, Set<String> lost, PrintWriter out) throws IOException {
+    VenueVerdict verdict = judge(files, lost);
+    verdict.print(out);
+    return verdict.faults.isEmpty();
+  }
+
+  VenueVerdict judge(List<Path> files, Set<String> lost) throws IOException {
     List<ShareRecord> records = new ArrayList<>();
     for (Path each : files) {
       try (InputStream file = JsonFiles.read(each)) {
@@ -108,8 +114,6 @@ public final class VenueBenchmark {
               + " shares needs one record, but these are of "
               + given);
 
-    VenueVerdict verdict = new VenueVerdict(plan, premises.keynote, records, lost);
-    verdict.print(out);
-    return verdict.faults.isEmpty();
+    return new VenueVerdict(plan, premises.keynote, records, lost);
   }
 }

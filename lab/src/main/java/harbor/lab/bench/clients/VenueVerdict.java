@@ -113,19 +113,29 @@ final class VenueVerdict {
   }
 
   private void printStage(int stage, PrintWriter out) {
-    Map<String, Latencies> times = new TreeMap<>();
     Map<String, Integer> counts = new TreeMap<>();
-    for (ShareRecord record : records) {
-      ShareRecord.Figures figures = record.stages().get(stage);
-      figures.counts().forEach((what, count) -> counts.merge(what, count, Integer::sum));
-      figures
+    for (ShareRecord record : records)
+      record
+          .stages()
+          .get(stage)
+          .counts()
+          .forEach((what, count) -> counts.merge(what, count, Integer::sum));
+    out.printf("%s: %s%n", plan.stages().get(stage).name(), counts);
+    timesIn(stage).forEach((what, each) -> out.printf("  %s: %s%n", what, each));
+  }
+
+  /** Of all shares together, by what was timed. */
+  Map<String, Latencies> timesIn(int stage) {
+    Map<String, Latencies> times = new TreeMap<>();
+    for (ShareRecord record : records)
+      record
+          .stages()
+          .get(stage)
           .times()
           .forEach(
               (what, histogram) ->
                   histogram.forEach(times.computeIfAbsent(what, first -> new Latencies())::add));
-    }
     times.values().removeIf(each -> each.count() == 0);
-    out.printf("%s: %s%n", plan.stages().get(stage).name(), counts);
-    times.forEach((what, each) -> out.printf("  %s: %s%n", what, each));
+    return times;
   }
 }
