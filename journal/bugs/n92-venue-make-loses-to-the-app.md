@@ -22,4 +22,4 @@
 
 **What stays after that.** With no history at hand, a changed topic still loses to an earlier one from the app while the room's order runs ahead of the laptop's clock. The folder cannot know of that lead. A time far enough ahead to win in any case would put the whole room's order ahead, and would beat topics that really are later.
 
-**A replacement with no history at hand.** It got no bans, with only a note. The command now refuses without `--force` if the old badge was revoked by a history (`ReplacementBadgeTest.andABadgeThatWasUsedIsNotReplaced`). One that was revoked with `--keep-nothing` is still replaced, with the note: the manual has that option for a badge that was never used or was stolen, and a badge must be correctable before any server exists. `noBanIsLostWithABadgeThatWasRevokedWithoutAHistory` shows that, and is expected to fail.
+**A replacement with no history at hand.** It got no bans, with only a note. The first fix refused only if the old badge was revoked by a history, and took `--keep-nothing` for proof that the badge was never used. It is no proof: a banned badge can be revoked so too. The command now refuses every replacement without a history, unless it is given `--force`. A badge can thus still be corrected before any server exists (`ReplacementBadgeTest.noBanIsLostWithABadgeThatWasRevokedWithoutAHistory`).

@@ -39,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.StdIo;
 
 /** Ben moderates the lobby by the venue's file, and one gateway of two is on this machine. */
@@ -296,10 +295,15 @@ class ReplacementBadgeTest {
   void withNoHistoryAtHandNobodyIsPromotedUntilOneIsNamed() throws Exception {
     Files.move(fest.resolve("nodes"), desk.resolve("forgotten"));
 
-    assertThat(replace("Ben")).contains("--history");
-    assertThat(levelOf("Ben")).isZero();
+    venue(0, "revoke", userOf("Ben").toString(), "--keep-nothing");
+
+    UserId old = userOf("Ben");
+    assertThat(make(1)).contains("--history");
+    assertThat(userOf("Ben")).isEqualTo(old);
+    new LagFile(data).say(Lag.LEVEL);
     make(0, "--history=" + data);
 
+    assertThat(userOf("Ben")).isNotEqualTo(old);
     assertThat(levelOf("Ben")).isEqualTo(50);
   }
 
@@ -320,13 +324,17 @@ class ReplacementBadgeTest {
   }
 
   @Test
-  @ExpectedToFail("N92: with no history, the folder cannot tell that the badge was used")
   void noBanIsLostWithABadgeThatWasRevokedWithoutAHistory() throws Exception {
-    act(olga, lobby.id(), new Action.Ban(userOf("Eve")));
+    UserId eve = userOf("Eve");
+    act(olga, lobby.id(), new Action.Ban(eve));
     Files.move(fest.resolve("nodes"), desk.resolve("forgotten"));
+    venue(0, "revoke", eve.toString(), "--keep-nothing");
 
-    replace("Eve");
+    assertThat(make(1)).contains("--history", "--force");
+    assertThat(userOf("Eve")).isEqualTo(eve);
+    make(0, "--history=" + data, "--force");
 
+    assertThat(userOf("Eve")).isNotEqualTo(eve);
     assertThat(lobby.membership(userOf("Eve"))).isEqualTo(Membership.BANNED);
   }
 

@@ -299,7 +299,22 @@ class VenueCommandTest {
 
     assertThat(venue(1, "revoke", "u3", "--keep-nothing")).contains("1 messages of other people");
     assertThat(venue(0, "revoke", "u3", "--keep-nothing", "--force")).contains("are withdrawn");
-    assertThat(venue(0, "revoke", "u1", "--keep-nothing")).contains("u2, revoked as lost at 1970");
+    assertThat(venue(1, "revoke", "u1", "--keep-nothing"))
+        .contains("u2, revoked as lost at 1970", "--uphold");
+    assertThat(nodeWith().isBadgeRevoked(olga.user())).isFalse();
+    assertThat(venue(0, "revoke", "u1", "--keep-nothing", "--uphold=none")).contains("are undone");
+  }
+
+  @Test
+  void withNoHistoryAScriptMustSayThatNoneOfAnOrganisersSanctionsStays() throws Exception {
+    Device olga = enrol("Olga", "--role=organiser");
+
+    assertThat(venue(1, "revoke", "u1", "--keep-nothing")).contains("--uphold");
+    assertThat(venue(1, "revoke", "u1", "--keep-nothing", "--uphold=all")).contains("a history");
+    assertThat(nodeWith().isBadgeRevoked(olga.user())).isFalse();
+    venue(0, "revoke", "u1", "--keep-nothing", "--uphold=none");
+
+    assertThat(nodeWith().isBadgeRevoked(olga.user())).isTrue();
   }
 
   @Test

@@ -128,7 +128,7 @@ class VenueMakeTest {
         .contains("u1,Ana,", "u2,Ben,", "u3,Cy,");
 
     venue(0, "revoke", "u1", "--keep-nothing");
-    assertThat(make(0)).contains("Ana gets u4, since u1 is revoked", "(1 new)");
+    assertThat(make(0, "--force")).contains("Ana gets u4, since u1 is revoked", "(1 new)");
     assertThat(make(0)).contains("3 badges (0 new)");
   }
 
@@ -140,7 +140,7 @@ class VenueMakeTest {
     venue(0, "revoke", "u1", "--keep-nothing");
     Files.writeString(csv, "name,email\nAna,we@a.example\n");
 
-    assertThat(make(0)).contains("Ana gets u3, since u1 is revoked");
+    assertThat(make(0, "--force")).contains("Ana gets u3, since u1 is revoked");
   }
 
   @ParameterizedTest
@@ -385,7 +385,7 @@ class VenueMakeTest {
     replace(conf, "Ben Okafor, ", "");
     replace(conf, "[room Lunch]", "[room Dinner]");
 
-    assertThat(make(0))
+    assertThat(make(0, "--force"))
         .contains(
             "Ana Souza gets u10, since u5 is revoked",
             "valid until revoked: u6 Ben Okafor",
@@ -739,8 +739,10 @@ class VenueMakeTest {
     Files.writeString(file, Files.readString(file).replace(old, with));
   }
 
-  private String make(int exitCode) {
-    return venue(exitCode, "make", conf.toString(), csv.toString());
+  private String make(int exitCode, String... options) {
+    List<String> arguments = new ArrayList<>(List.of(conf.toString(), csv.toString()));
+    arguments.addAll(List.of(options));
+    return venue(exitCode, "make", arguments.toArray(String[]::new));
   }
 
   private String venue(int exitCode, String chore, String... arguments) {

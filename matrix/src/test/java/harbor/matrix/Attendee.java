@@ -13,8 +13,10 @@ import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
+import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.MemoryEventStore;
+import harbor.room.identity.Issuance;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
@@ -99,6 +101,17 @@ final class Attendee {
 
   void bansFromTheVenue(UserId user) {
     sign(EventId.VENUE, new Action.Ban(user));
+  }
+
+  void erases(UserId user) {
+    sign(EventId.VENUE, new Action.Retire(user, Revocation.Reason.ERASED));
+  }
+
+  /** As the venue's folder does. This must be the venue's own badge. */
+  void announces(UserId badge, UserId replaces) {
+    Issuance.Claims claims = new Issuance.Claims(badge, replaces, 0);
+    Issuance issuance = Issuance.sign(device.venue(), Badges.ORGANISER, null, claims);
+    sign(EventId.VENUE, new Action.AnnounceBadge(issuance));
   }
 
   void renames(String name) {

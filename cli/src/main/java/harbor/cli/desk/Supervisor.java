@@ -3,7 +3,6 @@ package harbor.cli.desk;
 import static java.util.Objects.requireNonNull;
 
 import harbor.cli.venue.Inheritance;
-import harbor.cli.venue.Thefts;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.session.Secrets;
 import harbor.node.Replica;
@@ -13,6 +12,7 @@ import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.Room;
+import harbor.room.Thefts;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;

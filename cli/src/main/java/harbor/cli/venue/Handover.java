@@ -8,6 +8,7 @@ import harbor.room.Issuances;
 import harbor.room.Lineages;
 import harbor.room.Refused;
 import harbor.room.Room;
+import harbor.room.Thefts;
 import harbor.room.event.Body.Setting;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
@@ -29,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * else's events.
  */
 final class Handover {
-  private static final String USE_THE_APP = "See to them in the app.";
-
   private final VenueFolder venue;
   private final LiveVenue live;
   private final History history;
@@ -54,7 +53,8 @@ final class Handover {
     // A blind cut would undo what the holder has done since with a badge that is in use.
     List<Replacement> due =
         all.stream().filter(each -> each.isFresh() || live.isCaughtUp()).toList();
-    if (due.isEmpty() || !(live.isCaughtUp() || mayGoOnBlindly(due, force))) return;
+    if (due.isEmpty()) return;
+    if (!live.isCaughtUp()) requireLeaveToGoOnBlindly(due, force);
     due.stream().filter(Replacement::isFresh).forEach(this::noteTheft);
     for (Replacement each : due) handOverVenueBan(each);
     for (Placed creation : live.store().creations()) {
@@ -80,26 +80,17 @@ final class Handover {
     }
   }
 
-  private boolean mayGoOnBlindly(List<Replacement> fresh, boolean force) throws IOException {
+  private void requireLeaveToGoOnBlindly(List<Replacement> fresh, boolean force)
+      throws IOException {
     String badges = String.join(", ", fresh.stream().map(Replacement::toString).toList());
     // No later run looks at a badge that was issued by hand.
     boolean isFinal = fresh.get(0).badge().holder().isEmpty();
     if (live.data() == null && !force) {
-      // A badge that keeps nothing was never used, or was stolen, and has no ban to hand on.
-      if (fresh.stream()
-          .anyMatch(each -> each.earlier().stream().anyMatch(venue::wasRevokedByHistory)))
-        throw new IOException(
-            ("no server's history is at hand, so a ban could be lost with the new badge %s. Nothing"
-                    + " was changed: name a server's data folder with --history, or give --force")
-                .formatted(badges));
-      notes.accept(
-          "No server's history is at hand, so no ban and no level was handed on to %s. %s"
-              .formatted(
-                  badges,
-                  isFinal
-                      ? USE_THE_APP
-                      : "Run this again with --history and a server's data folder, or see to them in the app."));
-      return false;
+      throw new IOException(
+          ("no server's history is at hand, so a ban could be lost with the new badge %s. Nothing"
+                  + " was changed: name a server's data folder with --history, or give --force if"
+                  + " the earlier badge was never used")
+              .formatted(badges));
     }
     // A revocation that went by a history has checked it just now, or was told not to.
     if (!force
@@ -115,9 +106,8 @@ final class Handover {
             .formatted(
                 badges,
                 isFinal
-                    ? USE_THE_APP
+                    ? "See to them in the app."
                     : "The next run with a server that is up to date does that."));
-    return true;
   }
 
   private void handOverVenueBan(Replacement replacement) throws IOException, Refused {

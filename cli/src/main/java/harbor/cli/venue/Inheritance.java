@@ -1,14 +1,13 @@
 package harbor.cli.venue;
 
-import static java.util.Objects.requireNonNull;
-
 import harbor.room.Action;
 import harbor.room.History;
+import harbor.room.InheritedBans;
 import harbor.room.Room;
+import harbor.room.Thefts;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
-import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
@@ -85,7 +84,7 @@ public record Inheritance(List<Action> actions, List<String> results) {
   }
 
   static Inheritance in(Room room, History history, List<Replacement> due) {
-    Decided decided = decidedIn(room, history);
+    Set<UserId> everRanked = everRankedIn(room, history);
     Thefts thefts = Thefts.in(history);
     PowerLevels levels = room.levels();
     List<Action> actions = new ArrayList<>();
@@ -93,15 +92,13 @@ public record Inheritance(List<Action> actions, List<String> results) {
     for (Replacement each : due) {
       Register.Entry heir = each.badge();
       if (heir.role() == Role.ORGANISER && room.joinRule() == JoinRule.PUBLIC) continue;
-      Register.Entry banned =
-          each.decidedOnlyEarlier(
-              decided.bans(),
-              user -> thefts.include(user) && room.membership(user) == Membership.BANNED);
-      if (banned != null && room.membership(banned.user()) == Membership.BANNED) {
-        actions.add(new Action.Ban(heir.user(), banOf(banned.user(), room).reason()));
+      List<UserId> earlier = each.earlier().stream().map(Register.Entry::user).toList();
+      Action ban = InheritedBans.dueTo(heir.user(), earlier, room, history);
+      if (ban != null) {
+        actions.add(ban);
         results.add(each + " is banned");
       }
-      Register.Entry ranked = each.decidedOnlyEarlier(decided.levels());
+      Register.Entry ranked = each.decidedOnlyEarlier(everRanked);
       // A badge is also replaced to take an organiser's role away.
       if (ranked == null || (ranked.role() != heir.role() && heir.role() != Role.ORGANISER))
         continue;
@@ -135,24 +132,20 @@ public record Inheritance(List<Action> actions, List<String> results) {
     return steps;
   }
 
-  /** The users whom a ban or unban of a room is about, and those who ever had a level there. */
-  private record Decided(Set<UserId> bans, Set<UserId> levels) {}
-
-  private static Decided decidedIn(Room room, History history) {
-    Decided decided = new Decided(new HashSet<>(), new HashSet<>());
+  /** The users who ever had a level in a room. */
+  private static Set<UserId> everRankedIn(Room room, History history) {
+    Set<UserId> ranked = new HashSet<>();
     for (Placed each : history.stateEvents(room.id())) {
       if (!each.kind().governs() || !history.verdict(each).isAccepted()) continue;
       Body body = each.roomEvent().body();
       if (body instanceof Body.Create create) {
-        decided.levels().add(each.roomEvent().sender());
-        decided.levels().addAll(create.levels().users().keySet());
+        ranked.add(each.roomEvent().sender());
+        ranked.addAll(create.levels().users().keySet());
       } else if (body instanceof Body.SetPower set) {
-        decided.levels().addAll(set.levels().users().keySet());
-      } else if (each.kind() == Kind.BAN || each.kind() == Kind.UNBAN) {
-        decided.bans().add(each.subject());
+        ranked.addAll(set.levels().users().keySet());
       }
     }
-    return decided;
+    return ranked;
   }
 
   private static int levelBeforeMute(UserId user, Room room, History history) {
@@ -165,10 +158,6 @@ public record Inheritance(List<Action> actions, List<String> results) {
         level = set.levels().of(user);
     }
     return level;
-  }
-
-  private static Body banOf(UserId user, Room room) {
-    return requireNonNull(room.member(user)).since().roomEvent().body();
   }
 
   /** Nobody can be made a room's creator, so that badge hands on every right. */

@@ -4,6 +4,7 @@ import harbor.cli.venue.plan.Holder;
 import harbor.room.History;
 import harbor.room.Issuances;
 import harbor.room.Lineages;
+import harbor.room.Thefts;
 import harbor.room.identity.Badge;
 import harbor.room.identity.Issuance.Claims;
 import harbor.room.identity.Role;

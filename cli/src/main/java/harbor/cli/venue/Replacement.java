@@ -3,7 +3,6 @@ package harbor.cli.venue;
 import harbor.room.identity.UserId;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,16 +14,8 @@ import org.jspecify.annotations.Nullable;
 record Replacement(Register.Entry badge, List<Register.Entry> earlier, boolean isFresh) {
   /** The latest earlier badge that is among these users, unless this one is among them too. */
   Register.@Nullable Entry decidedOnlyEarlier(Set<UserId> decided) {
-    return decidedOnlyEarlier(decided, any -> false);
-  }
-
-  /** The same, past those earlier badges whose sanction a thief may have earned. */
-  Register.@Nullable Entry decidedOnlyEarlier(Set<UserId> decided, Predicate<UserId> isThiefs) {
     if (decided.contains(badge.user())) return null;
-    return earlier.stream()
-        .filter(each -> decided.contains(each.user()) && !isThiefs.test(each.user()))
-        .findFirst()
-        .orElse(null);
+    return earlier.stream().filter(each -> decided.contains(each.user())).findFirst().orElse(null);
   }
 
   @Override

@@ -91,7 +91,7 @@ final class Revoke extends Chore {
       names = "--uphold",
       paramLabel = "WHICH",
       description =
-          "With --keep-nothing, those of an organiser's revocations, erasures and bans from the venue that stay: all, none, or their numbers, such as 1,2. Without it a terminal is asked, and in a script none stays.")
+          "With --keep-nothing, those of an organiser's revocations, erasures and bans from the venue that stay: all, none, or their numbers, such as 1,2. Without it a terminal is asked, and a script is refused.")
   @Nullable String upheld;
 
   // Allows a revocation by a node that is stopped, alone or behind. It is off because such a node
@@ -213,12 +213,15 @@ final class Revoke extends Chore {
         out.printf(
             "%d messages that %s had restored are withdrawn. A moderator can restore them again.%n",
             fallout.restored(), target);
+      Sanctions sanctions = fallout.sanctions();
+      // Only a history that is up to date shows that an organiser has signed none.
+      if (sanctions.all().isEmpty() && (isServer || live.isCaughtUp())) return Cut.KEEPS_NOTHING;
+      String choice = choiceAmong(sanctions, live, out);
       Path known = live.data();
-      if (known == null && upheld != null && !upheld.equals("none"))
+      if (known == null && !choice.equals("none"))
         throw new IOException("nothing can be upheld without a history, so nothing was revoked");
-      if (known == null || fallout.sanctions().all().isEmpty()) return Cut.KEEPS_NOTHING;
-      Cut cut = fallout.sanctions().upholding(choiceAmong(fallout.sanctions(), out));
-      if (cut.isEmpty()) {
+      Cut cut = sanctions.upholding(choice);
+      if (known == null || cut.isEmpty()) {
         out.println("They are undone. Repeat each that was not a thief's.");
         return cut;
       }
@@ -230,13 +233,23 @@ final class Revoke extends Chore {
   }
 
   @SuppressWarnings("SystemConsoleNull") // Where a script has a console, no answer revokes nothing.
-  private String choiceAmong(Sanctions sanctions, PrintWriter out) {
-    out.printf("These acts of %s fall with it, unless they are upheld:%n", target);
+  private String choiceAmong(Sanctions sanctions, LiveVenue live, PrintWriter out)
+      throws IOException {
+    if (!sanctions.all().isEmpty())
+      out.printf("These acts of %s fall with it, unless they are upheld:%n", target);
     for (Placed each : sanctions.all()) out.println("  " + sanctions.describe(each));
+    if (live.data() != null && !live.isCaughtUp())
+      out.printf(
+          "The node in %s is stopped, alone or catching up. Any sanction by %s that it lacks is undone.%n",
+          live.data(), target);
     out.flush();
     if (upheld != null) return upheld;
     Console terminal = System.console();
-    if (terminal == null) return "none";
+    if (terminal == null)
+      throw new IOException(
+          ("that could undo revocations, erasures and bans by %s, so nothing was revoked."
+                  + " Say which stay with --uphold: all, none, or their numbers")
+              .formatted(target));
     String answer =
         terminal.readLine(
             "Which were not a thief's, and stay? [all, none, or numbers such as 1,2] ");

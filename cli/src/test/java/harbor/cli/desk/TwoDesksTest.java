@@ -271,7 +271,6 @@ class TwoDesksTest {
   }
 
   @Test
-  @ExpectedToFail("TC10: somebody must hand the ban on once the room is open")
   void aBanInAClosedRoomBindsTheReplacementFromItsOpening() throws Exception {
     Device host = venue.signIn(venue.front.admit("Hostess", ""));
     EventId room =
@@ -280,12 +279,17 @@ class TwoDesksTest {
     venue.act(host, room, new Action.Configure("name", "Nook"));
     venue.act(host, room, new Action.Ban(first));
     venue.act(host, room, new Action.SetJoinRule(JoinRule.INVITE));
-    UserId second = venue.front.replace(first.number(), true).badge().user();
+    Device second = venue.signIn(venue.front.replace(first.number(), true));
     venue.retire(venue.front, first);
 
+    // As by a node that had not heard of the replacement.
     venue.act(host, room, new Action.SetJoinRule(JoinRule.PUBLIC));
 
-    assertThat(venue.room("Nook").membership(second)).isEqualTo(Membership.BANNED);
+    assertThatThrownBy(() -> venue.act(second, room, new Action.Join()))
+        .hasMessage("Your earlier badge is banned from this room.");
+    venue.act(host, room, new Action.Unban(first));
+    venue.act(second, room, new Action.Join());
+    assertThat(venue.room("Nook").membership(second.user())).isEqualTo(Membership.JOINED);
   }
 
   @Test

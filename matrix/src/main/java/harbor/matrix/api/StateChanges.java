@@ -54,11 +54,32 @@ final class StateChanges {
             .thenCompose(
                 earlier ->
                     earlier == null
-                        ? exchange.submit(room, action).thenApply(Exchange::receipt)
+                        ? handOnBansBefore(action, exchange)
+                            .thenCompose(done -> exchange.submit(room, action))
+                            .thenApply(Exchange::receipt)
                         : completedFuture(receipt(earlier)));
     // A browser may never sign the draft that it is given, so nothing waits for its changes.
     if (!exchange.session().keyInBrowser()) lastChanges.put(user, change);
     return change;
+  }
+
+  /**
+   * In a closed room only a member can ban a replacement badge. An opening follows these bans in
+   * its author's chain, so no node places it without them.
+   */
+  private static CompletableFuture<?> handOnBansBefore(Action action, Exchange exchange) {
+    if (!(action instanceof Action.SetJoinRule set) || set.rule() != JoinRule.PUBLIC)
+      return completedFuture(null);
+    return exchange
+        .node()
+        .ask(replica -> replica.history().inheritedBans().dueIn(exchange.view(replica).room()))
+        .thenCompose(
+            bans -> {
+              CompletableFuture<?> last = completedFuture(null);
+              for (Action ban : bans)
+                last = last.thenCompose(done -> exchange.submit(exchange.roomId(), ban));
+              return last;
+            });
   }
 
   static ObjectNode receipt(ClientEvent earlier) {

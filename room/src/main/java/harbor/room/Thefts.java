@@ -1,7 +1,5 @@
-package harbor.cli.venue;
+package harbor.room;
 
-import harbor.room.History;
-import harbor.room.Issuances;
 import harbor.room.event.Body;
 import harbor.room.event.Cut;
 import harbor.room.event.Revocation;
