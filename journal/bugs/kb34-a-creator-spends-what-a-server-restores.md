@@ -4,7 +4,7 @@
 - **Found by:** [an attack on `KEEP`](../attacking-keep.md)
 - **Test:** `HostileKeepTest.norWhatTheyNeedInAnotherAttendeesRoom`
 - **Cost:** a badge can cost a server one more account, about 110 kB
-- **Known issue:** an act whose clock ran ahead, with nobody left to say so, has up to 256 messages from after it restored. A moderator can delete them.
+- **Known issue:** an act whose clock ran ahead, on a node that had nobody to ask, has up to 256 messages from after it restored. A moderator can delete them.
 
 **How it showed.** Ben bans Ana from his room without having seen her 256 messages, and the gateway restores them. It then restores nothing of hers in any other attendee's room.
 
@@ -14,6 +14,6 @@
 
 An account for each pair of creator and author would let a few badges spend the server's whole allowance, which it needs for receipts too.
 
-**The clock that ran ahead has no fix.** A gateway that is cut off accepts a message at 10:05, and later gets a kick that is dated 10:10, from a moderator who is gone. Either her clock was right, or it was ten minutes fast. The gateway holds the same bytes and has seen the same, so it restores in both cases or in neither. Losing delivered talk is the worse error, and a moderator can delete what came back.
+**The clock that ran ahead has no fix, unless its node has learnt the time.** Such a node now [dates its acts by that](../dating-by-the-venue-time.md). The rest is a limit. A gateway that is cut off accepts a message at 10:05, and later gets a kick that is dated 10:10, from a moderator who is gone. Either her clock was right, or it was ten minutes fast. The gateway holds the same bytes and has seen the same, so it restores in both cases or in neither. Losing delivered talk is the worse error, and a moderator can delete what came back.
 
 The fuzzer's seeds 910087, 911059 and 911313 show it with bans. In each, the clocks had not yet agreed, and the ban is dated minutes or more ahead of the gateway's time. To go by the talk's own date as well would mend only a part of the first, since the rest is dated before its ban.

@@ -43,7 +43,7 @@ record Drafting(
     try {
       long time =
           Math.max(terms.notBefore(), archive.time.timeToSign(request.room(), archive.history()));
-      long now = clock.wallMillis();
+      long now = archive.time.dateToSign(request.room(), request.action());
       RoomEvent event =
           archive.keptLists.composeForGuest(
               lists ->

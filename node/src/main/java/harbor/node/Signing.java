@@ -86,7 +86,7 @@ record Signing(StoredHistory archive, Readiness readiness, Clock clock) {
     String note = archive.store.note(lastSignedKey(request));
     EventId lastSigned = note == null ? null : EventId.parse(note);
     archive.timeCreditor.prepareFor(request.author(), request.room());
-    long now = clock.wallMillis();
+    long now = archive.time.dateToSign(request.room(), request.action());
     long time = timeMin(request, lastSigned);
     Device author = request.author();
     return archive.keptLists.composeFor(

@@ -21,6 +21,16 @@ public sealed interface Action {
     return this instanceof Post || this instanceof Edit || this instanceof React;
   }
 
+  /** Whether it can withdraw somebody's talk, or lift what did. */
+  default boolean changesRights() {
+    return this instanceof Ban
+        || this instanceof Unban
+        || this instanceof Kick
+        || this instanceof Retire
+        || this instanceof SetPower
+        || this instanceof SetJoinRule;
+  }
+
   /** In {@link EventId#VENUE}. The new room's id is the event's. */
   record Create(JoinRule rule, PowerLevels levels, boolean isSealed) implements Action {
     public Create(JoinRule rule, PowerLevels levels) {

@@ -63,7 +63,6 @@ final class OrderClock implements RoomTimeExchange.Source {
   private final RoomLeads leads;
   private final LateEvents lateEvents;
   private final TimeNote timeNote;
-  private final Clock clock;
 
   /** For the rooms that an event has set in this run. They are against the steady clock. */
   private final Map<EventId, Long> offsets = new HashMap<>();
@@ -102,7 +101,6 @@ final class OrderClock implements RoomTimeExchange.Source {
     this.marks = marks;
     this.leads = new RoomLeads(store, marks, role == Role.HOME);
     this.lateEvents = new LateEvents(store, clock);
-    this.clock = clock;
     venueOffset = venueClock.nowMillis() - steadyMillis();
     leadsOutlastCorrection =
         !venueClock.ranOn() && marks.has(OrderMarks.TIME_BASIS) && !hasUnconfirmedLeads();
@@ -132,6 +130,10 @@ final class OrderClock implements RoomTimeExchange.Source {
     if (early != null && placed != null && history.verdict(placed).isAccepted())
       moveTo(room, steadyMillis() + early.offset());
     return Math.max(nowMillis(room), floorOf(room));
+  }
+
+  long dateMillis(EventId room) {
+    return venueClock.dateMillis(nowMillis(room) - venueMillis() > SAVED_WITHIN_MILLIS);
   }
 
   void signed(Placed own) {
@@ -299,7 +301,7 @@ final class OrderClock implements RoomTimeExchange.Source {
     if (isMarked(lastOwn.room(), lastOwn.time())) return 0;
     long venueTime = venueMillis();
     long roomTime = nowMillis(lastOwn.room());
-    long ownAge = clock.wallMillis() - lastOwn.event().clock();
+    long ownAge = dateMillis(lastOwn.room()) - lastOwn.event().clock();
     boolean dated = 0 <= ownAge && ownAge < AGE_MAX_MILLIS;
     long ageMax = dated ? ownAge + CLOCK_ERROR_MILLIS : AGE_MAX_MILLIS;
 

@@ -1,6 +1,7 @@
 package harbor.node.time;
 
 import harbor.node.store.Store;
+import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
@@ -84,6 +85,14 @@ public final class Timekeeper {
 
   public long roomMillis(EventId room) {
     return orderClock.nowMillis(room);
+  }
+
+  /**
+   * The {@code clock} of an event that is signed now. Other people's talk is judged by the date of
+   * a cut, and by that of its lifting, so those never have a wall clock's known error.
+   */
+  public long dateToSign(EventId room, Action action) {
+    return action.changesRights() ? venueMillis() : orderClock.dateMillis(room);
   }
 
   /** The earliest time for an event that is signed now. */

@@ -12,7 +12,7 @@ import java.util.Map;
 /**
  * The time on which a venue's nodes agree, as far as this one knows: each room's {@link OrderClock}
  * starts from it. It is the wall clock plus a correction, which takes up any jump of the wall clock
- * and whatever others say of its error. It orders events, and is never shown.
+ * and whatever others say of its error. It orders events, and {@linkplain #dateMillis dates some}.
  *
  * <p>The home server is believed. After a reboot or a takeover it first gets the time back from a
  * gateway. A gateway that it has not told goes by any two users whose sealed answers agree, so that
@@ -72,6 +72,10 @@ final class VenueClock implements TimeExchange.Source {
   private long sleptMillis;
   private boolean seemsSlow;
   private boolean wasAsked;
+
+  /** Since the wall clock last jumped, another node's new event has agreed with it. */
+  private boolean wallIsBorneOut;
+
   private Basis basis = Basis.NOTHING;
   private long doubtedAt = Timers.LONG_AGO;
   private long doubtGapMillis = DOUBT_GAP_MILLIS_MIN;
@@ -135,11 +139,23 @@ final class VenueClock implements TimeExchange.Source {
       epoch = clock.steadyEpoch();
       if (epoch != epochBefore && jump > 0) sleptMillis += jump;
       else if (!mendsReboot(jump)) correctTo(steady + offset, wall);
+      wallIsBorneOut = false;
       // The jump may have set the wall clock right, or the steady one was paused. Others will know.
       doubt();
     }
     offset = wall + correction - steady;
     return wall + correction;
+  }
+
+  /**
+   * The date of an event that is no cut. It is shown, so it is the wall clock's unless that is
+   * known to be wrong, and the error would do harm: a gateway's falls on a whole hall, and where
+   * the order runs ahead, only the date can say that talk came before a cut.
+   */
+  long dateMillis(boolean isRoomAhead) {
+    long now = nowMillis();
+    boolean matters = isRoomAhead || (role == Role.GATEWAY && isBorneOutByAServer());
+    return matters && agreesWithOthers() && !wallIsBorneOut ? now : now - correction;
   }
 
   /** Time does not go back, so a jump that makes up for any of that is the better reading. */
@@ -282,8 +298,9 @@ final class VenueClock implements TimeExchange.Source {
     if (arrival.from() == null || arrival.bulk()) return;
     if (!(arrival.event() instanceof RoomEvent event)) return;
     long now = nowMillis();
-    if (basis == Basis.HOME) return;
     long wall = now - correction;
+    wallIsBorneOut |= isRecent(wall - event.clock());
+    if (basis == Basis.HOME) return;
     if (isRecent(now - event.clock())) {
       if (role != Role.GATEWAY && !agreesWithOthers()) basis = Basis.NEIGHBOURS;
     } else if (agreesWithOthers() && isRecent(wall - event.clock())) {
