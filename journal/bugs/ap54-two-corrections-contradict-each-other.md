@@ -15,4 +15,4 @@
 
 **What failed.** The first rule ended only a correction whose own unpinning had lost to another's. If that one had itself been corrected before the sides met, its successor ran beside the winner (`aCorrectionEndsWhatBecameOfItsRival`, `theLatestCorrectionStandsThoughItCorrectsOneThatHasLost`).
 
-**Limit.** A wording is followed back over 32 corrections. Beyond that both banners stay until an organiser ends one.
+**Replaced.** That search for rivals ended an alarm that two organisers corrected at once, and let an ended one come back. An announcement is now [one register](../urgent-register.md), with no limit on its corrections.

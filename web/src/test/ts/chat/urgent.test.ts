@@ -1,6 +1,9 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
 import { orderOf, type RoomEvent } from "../../../main/ts/chat/model/events";
+import { fold } from "../../../main/ts/chat/model/pinRegisters";
+import { pinsIn, replacementOf } from "../../../main/ts/chat/model/pins";
 import { Session } from "../../../main/ts/chat/model/Session";
 import { Refusal } from "../../../main/ts/common/api";
 import { MEMBERS, open, whole } from "./app";
@@ -13,6 +16,7 @@ import {
   memoryStorage,
   redactionOf,
   roomSync,
+  seeded,
   settle,
 } from "./fakes";
 
@@ -119,11 +123,16 @@ test("a withdrawn one stays away after a reload, until a host that holds the ban
 });
 
 test("a correction that a later one has beaten ends, and stays ended", async (t) => {
-  const winner = settingAt(22, "pin.9", idAt(20));
-  const ends = { [idAt(10)]: { event_id: winner.event_id, order: orderOf(winner) } };
-  const { sync, banners } = await reader(t, { urgent: { chunk: [], ends } });
-  await sync(roomSync([eventAt(20), settingAt(21, "pin.20", "urgent")]));
-  await sync(roomSync([winner]));
+  const [pin, winner] = [settingAt(21, "pin.20", "urgent"), settingAt(22, "pin.9", idAt(20))];
+  const [running] = told("message 20").chunk;
+  const now = {
+    ...running,
+    event_id: idAt(20),
+    wordings: [9, 10, 20].map(idAt),
+    pin: { event_id: pin.event_id, order: orderOf(pin) },
+  };
+  const { sync, banners } = await reader(t, { urgent: { chunk: [now] } });
+  await sync(roomSync([settingAt(12, "pin.9", idAt(10)), eventAt(20), pin, winner]));
   assert.deepEqual(banners(), ["message 20"]);
   await sync(roomSync([settingAt(23, "pin.20", "")]));
   assert.deepEqual(banners(), []);
@@ -182,5 +191,82 @@ test("for an outsider too, a host that is behind neither ends one nor brings it 
     t.mock.timers.tick(5_000);
     await settle();
     assert.deepEqual(banners(), expected);
+  }
+});
+
+const vectors = JSON.parse(readFileSync("../docs/urgent-vectors.json", "utf8"));
+for (const { name, writes, registers } of vectors.cases)
+  test(`the vector "${name}" folds as on the node`, () => {
+    const numbered = (writes as [string, string][]).map(([message, value], index) => {
+      return { message, value, index };
+    });
+    const folded = fold(numbered).map((each) => ({ ...each, write: each.write.index }));
+    assert.deepEqual(folded, registers);
+  });
+
+test("the loser of a split is marked as replaced, and ends with the winner", async (t) => {
+  const { sync, banners, room } = await reader(t);
+  await sync(roomSync([eventAt(22), settingAt(23, "pin.10", "urgent $22")]));
+  const lost = settingAt(21, "pin.10", "urgent $20");
+  await sync(roomSync([eventAt(20)], { "chat.harbor.superseded": [lost] }));
+  assert.deepEqual(banners(), ["message 22"]);
+  assert.deepEqual(
+    pinsIn(room).map(({ message }) => message),
+    ["$22"],
+  );
+
+  await sync(roomSync([settingAt(24, "pin.10", "")]));
+  assert.deepEqual([banners(), pinsIn(room)], [[], []]);
+  const replacements = ["$10", "$20", "$22"].map((id) => replacementOf(room, id));
+  assert.deepEqual(replacements, ["$22", "$22", undefined]);
+});
+
+test("what an earlier release kept of a corrected one leaves its correction running", async (t) => {
+  const [pin, link] = [settingAt(21, "pin.20", "urgent"), settingAt(22, "pin.10", "$20")];
+  const step = (event: RoomEvent) => ({ event_id: event.event_id, order: orderOf(event) });
+  const [first] = told("").chunk;
+  const kept = [
+    { ...first, event_id: "$20", body: "message 20", pin: step(pin), dismissed: false },
+    { ...first, end: step(link) },
+  ];
+  const storage = memoryStorage();
+  storage.setItem(`harbor/${ANA}/urgent`, JSON.stringify(kept));
+  const all = announcements([NORTH, PIN, eventAt(20), pin, link]);
+  const { urgent } = (await open([], storage, { $22: LACKED }, all)).session;
+  t.after(urgent.follow());
+  await settle();
+  assert.deepEqual(
+    urgent.shown.value.map(({ body }) => body),
+    ["message 20"],
+  );
+});
+
+test("a page that moves between split hosts shows the last write that it has met", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  for (let seed = 1; seed <= 40; seed++) {
+    const random = seeded(seed);
+    const hosts = [new Set([NORTH, PIN]), new Set([NORTH, PIN])];
+    let [at, last] = [0, PIN];
+    const heldHere = () => [...hosts[at]!].sort((a, b) => a.origin_server_ts - b.origin_server_ts);
+    const copyOf = (id: string) => heldHere().find((each) => each.event_id === id) ?? LACKED;
+    const node = new Proxy(
+      {},
+      { get: (_, name: string) => (name.startsWith("$") ? copyOf(name) : undefined) },
+    );
+    const { sync, banners } = await reader(t, node);
+    for (let place = 20; place < 80; place += 2) {
+      const [host, move] = [hosts[random(2)]!, random(5)];
+      if (move < 2)
+        host.add(eventAt(place)).add(settingAt(place + 1, "pin.10", `urgent $${place}`));
+      if (move === 2) host.add(settingAt(place + 1, "pin.10", ""));
+      if (move === 3) for (const event of hosts[random(2)]!) host.add(event);
+      at = random(2);
+      await sync(announcements(heldHere()), MOVED);
+      for (const event of heldHere())
+        if (event.state_key && orderOf(event) > orderOf(last)) last = event;
+      const value = last.content.value as string;
+      const words = value === "urgent" ? "NORTH" : value.replace("urgent $", "message ");
+      assert.deepEqual(banners(), value ? [words] : [], `seed ${seed}, place ${place}`);
+    }
   }
 });

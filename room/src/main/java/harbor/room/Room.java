@@ -39,6 +39,9 @@ public interface Room {
   /** The winning event for each setting's key, by key. */
   SortedMap<String, Placed> settings();
 
+  /** Every accepted setting whose key begins so, also those that were replaced, the last last. */
+  List<Placed> writesUnder(String prefix);
+
   /** Null also if a redaction of version 2 has annulled the winning event. */
   @Nullable String setting(String key);
 

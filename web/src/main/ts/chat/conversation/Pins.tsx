@@ -2,7 +2,7 @@ import { useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { isReadable } from "../model/messages";
 import { mayPin, pinsIn, setPin, type Pin } from "../model/pins";
-import { isAnnouncements, type Room } from "../model/Room";
+import type { Room } from "../model/Room";
 import { UNEXPLAINED } from "../model/Timeline";
 import { UrgentActions } from "../shell/Urgent";
 import { ActionButton } from "../ui/ActionButton";
@@ -76,7 +76,6 @@ interface RowProps {
 }
 
 function Row({ room, pin: { message: id, urgent }, isLast, close }: RowProps) {
-  const message = useMessage(room, id);
   const goTo = () => {
     close();
     room.jumpTo(id);
@@ -86,8 +85,8 @@ function Row({ room, pin: { message: id, urgent }, isLast, close }: RowProps) {
       <button type="button" class="quote-link" onClick={goTo}>
         <Quote room={room} id={id} lead="Go to:" />
       </button>
-      {urgent && isAnnouncements(room) ? (
-        <UrgentActions room={room} id={id} text={typeof message === "object" ? message.text : ""} />
+      {urgent ? (
+        <UrgentActions room={room} id={id} />
       ) : (
         mayPin(room) && (
           <ActionButton class="pill" act={() => setPin(room, id).then(() => isLast && close())}>

@@ -1,6 +1,6 @@
 import { signal } from "@preact/signals";
 import type { RoomEvent } from "./events";
-import { replacementOf, replacePin, setPin } from "./pins";
+import { correctPin, setPin } from "./pins";
 import { roomPath, Unconfirmed } from "./requests";
 import type { Room } from "./Room";
 
@@ -13,10 +13,10 @@ export class UrgentAnnouncement {
   private edits = 0;
   private isSigned = false;
 
-  /** @param replaced the message of an announcement that this one corrects, and so ends */
+  /** @param first the first message of the announcement that this one corrects */
   constructor(
     private readonly room: Room,
-    private readonly replaced?: string,
+    private readonly first?: string,
   ) {}
 
   async send(body: string) {
@@ -39,20 +39,7 @@ export class UrgentAnnouncement {
         "m.relates_to": { rel_type: "m.replace", event_id: id },
       });
     }
-    await setPin(this.room, id, "urgent").catch((failure) => {
-      throw failure instanceof Unconfirmed && this.replaced ? new Unconfirmed(true) : failure;
-    });
-    if (this.replaced) await replacePin(this.room, this.lastBefore(id, this.replaced), id);
-  }
-
-  /** Another organiser may have corrected it while this one was typing. */
-  private lastBefore(own: string, first: string): string {
-    const wordings = [first];
-    for (const each of wordings) {
-      const next = replacementOf(this.room, each);
-      if (next && next !== own && !wordings.includes(next)) wordings.push(next);
-    }
-    return wordings.pop()!;
+    await (this.first ? correctPin(this.room, this.first, id) : setPin(this.room, id, "urgent"));
   }
 
   /** A transaction keeps the first wording that got through, and a failed try may have. */

@@ -3,7 +3,7 @@ import { HARBOR } from "../../common/api";
 import { isHeldAtHost, copyAtHost } from "./Absences";
 import { orderOf, type RoomEvent } from "./events";
 import { isReadable } from "./messages";
-import { correctionsIn, pinEventOf, pinsIn } from "./pins";
+import { registersIn } from "./pins";
 import { isFinal, keepTrying, roomPath } from "./requests";
 import { isAnnouncements, type Room } from "./Room";
 import type { Session } from "./Session";
@@ -24,7 +24,10 @@ interface Step {
 /** As `/urgent` gives it. See docs/client-api.md. */
 export interface Announcement {
   room_id: string;
+  /** Of the wording in force. */
   event_id: string;
+  /** An earlier release kept none. */
+  wordings?: string[];
   sender_name: string;
   origin_server_ts: number;
   body: string;
@@ -35,7 +38,7 @@ export interface Announcement {
 /** A host's word on one room. */
 interface Told {
   chunk: Announcement[];
-  /** For those that were asked about, the unpinning, the deletion or the withdrawing act. */
+  /** For those that were asked about, the last write, the deletion or the withdrawing act. */
   ends?: Record<string, Step | undefined>;
 }
 
@@ -55,9 +58,10 @@ export class UrgentNews {
   private outside: string | undefined;
 
   /** The latest first. */
-  readonly shown = computed(() =>
-    this.kept.value.filter((each) => !each.dismissed && !each.end && !this.endOf(each)),
+  readonly running = computed(() =>
+    this.kept.value.filter((each) => !each.end && !this.endOf(each)),
   );
+  readonly shown = computed(() => this.running.value.filter((each) => !each.dismissed));
 
   constructor(private readonly session: Session) {
     this.reload();
@@ -66,6 +70,11 @@ export class UrgentNews {
   /** Another tab may have dismissed one. */
   reload() {
     this.kept.value = this.session.shelf.get<Kept[]>("urgent") ?? this.kept.peek();
+  }
+
+  /** The running one that this message is a wording of. */
+  find(message: string): Announcement | undefined {
+    return this.running.value.find((each) => wordingsOf(each).includes(message));
   }
 
   dismiss(id: string) {
@@ -91,7 +100,7 @@ export class UrgentNews {
           if (!isCurrent) return;
           // What is new shows first, whatever becomes of the questions about the old.
           let disputed = this.take(told, new Set());
-          if (rooms.some((room) => disputed.length > 0 || correctionsIn(room).length > 0)) {
+          if (rooms.length > 0 && disputed.length > 0) {
             told = await this.withEnds(told, rooms);
             if (!isCurrent) return;
             disputed = this.take(told, new Set());
@@ -117,7 +126,7 @@ export class UrgentNews {
     return united(await Promise.all(rooms.map((room) => loadedIn(room) ?? this.ask(room.id))));
   }
 
-  /** Only the host can name the act that has withdrawn one, or the correction that has beaten it. */
+  /** Only the host can name the act that has withdrawn one, or an end that lay in a gap. */
   private async withEnds({ chunk }: Told, rooms: Room[]): Promise<Told> {
     const { ends } = united(await Promise.all(rooms.map((room) => this.ask(room.id, chunk))));
     return { chunk: chunk.filter((each) => !afterPin(each, ends?.[each.event_id])), ends };
@@ -135,9 +144,7 @@ export class UrgentNews {
   }
 
   private ask(room: string, others: Announcement[] = []): Promise<Told> {
-    const shown = [...others, ...this.kept.peek()].flatMap((each: Kept) =>
-      each.end ? [] : each.event_id,
-    );
+    const shown = [...new Set([...others, ...this.kept.peek()].flatMap(namesOf))];
     const query = shown.length > 0 ? `?shown=${shown.slice(0, ENDED_MAX).join()}` : "";
     return this.session.request<Told>("GET", HARBOR + roomPath(room, "urgent") + query);
   }
@@ -148,18 +155,22 @@ export class UrgentNews {
    * @param settled those of which the host holds all that the page has seen, so that its word counts
    */
   private take({ chunk, ends }: Told, settled: Set<string>): Kept[] {
-    const next = new Map<string, Kept>(chunk.map((each) => [each.event_id, each]));
+    let next: Kept[] = chunk;
     const disputed: Kept[] = [];
     for (const kept of this.kept.peek()) {
-      const id = kept.event_id;
-      if (settled.has(id)) continue;
-      const now = next.get(id);
-      const end = kept.end ?? this.endOf(kept) ?? afterPin(kept, ends?.[id]);
-      if (now && (end ? now.pin.order > end.order : isAsLate(now, kept))) continue;
-      next.set(id, end ? { ...kept, body: "", end } : merged(kept, now));
-      if (now || !end) disputed.push(next.get(id)!);
+      if (settled.has(kept.event_id)) continue;
+      const now = next.find((each) => isSame(each, kept));
+      const told = namesOf(kept).map((id) => afterPin(kept, ends?.[id]));
+      const end = lastOf([kept.end, this.endOf(kept), ...told]);
+      if (now && (end ? lastWriteOf(now) >= end.order : isAsLate(now, kept))) continue;
+      const wordings = [...new Set([...wordingsOf(now ?? kept), ...wordingsOf(kept)])];
+      const stands = isEndOfWording(kept)
+        ? kept
+        : { ...(end ? { ...kept, body: "", end } : merged(kept, now)), wordings };
+      next = [...next.filter((each) => each !== now), stands];
+      if (now || !end) disputed.push(stands);
     }
-    this.show([...next.values()]);
+    this.show([...next]);
     return disputed;
   }
 
@@ -191,15 +202,18 @@ export class UrgentNews {
     this.session.shelf.put("urgent", all);
   }
 
-  /** The unpinning or the deletion that a member's page holds. */
+  /** The end or the deletion that a member's page holds. */
   private endOf(announcement: Announcement): Step | undefined {
     const room = this.session.room(announcement.room_id);
     const deletion = room?.message(announcement.event_id)?.deletion;
     if (deletion) return stepOf(deletion);
-    const last = room && pinEventOf(room, announcement.event_id);
-    return last && last.content.value !== "urgent"
-      ? afterPin(announcement, stepOf(last))
-      : undefined;
+    const ended = (room ? registersIn(room) : []).filter(
+      ({ isUrgent, wordings }) =>
+        !isUrgent &&
+        (wordings.includes(announcement.event_id) ||
+          (wordings.includes(wordingsOf(announcement)[0]!) && areLoaded(room!, wordings))),
+    );
+    return afterPin(announcement, lastOf(ended.map(({ write }) => stepOf(write.event))));
   }
 }
 
@@ -211,29 +225,53 @@ const united = (all: Told[]): Told => ({
 const afterPin = ({ pin }: Announcement, end?: Step) =>
   end && end.order > pin.order ? end : undefined;
 
-const wordingOf = ({ edit }: Announcement) => edit?.order ?? "";
+const wordingsOf = ({ wordings, event_id }: Announcement) => wordings ?? [event_id];
 
-const isAsLate = (one: Announcement, other: Announcement) =>
-  one.pin.order >= other.pin.order && wordingOf(one) >= wordingOf(other);
+/** A host that lacks its wording may know it by its first message. */
+const namesOf = (announcement: Announcement) => [
+  announcement.event_id,
+  wordingsOf(announcement)[0]!,
+];
 
-/** The later wording under the later pin. Each side of a split may have one of the two. */
-const merged = (kept: Announcement, now = kept): Announcement => ({
-  ...(wordingOf(now) > wordingOf(kept) ? now : kept),
+const lastOf = (steps: (Step | undefined)[]) =>
+  steps.reduce((last, each) => (each && each.order > (last?.order ?? "") ? each : last), undefined);
+
+/** As an earlier release kept them. Its announcement may have gone on in other words. */
+const isEndOfWording = ({ end, wordings }: Kept) => end && !wordings;
+
+const isSame = (one: Kept, other: Kept) =>
+  isEndOfWording(one) || isEndOfWording(other)
+    ? one.event_id === other.event_id
+    : wordingsOf(one).some((id) => wordingsOf(other).includes(id));
+
+const lastWriteOf = ({ pin, end }: Kept) => (end ?? pin).order;
+
+const editOf = ({ edit }: Announcement) => edit?.order ?? "";
+
+const isAsLate = (one: Kept, other: Kept) =>
+  lastWriteOf(one) >= other.pin.order &&
+  (one.event_id !== other.event_id || editOf(one) >= editOf(other));
+
+/** The later edit under the later pin. Each side of a split may have one of the two. */
+const merged = (kept: Kept, now = kept): Kept => ({
+  ...(now.event_id === kept.event_id && editOf(now) > editOf(kept) ? now : kept),
   pin: now.pin.order > kept.pin.order ? now.pin : kept.pin,
 });
 
-const urgentPinsIn = (room: Room) => pinsIn(room).filter((pin) => pin.urgent);
+const urgentIn = (room: Room) => registersIn(room).filter(({ isUrgent }) => isUrgent);
+
+const areLoaded = (room: Room, messages: string[]) =>
+  messages.map((id) => room.message(id)).every((each) => each && room.timeline.covers(each.order));
 
 function groundsIn(room: Room) {
   const { timeline } = room;
   return [
     timeline.gaps.value,
-    correctionsIn(room),
+    registersIn(room).map(({ write }) => write.event.event_id),
     loadedIn(room) ??
-      urgentPinsIn(room).map(({ message, event }) => [
-        event.event_id,
-        timeline.get(message),
-        timeline.changesTo(message),
+      urgentIn(room).map(({ wording }) => [
+        timeline.get(wording),
+        timeline.changesTo(wording),
         timeline.withdrawnElsewhere.value.size,
       ]),
   ];
@@ -242,17 +280,18 @@ function groundsIn(room: Room) {
 /** Undefined if any lies before what is loaded, so that only the node can tell how it reads. */
 function loadedIn(room: Room): Told | undefined {
   const running: Announcement[] = [];
-  for (const { message: id, event } of urgentPinsIn(room)) {
-    const message = room.message(id);
-    if (!message || !room.timeline.covers(message.order)) return undefined;
+  for (const { wordings, wording, write } of urgentIn(room)) {
+    const message = room.message(wording);
+    if (!message || !areLoaded(room, wordings)) return undefined;
     if (!isReadable(message)) continue;
     running.push({
       room_id: room.id,
-      event_id: id,
+      event_id: wording,
+      wordings,
       sender_name: room.state.nameOf(message.sender),
       origin_server_ts: message.time,
       body: message.text,
-      pin: stepOf(event),
+      pin: stepOf(write.event),
       edit: message.edit && stepOf(message.edit),
     });
   }

@@ -1,7 +1,7 @@
 import { signal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { clockOf, dayOf } from "../conversation/words";
-import { isReplacement, mayPin, setPin } from "../model/pins";
+import { mayPin, setPin } from "../model/pins";
 import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { UrgentAnnouncement } from "../model/UrgentAnnouncement";
@@ -13,17 +13,21 @@ import { notifyUrgently } from "./notifications";
 
 const TEXT_MAX = 300;
 
+interface Writing {
+  announcement: UrgentAnnouncement;
+  /** As it was when the form was opened. */
+  corrected?: Announcement;
+}
+
 /** The form is not drawn by what opened it, since a banner may end while it is being corrected. */
-const writing = signal<{ announcement: UrgentAnnouncement; corrected?: string } | undefined>(
-  undefined,
-);
+const writing = signal<Writing | undefined>(undefined);
 
 /** The urgent announcements, above every screen, until the user dismisses or the staff end each. */
 export function UrgentBanners({ session }: { session: Session }) {
   return (
     <aside class="urgent" aria-label="Urgent announcements">
       {session.ready.value && <Banners session={session} />}
-      <UrgentForm />
+      <UrgentForm session={session} />
     </aside>
   );
 }
@@ -41,7 +45,8 @@ export function Banners({ session }: { session: Session }) {
 }
 
 function Banner({ session, announcement }: { session: Session; announcement: Announcement }) {
-  const { event_id: id, body: text, origin_server_ts: time, sender_name, edit } = announcement;
+  const { event_id: id, body: text, origin_server_ts: time, sender_name } = announcement;
+  const isCorrected = announcement.edit || (announcement.wordings?.[0] ?? id) !== id;
   const room = session.room(announcement.room_id);
   useEffect(() => notifyUrgently({ id, text }), []);
   return (
@@ -49,11 +54,11 @@ function Banner({ session, announcement }: { session: Session; announcement: Ann
       <Icon name="warning" />
       <div class="lines" tabIndex={0}>
         <p class="urgent-source">
-          {edit || (room && isReplacement(room, id)) ? "Urgent, corrected" : "Urgent"} ·{" "}
-          <bdi>{sender_name}</bdi> · {dayOf(time)}, {clockOf(time)}
+          {isCorrected ? "Urgent, corrected" : "Urgent"} · <bdi>{sender_name}</bdi> · {dayOf(time)},{" "}
+          {clockOf(time)}
         </p>
         <p dir="auto">{text}</p>
-        {room && <UrgentActions room={room} id={id} text={text} />}
+        {room && <UrgentActions room={room} id={id} />}
       </div>
       <IconButton
         icon="close"
@@ -71,9 +76,11 @@ const mayAnnounce = (room: Room) =>
   room.mayPost.value;
 
 /** What the staff can do about one that is running, whoever sent it. */
-export function UrgentActions({ room, id, text }: { room: Room; id: string; text: string }) {
+export function UrgentActions({ room, id }: { room: Room; id: string }) {
+  const corrected = room.session.urgent.find(id);
+  const first = corrected?.wordings?.[0] ?? id;
   const correct = () =>
-    (writing.value = { announcement: new UrgentAnnouncement(room, id), corrected: text });
+    (writing.value = { announcement: new UrgentAnnouncement(room, first), corrected });
   if (!mayPin(room)) return null;
   return (
     <div class="urgent-actions">
@@ -101,29 +108,47 @@ export function UrgentButton({ room }: { room: Room }) {
   );
 }
 
-function UrgentForm() {
+function UrgentForm({ session }: { session: Session }) {
   // Or whoever signs in next would find it open.
   useEffect(() => () => void (writing.value = undefined), []);
   if (!writing.value) return null;
   const { announcement, corrected } = writing.value;
+  const now = corrected && session.urgent.find(corrected.event_id);
+  const hasEnded = corrected && !now;
   return (
     <FormDialog
       title="Urgent announcement"
-      verb="Send to everyone"
+      verb={hasEnded ? "Raise it again" : "Send to everyone"}
       danger
       onSubmit={({ text }) => announcement.send(mustShow(text, "The announcement"))}
       onClose={() => (writing.value = undefined)}
     >
       <p>
-        {corrected !== undefined &&
-          "It takes the place of the earlier one, also for those who dismissed that. "}
+        {now && "It takes the place of the earlier one, also for those who dismissed that. "}
         It stays on everyone’s screen until they dismiss it, and notifies even those who have turned
         notifications off in Harbor.
       </p>
       <label class="field">
         Announcement
-        <textarea name="text" defaultValue={corrected} maxLength={TEXT_MAX} rows={3} required />
+        <textarea
+          name="text"
+          defaultValue={corrected?.body}
+          maxLength={TEXT_MAX}
+          rows={3}
+          required
+        />
       </label>
+      {hasEnded && (
+        <p class="problem" role="alert">
+          This announcement has been ended meanwhile. If you send this, the alarm is back on every
+          screen.
+        </p>
+      )}
+      {now && now.body !== corrected.body && (
+        <p class="problem" role="alert">
+          It has been corrected meanwhile, and now reads: <bdi>{now.body}</bdi>
+        </p>
+      )}
       {announcement.isHalfSent.value && (
         <p class="problem">
           The text will be posted even if you cancel, but not as urgent. If you change it and send

@@ -74,9 +74,7 @@ public final class Mailbox implements harbor.node.Listener {
     Room room = isNew || change.withdraws() ? replica.room(placed.room()) : null;
     if (room == null) return;
     if (replica.history().isRestored(placed)) return;
-    EventId concerned = UrgentAnnouncement.messageConcernedBy(placed, replica);
-    UrgentAnnouncement urgent =
-        concerned == null ? null : UrgentAnnouncement.of(concerned, room, replica);
+    UrgentAnnouncement urgent = UrgentAnnouncement.renewedBy(placed, room, replica);
     if (urgent != null) tellUrgently(urgent, room);
     else if (isNew && (placed.kind() == Kind.MESSAGE || placed.kind() == Kind.INVITE))
       consider(placed, room);
@@ -137,6 +135,7 @@ public final class Mailbox implements harbor.node.Listener {
     UserId sender = placed.roomEvent().sender();
     String interest = preferences.interest();
     if (sender.equals(owner) || interest.equals("nothing") || !isNews(placed, room)) return;
+    if (UrgentAnnouncement.wasRaised(placed.id(), room, replica)) return;
     if (IgnoreList.of(replica, owner).contains(Ids.user(sender)) || isMuted(room)) return;
     Entry message = opened(placed, room);
     boolean isDirect = room.isSealed() && room.setting(RoomView.DIRECT) != null;

@@ -37,6 +37,9 @@ final class Notifier implements Listener {
   private static final Executor SOON =
       CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS);
 
+  private static final Set<Kind> NEWS =
+      Set.of(Kind.MESSAGE, Kind.INVITE, Kind.EDIT, Kind.REDACTION, Kind.SETTING);
+
   /** An urgent announcement is told of once for each pinning and each wording. */
   private record Edition(EventId pin, String text) {}
 
@@ -64,10 +67,8 @@ final class Notifier implements Listener {
     Room room = replica.room(announcements);
     if (room == null) return;
     for (UrgentAnnouncement each : UrgentAnnouncement.allIn(room, replica)) {
-      EventId id = each.message().placed().id();
-      editions.put(id, new Edition(each.pin().id(), each.text()));
-      wording.noteUrgent(id);
-      wording.noteRaised(id);
+      editions.put(each.id(), new Edition(each.pin().id(), each.text()));
+      wording.noteRaised(each.id());
     }
   }
 
@@ -81,41 +82,38 @@ final class Notifier implements Listener {
   public void placed(Placed placed) {
     names.placed(placed);
     consider(placed);
-    if (placed.kind() != Kind.MESSAGE && !editions.isEmpty()) takeBackEnded(placed.room());
-  }
-
-  /** A deletion ends one, and a correction also ends its rival, which it does not name. */
-  private void takeBackEnded(EventId id) {
-    for (EventId each : List.copyOf(editions.keySet())) {
-      Placed message = replica.history().placed(each);
-      Room room = message != null && message.room().equals(id) ? replica.room(id) : null;
-      if (room == null || UrgentAnnouncement.of(each, room, replica) != null) continue;
-      editions.remove(each);
-      tell(new News(each, id, true));
-    }
   }
 
   private void consider(Placed placed) {
-    if (subscriptions.isEmpty()) return;
-    EventId id =
-        placed.kind() == Kind.INVITE
-            ? placed.id()
-            : UrgentAnnouncement.messageConcernedBy(placed, replica);
+    if (subscriptions.isEmpty() || !NEWS.contains(placed.kind())) return;
     long ageMillis = System.currentTimeMillis() - Math.max(placed.event().clock(), placed.time());
-    if (id == null || ageMillis > PushQueue.LIFETIME.toMillis()) return;
-    Room room = replica.room(placed.room());
+    boolean isRecent = ageMillis <= PushQueue.LIFETIME.toMillis();
+    Room room = isRecent || !editions.isEmpty() ? replica.room(placed.room()) : null;
     if (room == null) return;
-    UrgentAnnouncement urgent = UrgentAnnouncement.of(id, room, replica);
+    if (isRecent) announce(placed, room, ageMillis);
+    takeBackEnded(room);
+  }
+
+  private void announce(Placed placed, Room room, long ageMillis) {
+    UrgentAnnouncement urgent = UrgentAnnouncement.renewedBy(placed, room, replica);
     if (urgent != null) {
-      wording.noteUrgent(id);
       Edition edition = new Edition(urgent.pin().id(), urgent.text());
-      if (!edition.equals(editions.put(id, edition)))
-        admit(new News(id, room.id(), true), ageMillis);
-    } else if (editions.remove(id) != null) {
-      tell(new News(id, room.id(), true));
-    } else if (room.entry(placed).verdict().isAccepted()) {
-      if (id.equals(placed.id())) admit(new News(id, room.id(), false), ageMillis);
-      else if (UrgentAnnouncement.isUrgentPin(placed, room, replica)) wording.noteUrgent(id);
+      if (!edition.equals(editions.put(urgent.id(), edition)))
+        admit(new News(urgent.id(), room.id(), true), ageMillis);
+    } else if ((placed.kind() == Kind.MESSAGE || placed.kind() == Kind.INVITE)
+        && room.entry(placed).verdict().isAccepted()) {
+      admit(new News(placed.id(), room.id(), false), ageMillis);
+    }
+  }
+
+  private void takeBackEnded(Room room) {
+    if (editions.isEmpty() || !RoomView.isAnnouncements(room, replica)) return;
+    for (EventId each : List.copyOf(editions.keySet())) {
+      Placed message = replica.history().placed(each);
+      if (message == null || !message.room().equals(room.id())) continue;
+      if (UrgentAnnouncement.of(each, room, replica) != null) continue;
+      editions.remove(each);
+      tell(new News(each, room.id(), true));
     }
   }
 

@@ -28,17 +28,11 @@ final class Wording {
 
   private final Replica replica;
   private final Names names;
-  private final Set<EventId> onceUrgent = new HashSet<>();
   private final Set<EventId> raised = new HashSet<>();
 
   Wording(Replica replica, Names names) {
     this.replica = replica;
     this.names = names;
-  }
-
-  /** From now on the message is told of as urgent or not at all. */
-  void noteUrgent(EventId message) {
-    onceUrgent.add(message);
   }
 
   /** Its words may now be on lock screens, or wait for a phone at its push service. */
@@ -84,7 +78,7 @@ final class Wording {
         && room.membership(invitation.subject()) != Membership.INVITED) return false;
     return entry.verdict().isAccepted()
         && entry.redaction() == null
-        && !onceUrgent.contains(news.event());
+        && !UrgentAnnouncement.wasRaised(news.event(), room, replica);
   }
 
   private static String bodyOf(Entry entry, Room room) {

@@ -93,6 +93,7 @@ class UrgentIT extends BrowserTest {
     announce(phone, "Use the SOUTH exit");
     assertThat(laptop.page().locator(".urgent-banner p[dir]"))
         .hasText(new String[] {"Use the SOUTH exit"});
+    assertThat(laptop.find(DIALOG, "Urgent")).containsText("now reads: Use the SOUTH exit");
     announce(laptop, "Use the WEST exit");
 
     assertThat(banner.locator("p[dir]")).hasText(new String[] {"Use the WEST exit"});
@@ -100,6 +101,47 @@ class UrgentIT extends BrowserTest {
     assertThat(phone.page().getByText("Replaced by a correction")).hasCount(2);
     stage.audit("projector-urgent");
     phone.audit("urgent-replaced");
+  }
+
+  @Test
+  void whatWasCorrectedInBothHallsEndsAsOneAndAnOpenFormSaysSo() throws Exception {
+    String olgasBadge = venue.addOrganiser("Olga");
+    String ottosBadge = venue.addOrganiser("Otto").replace("u6", "u7").replace("organiser", "otto");
+    String room = venue.addAnnouncements();
+    Host east = start(olgasBadge);
+    Host west = start(ottosBadge);
+    Tab olga = enter(east, room).tab();
+    Tab otto = enter(west, room).tab();
+    olga.button("Send an urgent announcement").click();
+    announce(olga, "Use the NORTH exit");
+    otto.button("^Correct$").click();
+    west.leaveHall();
+    announce(otto, "Use the WEST exit");
+    assertThat(bannersOf(otto)).hasText(new String[] {"Use the WEST exit"});
+    olga.button("^Correct$").click();
+    announce(olga, "Use the EAST exit");
+    west.enterHall();
+    for (Tab each : List.of(olga, otto)) {
+      assertThat(each.page().getByText("Replaced by a correction")).hasCount(2);
+      assertThat(bannersOf(each)).hasCount(1);
+      assertThat(each.page().locator(".pin-bar")).containsText(bannersOf(each).innerText());
+      assertThat(each.page().locator(".pin-bar .tag")).hasCount(0);
+    }
+
+    otto.button("^Correct$").click();
+    olga.button("End for everyone").click();
+
+    assertThat(otto.find(DIALOG, "Urgent")).containsText("has been ended meanwhile");
+    assertThat(otto.button("Raise it again")).isVisible();
+    otto.audit("urgent-ended-meanwhile");
+    Tab newcomer = enter(start(SmallVenue.ANA), room).tab();
+    assertThat(newcomer.page().getByText("Replaced by a correction")).hasCount(2);
+    for (Tab each : List.of(olga, otto, newcomer))
+      assertThat(each.page().locator(".urgent-banner, .pin-bar")).hasCount(0);
+  }
+
+  private static Locator bannersOf(Tab tab) {
+    return tab.page().locator(".urgent-banner p[dir]");
   }
 
   @Test

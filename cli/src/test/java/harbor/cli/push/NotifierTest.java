@@ -210,8 +210,27 @@ class NotifierTest {
     assertThat(service.next().toString()).contains(south.toString(), "ended");
     assertNothingElseComes();
     act(olga, news, pin(south, ""));
+    assertThat(service.next().toString()).contains(west.toString(), "ended");
     act(olga, news, pin(south, "urgent"));
     assertThat(nextBody()).isEqualTo("South door");
+  }
+
+  @Test
+  void aCorrectionThatAnEndHasBeatenIsNotPushedAndOneThatWinsIs() throws Exception {
+    EventId first = raiseAlarm("North door");
+    assertThat(nextBody()).isEqualTo("North door");
+    Event south = sign(olga, news, new Action.Post("South door", null), 0);
+    hear(south, sign(olga, news, pin(first, "urgent $" + south.id()), 0));
+    assertThat(List.of(nextBody(), nextBody()))
+        .contains("South door")
+        .anyMatch(body -> body.contains("ended"));
+
+    Event west = sign(olga, news, new Action.Post("West door", null), 0);
+    Event lost = sign(olga, news, pin(first, "urgent $" + west.id()), 0);
+    hear(west, lost, sign(olga, news, pin(first, ""), 0));
+
+    assertThat(service.next().toString()).contains(south.id().toString(), "ended");
+    assertNothingElseComes();
   }
 
   @Test

@@ -1,120 +1,137 @@
 package harbor.matrix.account;
 
+import harbor.matrix.view.Ids;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.room.Entry;
-import harbor.room.History;
 import harbor.room.Room;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A message in the announcements that is pinned as urgent, and is neither deleted nor withdrawn.
+ * A running urgent announcement: a {@link PinRegister} of the announcements that is urgent, and
+ * whose wording is neither deleted nor withdrawn.
+ *
+ * @param wordings the ids of all its messages, with the first one first
+ * @param pin the write that put {@code message} in force
  */
-public record UrgentAnnouncement(Placed pin, Entry message) {
+public record UrgentAnnouncement(List<String> wordings, Placed pin, Entry message) {
   private static final String PIN = "pin.";
-  private static final String URGENT = "urgent";
-  private static final int UNPINNING_WITHIN = 64;
-  private static final int CORRECTIONS_MAX = 32;
-  private static final Pattern PIN_KEY = Pattern.compile("pin\\.([0-9a-f]{40})");
+  private static final Pattern ID = Pattern.compile("\\$[0-9a-f]{40}");
+
+  /** A register, and the event that last wrote it. */
+  private record Written(PinRegister register, Placed write) {}
 
   public static List<UrgentAnnouncement> allIn(Room room, Replica replica) {
     List<UrgentAnnouncement> running = new ArrayList<>();
-    for (String key : room.settings().keySet()) {
-      EventId message = pinnedBy(key);
-      UrgentAnnouncement found = message == null ? null : of(message, room, replica);
+    for (Written each : registersIn(room, replica)) {
+      UrgentAnnouncement found = ifRunning(each, room, replica);
       if (found != null) running.add(found);
     }
     return running;
   }
 
-  /** Null unless that event is one. */
-  public static @Nullable UrgentAnnouncement of(EventId id, Room room, Replica replica) {
-    if (!RoomView.isAnnouncements(room, replica) || !URGENT.equals(room.setting(PIN + id)))
-      return null;
-    Placed pin = room.settings().get(PIN + id);
-    Placed message = replica.history().placed(id);
-    if (pin == null || message == null) return null;
-    if (message.kind() != Kind.MESSAGE || !message.room().equals(room.id())) return null;
-    Entry entry = room.entry(message);
-    boolean isShown = entry.verdict().isAccepted() && endOf(entry, room, replica.history()) == null;
-    return isShown ? new UrgentAnnouncement(pin, entry) : null;
+  /** Null unless that message is the wording in force of one. */
+  public static @Nullable UrgentAnnouncement of(EventId message, Room room, Replica replica) {
+    UrgentAnnouncement found = ifRunning(registerOf(message, room, replica), room, replica);
+    return found != null && found.id().equals(message) ? found : null;
   }
 
-  /** The deletion, the unpinning or the later correction by which a message is urgent no more. */
-  public static @Nullable Placed endOf(Entry message, Room room, History history) {
-    if (message.redaction() != null) return message.redaction();
+  /** The one that an event has just raised or reworded, by coming or by being withdrawn. */
+  public static @Nullable UrgentAnnouncement renewedBy(Placed placed, Room room, Replica replica) {
+    EventId message = messageConcernedBy(placed, replica);
+    if (message == null) return null;
+    if (placed.kind() != Kind.SETTING) return of(message, room, replica);
+    UrgentAnnouncement found = ifRunning(registerOf(message, room, replica), room, replica);
+    boolean isWithdrawn = !room.entry(placed).verdict().isAccepted();
+    return found != null && (isWithdrawn || found.pin().equals(placed)) ? found : null;
+  }
+
+  /** The deletion, the end or the correction by which a message is urgent no more. */
+  public static @Nullable Placed endOf(Entry message, Room room, Replica replica) {
     EventId id = message.placed().id();
-    Placed pin = room.settings().get(PIN + id);
-    return pin != null && URGENT.equals(room.setting(PIN + id))
-        ? rivalOf(id, pin, room, history)
-        : pin;
+    Written found = registerOf(id, room, replica);
+    if (found == null) return message.redaction();
+    PinRegister register = found.register();
+    if (!register.wording().equals(Ids.event(id))) return found.write();
+    return register.isUrgent() || message.redaction() != null ? message.redaction() : found.write();
   }
 
-  /** Of the corrections that lead back to one announcement, the latest ends the others. */
-  private static @Nullable Placed rivalOf(EventId message, Placed pin, Room room, History history) {
-    List<Placed> later = new ArrayList<>(room.settings().values());
-    later.removeIf(each -> !isRival(each, message, pin));
-    EventId corrected = later.isEmpty() ? null : correctedBy(message, pin, room);
-    if (corrected == null) return null;
-    EventId original = originalOf(corrected, room, history);
-    later.sort(Comparator.comparing(Placed::key));
-    for (Placed each : later) {
-      EventId unpinned = pinnedBy(((Body.Setting) each.roomEvent().body()).key());
-      if (unpinned != null && originalOf(unpinned, room, history).equals(original)) return each;
+  /** Whether the message was ever made urgent, whatever has become of that since. */
+  public static boolean wasRaised(EventId message, Room room, Replica replica) {
+    if (!RoomView.isAnnouncements(room, replica)) return false;
+    for (Placed each : room.writesUnder(PIN)) {
+      PinRegister.Write write = writeIn(each);
+      if (write.raises() && write.named().equals(Ids.event(message))) return true;
     }
+    return false;
+  }
+
+  private static @Nullable Written registerOf(EventId message, Room room, Replica replica) {
+    for (Written each : registersIn(room, replica))
+      if (each.register().wordings().contains(Ids.event(message))) return each;
     return null;
   }
 
-  private static EventId originalOf(EventId wording, Room room, History history) {
-    EventId earliest = wording;
-    for (int step = 0; step < CORRECTIONS_MAX; step++) {
-      Placed message = history.placed(earliest);
-      EventId before = message == null ? null : correctedBy(earliest, message, room);
-      if (before == null) break;
-      earliest = before;
+  private static List<Written> registersIn(Room room, Replica replica) {
+    if (!RoomView.isAnnouncements(room, replica)) return List.of();
+    List<Placed> events = new ArrayList<>();
+    List<PinRegister.Write> writes = new ArrayList<>();
+    for (Placed each : room.writesUnder(PIN)) {
+      PinRegister.Write write = writeIn(each);
+      // A correction can come before its words, and the alarm must run on meanwhile.
+      if (write.isCorrection() && messageOf(write.named(), room, replica) == null) continue;
+      events.add(each);
+      writes.add(write);
     }
-    return earliest;
+    List<Written> registers = new ArrayList<>();
+    for (PinRegister each : PinRegister.fold(writes))
+      registers.add(new Written(each, events.get(each.write())));
+    return registers;
   }
 
-  /** Just after its pin, a correction is named in the unpinning of what it corrects. */
-  private static @Nullable EventId correctedBy(EventId correction, Placed after, Room room) {
-    for (Entry next : room.acceptedPage(false, after.key(), UNPINNING_WITHIN)) {
-      if (next.placed().kind() == Kind.SETTING
-          && next.placed().roomEvent().body() instanceof Body.Setting own
-          && own.value().equals("$" + correction)) return pinnedBy(own.key());
-    }
-    return null;
+  private static @Nullable UrgentAnnouncement ifRunning(
+      @Nullable Written written, Room room, Replica replica) {
+    if (written == null || !written.register().isUrgent()) return null;
+    Placed message = messageOf(written.register().wording(), room, replica);
+    Entry entry = message == null ? null : room.entry(message);
+    return entry != null && entry.verdict().isAccepted() && entry.redaction() == null
+        ? new UrgentAnnouncement(written.register().wordings(), written.write(), entry)
+        : null;
   }
 
-  private static boolean isRival(Placed unpinning, EventId message, Placed pin) {
-    return unpinning.key().compareTo(pin.key()) > 0
-        && unpinning.roomEvent().body() instanceof Body.Setting setting
-        && setting.key().startsWith(PIN)
-        && setting.value().startsWith("$")
-        && !setting.value().equals("$" + message);
+  private static @Nullable Placed messageOf(String name, Room room, Replica replica) {
+    EventId id = idIn(name);
+    Placed found = id == null ? null : replica.history().placed(id);
+    return found != null && found.kind() == Kind.MESSAGE && found.room().equals(room.id())
+        ? found
+        : null;
   }
 
-  /** The message that a setting's key is about, if it is a pin's. */
-  public static @Nullable EventId pinnedBy(String key) {
-    Matcher pin = PIN_KEY.matcher(key);
-    return pin.matches() ? EventId.parse(pin.group(1)) : null;
+  private static @Nullable EventId idIn(String name) {
+    return ID.matcher(name).matches() ? EventId.parse(name.substring(1)) : null;
+  }
+
+  private static PinRegister.Write writeIn(Placed pin) {
+    Body.Setting setting = (Body.Setting) pin.roomEvent().body();
+    return new PinRegister.Write("$" + setting.key().substring(PIN.length()), setting.value());
   }
 
   /** The message that an event is, pins or rewords. Another organiser's pin can come before it. */
-  public static @Nullable EventId messageConcernedBy(Placed placed, Replica replica) {
+  private static @Nullable EventId messageConcernedBy(Placed placed, Replica replica) {
     return switch (placed.kind()) {
       case MESSAGE -> placed.id();
       case EDIT -> placed.target();
-      case SETTING -> pinnedBy(((Body.Setting) placed.roomEvent().body()).key());
+      case SETTING ->
+          ((Body.Setting) placed.roomEvent().body()).key().startsWith(PIN)
+              ? idIn(writeIn(placed).message())
+              : null;
       case REDACTION -> {
         Placed deleted = placed.target() == null ? null : replica.history().placed(placed.target());
         yield deleted != null && deleted.kind() == Kind.EDIT ? deleted.target() : null;
@@ -123,12 +140,9 @@ public record UrgentAnnouncement(Placed pin, Entry message) {
     };
   }
 
-  /** Whether the event pins a message as urgent, whatever has become of that pin since. */
-  public static boolean isUrgentPin(Placed placed, Room room, Replica replica) {
-    return placed.roomEvent().body() instanceof Body.Setting setting
-        && pinnedBy(setting.key()) != null
-        && setting.value().equals(URGENT)
-        && RoomView.isAnnouncements(room, replica);
+  /** Of the wording in force. */
+  public EventId id() {
+    return message.placed().id();
   }
 
   public String text() {

@@ -74,6 +74,7 @@ final class AlertsApi {
               .put("sender_name", requireNonNull(exchange.reads().cache.names().of(sender)).name())
               .put("origin_server_ts", message.event().clock())
               .put("body", each.text());
+      each.wordings().forEach(item.putArray("wordings")::add);
       putStep(item, "pin", each.pin());
       putStep(item, "edit", each.message().edit());
     }
@@ -84,7 +85,7 @@ final class AlertsApi {
       Placed message = replica.history().placed(Ids.parseEvent(name));
       if (message == null || !message.room().equals(view.room().id())) continue;
       Entry entry = view.room().entry(message);
-      putStep(ends, name, UrgentAnnouncement.endOf(entry, view.room(), replica.history()));
+      putStep(ends, name, UrgentAnnouncement.endOf(entry, view.room(), replica));
       if (ends.has(name) || entry.verdict().isAccepted()) continue;
       EventId act = view.sanctionBehind(Map.of(message.id(), entry.verdict()));
       if (act != null) ends.putObject(name).put("event_id", Ids.event(act)).put("order", AFTER_ALL);

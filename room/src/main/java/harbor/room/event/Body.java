@@ -226,7 +226,8 @@ public sealed interface Body {
     public boolean speaksForVenue() {
       return switch (key) {
         case ANNOUNCEMENTS, EVENT, ADDRESS, HOME, GATEWAYS -> true;
-        default -> key.startsWith("pin.") && value.equals("urgent");
+        default ->
+            key.startsWith("pin.") && (value.equals("urgent") || value.startsWith("urgent $"));
       };
     }
 

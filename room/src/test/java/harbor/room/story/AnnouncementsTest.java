@@ -52,7 +52,8 @@ class AnnouncementsTest extends Story {
     "address, http://evil.example",
     "home, evil.example:1",
     "gateways, 10.6.6.6",
-    "pin.0123, urgent"
+    "pin.0123, urgent",
+    "pin.0123, urgent $4567"
   })
   void inAnOrganisersRoomOnlyAnOrganiserSpeaksForTheVenue(String key, String value) throws Refused {
     hall.act(ana, new Action.Configure(key, "Ana's"));
