@@ -2,7 +2,7 @@
 
 - **Status:** no fix exists
 - **Found by:** a review of the code
-- **Test:** `OfficialJoinTest.aRoomThatWasClosedLongAgoStaysShut`, which is expected to fail
+- **Test:** `OfficialJoinTest.anOrganiserCanEnterARoomThatWasClosedLongAgo`, of the limit
 - **Cost:** none
 
 **How it shows.** With a modified client she signs an official join that cites the room's creation. No such room is sealed.

@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** [an attack on `KEEP`](../attacking-keep.md)
-- **Test:** `HostileKeepTest.norWhatTheyNeedInAnotherAttendeesRoom`
+- **Test:** `HostileKeepTest.norWhatTheyNeedInAnotherAttendeesRoom`, `DatingTest`; the limit: `DatingTest.aFastClockThatHadNobodyToAskLetsTalkFromAfterItsBanBeRestored`
 - **Cost:** a badge can cost a server one more account, about 110 kB
 - **Known issue:** an act whose clock ran ahead, on a node that had nobody to ask, has up to 256 messages from after it restored. A moderator can delete them.
 

@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** reading the code, after the same fault in topics
-- **Test:** `MembershipTest.butALaterJoinOnAPhoneThatIsCutOffOverridesALeaveElsewhere`, `aRepeatedJoinOrUnchangedLevelsMakeNoNewEvent`, `soDoesOneAtAServerWhetherOrNotItIsOnline`
+- **Test:** `MembershipTest.butALaterJoinOnAPhoneThatIsCutOffOverridesALeaveElsewhere`, `aRepeatedJoinOrUnchangedLevelsMakeNoNewEvent`, `soDoesOneAtAServerWhetherOrNotItIsOnline`; the limit: `levelsThatArePutBackUnchangedDoNotOverrideAChangeBeyondASplit`
 - **Cost:** such a join takes about a 600th of what an attendee may sign, and a bot can spend a quarter on them
 - **Known issue:** levels that are put back unchanged, or a repeated join by a badge that has spent a quarter of its share, are confirmed and not signed.
 

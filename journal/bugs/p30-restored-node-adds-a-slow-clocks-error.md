@@ -2,7 +2,7 @@
 
 - **Status:** no fix exists
 - **Found by:** the outside check
-- **Test:** `LostRoomClockTest`; in `WrongClocksTest`, `norDoesAPhoneFromABackupSoTalkAcrossASplitStandsInTurn`, `itDoesNotFollowLastSpeakersWhoAreAllEquallySlow`, `norOneSlowSpeakersInARoomThatIsAhead` and those between them; expected to fail: `LostRoomClockTest.itDoesNotFollowSlowSpeakersWhomNobodyWithinReachHadOnTime`
+- **Test:** `LostRoomClockTest`; in `WrongClocksTest`, `norDoesAPhoneFromABackupSoTalkAcrossASplitStandsInTurn`, `itDoesNotFollowLastSpeakersWhoAreAllEquallySlow`, `norOneSlowSpeakersInARoomThatIsAhead` and those between them; the limit: `LostRoomClockTest.slowSpeakersWhomNobodyWithinReachHadOnTimePutItAheadByTheirError`
 - **Cost:** protocol: two new extensions, which earlier versions skip; about 80 bytes for each neighbour that is asked; after a restore, the first message in a room waits for the answer, which takes a second and a round trip, or eight round trips if none comes, within the usual bound; one more note in the store for a room with a doubtful event
 - **Known issue:** A node that is restored from a backup asks its neighbours for each room's clock. If all who last spoke in a room had wrong clocks, and none of the neighbours that answer had those messages within 30 s of their sending, it must guess. Slow clocks then put that room's order ahead by their error, so that if the venue is split just then, that side's talk is ordered after the other's. Fast ones can put its first message before one of its own that has yet to come back. Nothing is lost. Connect a restored node to the home server before people use it.
 

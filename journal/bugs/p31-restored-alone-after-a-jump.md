@@ -2,7 +2,7 @@
 
 - **Status:** no fix exists
 - **Found by:** the independent check of the promises
-- **Test:** `WrongClocksTest.itKeepsItsOrderThoughNobodyComesInThatMinute` (expected to fail)
+- **Test:** `WrongClocksTest.ifNobodyComesInThatMinuteItsNewMessageIsOrderedFirstEverywhere`, of the limit
 - **Cost:** none measured
 - **Known issue:** if a wrong clock has put a room's order ahead since a backup was made, and the node that is restored from it reaches no other for over a minute, what it signs while alone can come before its users' earlier messages. Nothing is lost. Connect a restored node before people use it.
 

@@ -2,7 +2,7 @@
 
 - **Status:** no fix exists
 - **Found by:** the outside review that made the list of bugs
-- **Test:** `RoamingOrderTest`, `VenueMakeTest.theClockOfTheMachineThatMakesARoomDoesNotOrderWhatIsSaidInIt`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead`, `aSlowGatewayKeepsItsCorrectionThroughAPowerCutThatIsLongerThanItsError`
+- **Test:** `RoamingOrderTest`, `VenueMakeTest.theClockOfTheMachineThatMakesARoomDoesNotOrderWhatIsSaidInIt`; the limits: `aFastClockThatHadNobodyToAskPutsItsHallAheadByItsError`, `aSlowGatewayLosesItsCorrectionInAPowerCutThatIsLongerThanItsError`
 - **Cost:** format and protocol: an event's advance may be negative, and sync has five new items, so all nodes must be upgraded together; about 25 bytes after each start and on each new stream, 40 for each user that a gateway polls, and 40 for each room that is ahead, between hosts, every ten minutes; a host judges a room as soon as an event in it comes from the future; after a reboot, a node that nobody tells the time holds its sends for the full 9.5 s
 - **Known issue:** If someone speaks on both sides of a split, with a stock client or with two devices, the two messages can be reversed where a wrong clock has had nobody to ask since it went wrong, and has signed on one side of that split. A clock that is over ten minutes slow also needs somebody to ask after a power cut that lasted longer than its error. One device that runs the app is not affected.
 

@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** a developer, while working on other bugs
-- **Test:** `KeepTest.aModeratorCannotUndoHerBanAndHerDeletionByOverdrawing`; with no home server, `RetentionTest.aModeratorWhomNobodyHasRemovedCannotUndoHerOwnDeletion` and `threeFloodersCannotExceedTheBudgetOfTheModeratorWhoBannedThem` (both expected to fail)
+- **Test:** `KeepTest.aModeratorCannotUndoHerBanAndHerDeletionByOverdrawing`; the limit, with no server: `RetentionTest.aModeratorCanUndoADeletionOfHersThatNobodyRetains` and `aThirdFlooderExceedsTheBudgetOfTheModeratorWhoBannedThem`
 - **Cost:** an overdraft can cost each disk 1 MiB more for each gateway
 - **Known issue:** a hostile moderator can undo those of her own deletions and bans that no server had, or that only a gateway had and that come after much talk of hers, by signing more than her badge may; revoke her badge with a history, which brings them back.
 

@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** a developer, while fixing R81; a tester of the core showed that it can last for good
-- **Test:** `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesNoneOfThatMeanwhile`, `ListedSanctionsTest`, `BrowserKeyTest.aBrowserBringsItsHostsListsAlongWithItsBanOfAHeavyTalker`, `KeepTest.soIsABanThatOvertookTheTalkOfAGatewayWhichThenLostItsDisk`; expected to fail: `ListedSanctionsTest.andAllThatAnHonestDeviceCanSign`
+- **Test:** `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesNoneOfThatMeanwhile`, `ListedSanctionsTest`, `BrowserKeyTest.aBrowserBringsItsHostsListsAlongWithItsBanOfAHeavyTalker`, `KeepTest.soIsABanThatOvertookTheTalkOfAGatewayWhichThenLostItsDisk`; the limit: `ListedSanctionsTest.aBanOfMoreHidesSomeOnANodeThatIsBehindUntilItCatchesUp`
 - **Cost:** a ban, kick or mute of a heavy talker waits for 10 bytes of each message, 48 kB at most, and so does every phone that opens the room. If the talk that an act names is lost, its subject can have up to 128 backdated events restored in the 15 minutes after it
 - **Known issue:** a revocation, or an act against someone with over 4,800 events in the room, can hide up to a thirtieth of that talk on a node that is far behind, until it catches up. If the later ones are lost for good, the home server restores up to 128, and a moderator the rest.
 

@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** an outside check of a cluster under faults, once
-- **Test:** `SlowLinkTest`
+- **Test:** `SlowLinkTest`; the limit: `ifNobodyInReachHasItLaterTalkShowsFirstAndTheOrderEndsRight`
 - **Cost:** up to eight requests on each link, and six sweeps of the room, before a release
 
 **How it showed.** A gateway showed the last of a phone's four messages, and an answer to it, 27 s before the other three. A neighbour had held all four for over a minute.

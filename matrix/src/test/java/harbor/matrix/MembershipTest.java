@@ -11,6 +11,7 @@ import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
+import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -63,6 +64,23 @@ class MembershipTest {
     assertThat(ana.history(room, "f", 100))
         .extracting(event -> event.path("type").asText())
         .containsExactly("m.room.create");
+  }
+
+  /** A table that changes nothing does not say which entry was meant. */
+  @Test
+  void levelsThatArePutBackUnchangedDoNotOverrideAChangeBeyondASplit() {
+    String room = ben.creates(JoinRule.PUBLIC);
+    PowerLevels levels = PowerLevels.USUAL.with(phone.user(), 100);
+    ben.does(room, new Action.SetPower(levels));
+    ben.tells(phone);
+    ana.post("/join/" + room, "");
+    ben.does(room, new Action.SetPower(levels.with(new UserId(9), 50)));
+    String path = "/rooms/" + room + "/state/m.room.power_levels";
+
+    ana.put(path, ana.get(path).toString());
+    ben.tells(phone);
+
+    assertThat(ana.get(path).path("users").path("@u9:harbor").asInt()).isEqualTo(50);
   }
 
   @Test

@@ -38,6 +38,26 @@ class DatingTest {
     assertThat(olga.timeline()).containsExactly(early, before);
   }
 
+  /** A fast clock and a later act are the same bytes. */
+  @Test
+  void aFastClockThatHadNobodyToAskLetsTalkFromAfterItsBanBeRestored() {
+    Peer gateway = venue.gateway("gateway");
+    Peer ana = venue.member("ana");
+    venue.meet(gateway, ana);
+    Peer olga = new Peer(venue, venue.organiser, 10 * MINUTE);
+    Event ban = olga.act(new Action.Ban(ana.device.user()));
+    venue.pass(5 * MINUTE);
+    Event afterTheBan = ana.post("After the ban");
+    gateway.publish(afterTheBan);
+    venue.pass(10 * MINUTE);
+    gateway.publish(ana.post("After its date too"));
+
+    gateway.publish(ban);
+    venue.pass(3 * MINUTE);
+
+    assertThat(gateway.timeline()).containsExactly(afterTheBan);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {-14 * HOUR, 14 * HOUR})
   void aGatewayDatesItsGuestsTalkByTheTimeThatTheHomeServerGave(long skewMillis) {

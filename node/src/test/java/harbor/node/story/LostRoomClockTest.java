@@ -15,7 +15,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that has lost a room's order clock gets it back from those who saw the talk arrive. */
 class LostRoomClockTest {
@@ -175,9 +174,9 @@ class LostRoomClockTest {
     assertThat(leadOfFirstMessage(ana)).isCloseTo(0, within(2_000L));
   }
 
+  /** To all who are within reach, these events look just like those after a jump. */
   @Test
-  @ExpectedToFail("To all who are within reach, these events look just like those after a jump")
-  void itDoesNotFollowSlowSpeakersWhomNobodyWithinReachHadOnTime() {
+  void slowSpeakersWhomNobodyWithinReachHadOnTimePutItAheadByTheirError() {
     venue.meet(ana, ben, cyd, dan);
     talkWithClocksOffBy(-ERROR, cyd, dan);
     venue.pass(HOUR);
@@ -186,7 +185,7 @@ class LostRoomClockTest {
     venue.air.hall(ana, ben);
     wipe(ana);
 
-    assertThat(leadOfFirstMessage(ana)).isCloseTo(0, within(2_000L));
+    assertThat(leadOfFirstMessage(ana)).isCloseTo(ERROR, within(2_000L));
   }
 
   /** Cyd and Dan talk, in an hour's time. */

@@ -31,7 +31,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Whoever speaks at two hosts that cannot hear each other is ordered by time, and by no one clock.
@@ -213,13 +212,13 @@ class RoamingOrderTest {
     assertRoamsInOrder(gateway, home);
   }
 
+  /** The first host must follow what it has shown, and the second cannot know of it. */
   @Test
-  @ExpectedToFail("The first host must follow what it has shown, and the second cannot know of it")
-  void aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead() {
+  void aFastClockThatHadNobodyToAskPutsItsHallAheadByItsError() {
     Peer gateway = cutOffGateway(0);
     gateway.publish(new Peer(venue, venue.organiser, HOUR).post("From the future"));
 
-    assertRoamsInOrder(gateway, home);
+    assertRoamsAnHourBack(gateway, home);
   }
 
   @Test
@@ -266,19 +265,19 @@ class RoamingOrderTest {
     assertRoamsInOrder(gateway, home, gateway);
   }
 
+  /** A long stop reads the same as a short one in which the clock was set right. */
   @Test
-  @ExpectedToFail("A long stop reads the same as a short one in which the clock was set right")
-  void aSlowGatewayKeepsItsCorrectionThroughAPowerCutThatIsLongerThanItsError() {
+  void aSlowGatewayLosesItsCorrectionInAPowerCutThatIsLongerThanItsError() {
     Peer gateway = cutOffGateway(-HOUR);
     gateway.switchOff();
     venue.pass(2 * HOUR);
     gateway.reboot();
 
-    assertRoamsInOrder(home, gateway);
+    assertRoamsAnHourBack(home, gateway);
   }
 
   @Test
-  void itKeepsItThroughAShorterOne() {
+  void aSlowGatewayKeepsItsCorrectionThroughAShorterPowerCut() {
     Peer gateway = cutOffGateway(-HOUR);
     gateway.switchOff();
     venue.pass(HOUR / 2);
@@ -699,6 +698,15 @@ class RoamingOrderTest {
   }
 
   private void assertRoamsInOrder(Peer... hosts) {
+    assertThat(timesOfPostsAt(hosts)).isSorted();
+  }
+
+  private void assertRoamsAnHourBack(Peer first, Peer second) {
+    List<Long> times = timesOfPostsAt(first, second);
+    assertThat(times.get(0) - times.get(1)).isBetween(HOUR - 30_000, HOUR);
+  }
+
+  private List<Long> timesOfPostsAt(Peer... hosts) {
     Set<Peer> joined = new HashSet<>();
     List<Long> times = new ArrayList<>();
     for (Peer host : hosts) {
@@ -709,7 +717,7 @@ class RoamingOrderTest {
       times.add(requireNonNull(host.disk.events().placed(said.id())).time());
       venue.pass(2_000);
     }
-    assertThat(times).isSorted();
+    return times;
   }
 
   private Event ask(Peer host, Device author, Action action) {

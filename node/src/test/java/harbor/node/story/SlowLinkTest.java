@@ -8,6 +8,7 @@ import harbor.sync.frame.Item;
 import harbor.sync.frame.Question;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,5 +49,24 @@ class SlowLinkTest {
 
     assertThat(talk).startsWith(gateway.timeline().toArray(Event[]::new));
     venue.within(60_000, () -> gateway.timeline().equals(talk));
+  }
+
+  /** Else one lost message would silence everyone who has answered the next. */
+  @Test
+  void ifNobodyInReachHasItLaterTalkShowsFirstAndTheOrderEndsRight() {
+    Peer ana = venue.member("ana");
+    Peer ben = venue.member("ben");
+    Peer gateway = venue.gateway("gateway");
+    venue.meet(ana, ben, gateway);
+    Event slow = ana.post("Slow");
+    Event next = ana.post("Next");
+    venue.meet(ana, ben);
+    Event reply = ben.act(new Action.Post("Reply", next.id()));
+
+    List.of(next, reply).forEach(gateway::publish);
+    venue.within(180_000, () -> gateway.timeline().equals(List.of(next, reply)));
+    gateway.publish(slow);
+
+    assertThat(gateway.timeline()).containsExactly(slow, next, reply);
   }
 }

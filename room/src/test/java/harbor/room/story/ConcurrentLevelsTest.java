@@ -15,7 +15,6 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
-import harbor.room.event.RoomEvent;
 import harbor.room.event.Version2;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
@@ -26,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of the levels that were made without knowing of each other. */
 class ConcurrentLevelsTest extends Story {
@@ -309,14 +307,6 @@ class ConcurrentLevelsTest extends Story {
 
     assertThat(List.of(topic, ban)).extracting(hall::verdict).containsOnly(Verdict.ACCEPTED);
     assertThat(hall.room.levels()).isEqualTo(levels.with(ben.user(), 50));
-  }
-
-  @Test
-  @ExpectedToFail("N119: a build that knows only the older form takes the new one for malformed")
-  void aBuildThatDoesNotMergeCanReadANewChange() throws Refused {
-    RoomEvent change = (RoomEvent) hall.setLevel(admin, ben, 50);
-
-    assertThat(((Body.SetPower) change.body()).replaced()).as("what follows the cut").isNull();
   }
 
   @Test

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Acts against someone who has said more than they can name, on nodes that lack some of that. */
 class ListedSanctionsTest extends Story {
@@ -113,10 +112,18 @@ class ListedSanctionsTest extends Story {
     aBanHidesNoneOf(4_799);
   }
 
+  /** A flood's lists would put off its ban, so it gets none. */
   @Test
-  @ExpectedToFail("A flood's lists would put off its ban, so it gets none")
-  void andAllThatAnHonestDeviceCanSign() throws Refused {
-    aBanHidesNoneOf(10_000);
+  void aBanOfMoreHidesSomeOnANodeThatIsBehindUntilItCatchesUp() throws Refused {
+    Site garden = hall.split();
+    List<RoomEvent> said = talk(garden, ben, 10_000);
+    silenceBen(garden, mod, Sanction.BAN).forEach(hall::add);
+
+    said.subList(0, 1_000).forEach(hall::add);
+    assertThat(1_000 - hall.texts().size()).isBetween(1, said.size() / 30);
+    said.forEach(hall::add);
+
+    assertThat(hall.texts()).hasSameSizeAs(said);
   }
 
   private void aBanHidesNoneOf(int messages) throws Refused {

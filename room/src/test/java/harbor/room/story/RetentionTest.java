@@ -167,7 +167,9 @@ class RetentionTest extends Story {
   }
 
   @Test
-  @ExpectedToFail("A link and the event that it means are numbered apart")
+  @ExpectedToFail(
+      value = "A link and the event that it means are numbered apart",
+      withExceptions = AssertionError.class)
   void orNoMoreThanInVersion2() throws Exception {
     retainedTalkTakesUnder(80L);
   }
@@ -441,24 +443,23 @@ class RetentionTest extends Story {
 
   /** No rule that bounds a disk can keep them all: see section 9.2 of the protocol. */
   @Test
-  @ExpectedToFail("an overdraft voids what nobody else relies on")
-  void aModeratorWhomNobodyHasRemovedCannotUndoHerOwnDeletion() throws Refused {
+  void aModeratorCanUndoADeletionOfHersThatNobodyRetains() throws Refused {
     hall.act(mod, new Action.Redact(hall.post(cy, "Abuse").id()));
 
     hall.overdraw(mod);
 
-    assertThat(hall.texts()).containsExactly("(redacted)");
+    assertThat(hall.texts()).containsExactly("Abuse");
   }
 
   /** Nor these, if what badges cost is to grow no faster than their number. */
   @Test
-  @ExpectedToFail("an attendee's budget holds two floods")
-  void threeFloodersCannotExceedTheBudgetOfTheModeratorWhoBannedThem() throws Refused {
+  void aThirdFlooderExceedsTheBudgetOfTheModeratorWhoBannedThem() throws Refused {
     threeBannedFloodersOfWhomTwoOverdraw();
+    assertThat(hall.texts()).containsExactly("(redacted)");
 
     hall.overdraw(cy);
 
-    assertThat(hall.texts()).containsExactly("(redacted)");
+    assertThat(hall.texts()).containsExactly("Abuse");
   }
 
   @Test
