@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** a review of the faults that the documents admitted
-- **Test:** `CutGuardTest.aGuestOfARestoredGatewayWaitsForHerOwnChainHoweverLongAndNobodyElseDoes`; with phones alone, expected to fail: `HostedTest.aChainThatTakesLongerThanTheBoundToComeBackIsNotForked`
+- **Test:** `CutGuardTest.aGuestOfARestoredGatewayWaitsForHerOwnChainHoweverLongAndNobodyElseDoes`; with phones alone, the limit: `HostedTest.aChainThatTakesLongerThanTheBoundToComeBackIsForked`
 - **Cost:** such a guest can be refused for longer than 150 s, and each other waits for one poll in each room
 - **Known issue:** a restored host with no other server in reach waits for its guests' later messages for 150 s at most. A stock client's new message can then show for a while without earlier ones.
 

@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** an outside test of the fixes
-- **Test:** `CutGuardTest.orOnlyOnce`; expected to fail: `aHomeServerWhoseFolderWasOnlyMovedWaitsForNoGateway`
+- **Test:** `CutGuardTest.orOnlyOnce`; the limit: `aHomeServerWhoseFolderWasOnlyMovedTakesTalkButClosesNoRoomForAQuarterOfAnHour`
 - **Cost:** none
 - **Known issue:** a home server whose folder was copied elsewhere says that it is catching up, and signs no closing and no act on the whole venue, until all its gateways have dialled it or 15 minutes have passed. Move the folder with `mv` within one disk, or revoke the gateways that are gone.
 

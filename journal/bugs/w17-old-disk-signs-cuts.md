@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** a review of the promises
-- **Test:** `CutGuardTest.aGatewayWithAnOldDiskAndNoLineSignsNothingThatNoServerCouldMakeGood`, `andSaysThatItIsCatchingUp`, `norTheOnlyOneUntilItsGatewayIsBackOrGone`
+- **Test:** `CutGuardTest.aGatewayWithAnOldDiskAndNoLineSignsNothingThatNoServerCouldMakeGood`, `andSaysThatItIsCatchingUp`, `norTheOnlyOneUntilItsGatewayIsBackOrGone`; the limit: `aBanAtAGatewayWithAnOldDiskAndNoLineUndoesALostInvitationButKeepsTheTalk`
 - **Cost:** a server that has lost events makes no room private, and bans nobody from the venue, until it has been level with another. A gateway fails `/health/ready` meanwhile
 - **Known issue:** a ban in a room, at a server that has lost its disk and reaches no other, can undo its subject's invitations and moderation that the disk had lost.
 

@@ -42,6 +42,8 @@ final class CatchUpState {
   /** For a cut by a node that knows its history to be partial, and has nobody to ask. */
   private static final long CUT_WAIT_ALONE_MILLIS_MAX = 900_000;
 
+  private static final long SPLIT_MILLIS = 60_000;
+
   /** What an own event needs may be lost for good. The node must not say so for ever. */
   private static final long STRAY_WAIT_MILLIS = 90_000;
 
@@ -90,6 +92,7 @@ final class CatchUpState {
   private final Stopwatch homeWait;
   private StoreAge storeAge;
   private long wokeAt = Timers.LONG_AGO;
+  private long thawedAt = Timers.LONG_AGO;
   private long ownEventAt = Timers.LONG_AGO;
   private long unhinderedAt = Timers.LONG_AGO;
   private long strayAt;
@@ -103,6 +106,7 @@ final class CatchUpState {
   private boolean hadCompany;
   private boolean tookOver;
   private boolean gaveUpOnHome;
+  private boolean wasLevelWithHome;
   private boolean doubtsStore = true;
 
   /** Known, that is: a backup that lacks none of the device's own events leaves no trace. */
@@ -228,6 +232,7 @@ final class CatchUpState {
     if (hasWaitedForHomeLongEnough() && !recovery.isUnderway() && storeAge != StoreAge.OLD)
       progress.homeLag().clear();
     homeCount.review(time);
+    wasLevelWithHome |= progress.homeLag().hearsHome() && !awaitsHome();
     boolean fed =
         group.stored.stream().anyMatch(each -> each.bulk() && each.cameBy(Link.Medium.INTERNET));
     if (fed || !homeCount.isUnmet()) homeWait.reset();
@@ -250,9 +255,30 @@ final class CatchUpState {
         : progress.homeLag().isComparing();
   }
 
+  /**
+   * A sanction in one room waits only until that server has been gone for a while. It is then
+   * beyond a split, and restores the talk that the sanction leaves out.
+   */
+  boolean isHomeBeyondASplit() {
+    return !progress.homeLag().hearsHome()
+        && progress.homeLag().silentMillis() >= SPLIT_MILLIS
+        && clock.steadyMillis() - thawedAt >= SPLIT_MILLIS;
+  }
+
   /** A phone that has lost nothing has its user's own joins, whatever else it lacks. */
   boolean lacksWhatHomeCounted() {
     return (isServer || lostDisk) && homeCount.isUnmet() && awaitsHome();
+  }
+
+  /** Whether its store is new or old, and others are known to hold what it has never had. */
+  boolean isFilling() {
+    if (storeAge != StoreAge.UNKNOWN) return homeCount.isUnmet() || isBehind();
+    return startedEmpty && !wasLevelWithHome && homeCount.isUnmet();
+  }
+
+  /** At any time since the start. */
+  boolean wasLevelWithHome() {
+    return wasLevelWithHome;
   }
 
   /** An empty store has lost its guests' keys too, so only an old one can fork their chains. */
@@ -278,6 +304,7 @@ final class CatchUpState {
   void overslept() {
     recoveryAlone.skip();
     homeWait.skip();
+    thawedAt = clock.steadyMillis();
     if (!recovery.isUnderway()) return;
     waitAnew();
     wokeAt = progressAt;
@@ -348,7 +375,7 @@ final class CatchUpState {
   }
 
   /** Neighbours who have nothing to give are no company for what only the home server has. */
-  private boolean hasSomebodyToAsk() {
+  boolean hasSomebodyToAsk() {
     return sync.canFetch()
         && (!homeCount.isUnmet() || progress.homeLag().hearsHome() || isBehind());
   }

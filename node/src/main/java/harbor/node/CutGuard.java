@@ -44,7 +44,6 @@ final class CutGuard {
   private final Siblings siblings;
   private final Stopwatch cutsWait;
   private final Map<CutScope, CutProof> proofs = new HashMap<>();
-  private boolean wasLevelWithHome;
 
   CutGuard(
       StoredHistory storage,
@@ -85,7 +84,10 @@ final class CutGuard {
   @Nullable Doubt doubtAbout(Request request) {
     CutScope scope = scopeOf(request);
     if (scope == null && !mayUndoWhatWasLost(request)) return null;
-    if (awaitsBacklog(scope) || state.awaitsHome() || mayWithdrawWhatItShowed())
+    boolean isCutOff =
+        scope != null && !scope.isFinal() && state.awaitsHome() && state.isHomeBeyondASplit();
+    if (awaitsBacklog(scope) || (state.awaitsHome() && !isCutOff)) return Doubt.CATCHING_UP;
+    if (mayWithdrawWhatItShowed() && !(isCutOff && storage.isHost && !state.hasSomebodyToAsk()))
       return Doubt.CATCHING_UP;
     // The rules refuse whoever it is not open to.
     if (scope == null || !scope.isOpenTo(request.author().user(), history())) return null;
@@ -126,7 +128,7 @@ final class CutGuard {
   private boolean mayLackOwnGuestsEvents() {
     if (!state.awaitsHome() && state.serversAhead().isEmpty()) return false;
     boolean hasAServerToAsk = progress.homeLag().hearsHome() || sync.outlook().hasGateway();
-    boolean isInDoubt = storage.isHome ? state.doubtsHostedChains() : !wasLevelWithHome;
+    boolean isInDoubt = storage.isHome ? state.doubtsHostedChains() : !state.wasLevelWithHome();
     return hasLostEvents() || (isInDoubt && hasAServerToAsk);
   }
 
@@ -163,7 +165,6 @@ final class CutGuard {
 
   void write() {
     wholeVenue.write();
-    wasLevelWithHome |= progress.homeLag().hearsHome() && !state.awaitsHome();
     loss.write(siblings, sync.sideChannel(), clock.steadyMillis());
     if (!storage.isHost) storage.backfill.blindCuts.write(storage);
   }

@@ -1,5 +1,6 @@
 package harbor.node;
 
+import harbor.node.siblings.Continuity;
 import harbor.room.identity.UserId;
 import harbor.sync.SideChannel;
 import harbor.sync.lane.Lane;
@@ -39,12 +40,20 @@ final class HomeStanding {
     FULL
   }
 
+  record Notice(Word word, Continuity continuity) {
+    static final Notice WELL = new Notice(Word.LEVEL, Continuity.UNBROKEN);
+
+    byte[] encode() {
+      return new byte[] {(byte) word.ordinal(), (byte) continuity.ordinal()};
+    }
+  }
+
   private final SideChannel side;
   private final HomeLag homeLag;
   private final Timers.Alarm move;
-  private final Map<Lane, Word> told = new HashMap<>();
+  private final Map<Lane, Notice> told = new HashMap<>();
   private long reviewAt = Timers.LONG_AGO;
-  private Word heard = Word.LEVEL;
+  private Notice heard = Notice.WELL;
   private @Nullable Lane heardOn;
   private long movedAt = Timers.LONG_AGO;
 
@@ -57,7 +66,15 @@ final class HomeStanding {
 
   /** What the home server at the other end of the stream last said. */
   Word heard() {
-    return heardOn != null && heardOn.isOpen() ? heard : Word.LEVEL;
+    return current().word();
+  }
+
+  Continuity continuity() {
+    return current().continuity();
+  }
+
+  private Notice current() {
+    return heardOn != null && heardOn.isOpen() ? heard : Notice.WELL;
   }
 
   /** The word must be on a new stream before any digest. */
@@ -66,20 +83,22 @@ final class HomeStanding {
   }
 
   /** At a home server, for every turn. */
-  void tell(Supplier<Word> own) {
+  void tell(Supplier<Notice> own) {
     if (side.timers.now() < reviewAt) return;
     reviewAt = side.timers.now() + REVIEW_MILLIS;
-    Word standing = own.get();
-    if (standing == Word.LEVEL && told.isEmpty()) return;
+    Notice standing = own.get();
+    if (standing.equals(Notice.WELL) && told.isEmpty()) return;
     for (Lane lane : side.streams()) {
       Neighbour other = lane.neighbourTable.lastHeard();
       boolean isServer = other != null && other.saysServer();
-      Word word = standing == Word.GATHERING && !isServer ? Word.LEVEL : standing;
-      if (lane.link.joinsHomes() || word == told.getOrDefault(lane, Word.LEVEL)) continue;
-      told.put(lane, word);
-      SideChannel.send(SideChannel.Topic.STANDING, lane, new byte[] {(byte) word.ordinal()});
+      Word word = standing.word() == Word.GATHERING && !isServer ? Word.LEVEL : standing.word();
+      Notice notice = new Notice(word, standing.continuity());
+      if (lane.link.joinsHomes() || notice.equals(told.getOrDefault(lane, Notice.WELL))) continue;
+      told.put(lane, notice);
+      SideChannel.send(SideChannel.Topic.STANDING, lane, notice.encode());
     }
-    told.entrySet().removeIf(each -> each.getValue() == Word.LEVEL || !each.getKey().isOpen());
+    told.entrySet()
+        .removeIf(each -> each.getValue().equals(Notice.WELL) || !each.getKey().isOpen());
   }
 
   /** A gateway goes back to its own home server only if that is among these. */
@@ -104,10 +123,12 @@ final class HomeStanding {
     int number = datagram.length == 0 ? -1 : datagram[0];
     if (number == OTHER_HOMES) from.lane.link.setOtherHomes(otherHomesIn(datagram));
     if (!from.lane.isStream() || number < 0 || number >= Word.values().length) return;
-    heard = Word.values()[number];
+    if (datagram.length < 2) return;
+    Word word = Word.values()[number];
+    heard = new Notice(word, Continuity.of(datagram[1]));
     heardOn = from.lane;
-    homeLag.setHomeIsBehind(heard == Word.BEHIND || heard == Word.FULL);
-    if (heard == Word.FULL) move.within(Math.max(0, MOVE_GAP_MILLIS - side.timers.since(movedAt)));
+    homeLag.setHomeIsBehind(word == Word.BEHIND || word == Word.FULL);
+    if (word == Word.FULL) move.within(Math.max(0, MOVE_GAP_MILLIS - side.timers.since(movedAt)));
   }
 
   private void moveIfFull() {

@@ -1,15 +1,20 @@
 package harbor.node;
 
+import harbor.node.siblings.Continuity;
 import harbor.node.siblings.Siblings;
+import harbor.room.identity.UserId;
 import harbor.sync.SideChannel;
 import harbor.sync.reconcile.HomeLag;
+import harbor.sync.time.Timers;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers that a server has lost events, until it has been level with all who may hold them: a
- * gateway with the home server, and a home server with another one or with every gateway. Phones
- * can end a {@link Recovery}, but they hold only their own rooms.
+ * server whose {@link Continuity} is unbroken or, for a home server, every gateway. Phones can end
+ * a {@link Recovery}, but they hold only their own rooms.
  */
 final class LossNote {
   private static final String NOTE = "recovering.until.home";
@@ -18,29 +23,40 @@ final class LossNote {
   /** One of several home servers cannot tell its first start from the loss of its whole folder. */
   private static final String NEW = "new";
 
-  /** A home server has been level with some of its gateways. */
+  /** A home server has been level with some of the other servers. */
   private static final String REFILLED = "refilled";
 
   /** How long a home server waits for gateways, in one run. They may have been packed away. */
   private static final long GATEWAY_WAIT_MILLIS = 900_000;
 
+  private static final long SERVING_GAP_MILLIS = 2_000;
+
   private final StoredHistory storage;
   private final CatchUpState state;
   private final HomeLag homeLag;
-  private final AwaitedGateways gateways;
+  private final HomeStanding home;
+  private AwaitedGateways gateways;
   private @Nullable String noted;
   private boolean isNew;
   private boolean wasCounted;
   private boolean isRefilled;
   private boolean isMadeGood;
+  private long servingNotedAt = Timers.LONG_AGO;
+
+  /** What the home server last said of itself. */
+  private Continuity ofHome = Continuity.UNBROKEN;
+
+  /** See {@link Continuity#RESTARTED}. */
+  private boolean wasAway;
 
   /** A venue needs only one server, and that one waits for none. */
   private boolean expectsAnother;
 
-  LossNote(StoredHistory storage, CatchUpState state, HomeLag homeLag) {
+  LossNote(StoredHistory storage, CatchUpState state, HomeLag homeLag, HomeStanding home) {
     this.storage = storage;
     this.state = state;
     this.homeLag = homeLag;
+    this.home = home;
     this.gateways = new AwaitedGateways(storage);
     this.noted = storage.store.note(NOTE);
     this.isRefilled = REFILLED.equals(noted) && !state.knowsOfLoss();
@@ -58,6 +74,11 @@ final class LossNote {
     return expectsAnother && isOpen();
   }
 
+  /** Whether a gateway has lost events, and has not even had what its home server holds. */
+  boolean lacksWhatItLost() {
+    return awaitsAServer() && (!homeLag.hearsHome() || state.awaitsHome());
+  }
+
   /** Whether it has not been level with any. */
   boolean awaitsItsFirstServer() {
     return awaitsAServer() && !isRefilled;
@@ -72,35 +93,81 @@ final class LossNote {
     return !isMadeGood && (noted != null || isNew || state.knowsOfLoss());
   }
 
+  Continuity continuity() {
+    if (!awaitsAServer()) return wasAway ? Continuity.RESTARTED : Continuity.UNBROKEN;
+    return isCertain() ? Continuity.LOST : Continuity.NEW;
+  }
+
+  private boolean isCertain() {
+    return state.knowsOfLoss() || (noted != null && !noted.equals(NEW));
+  }
+
+  /** Those with which a home server has been level since its last break. */
+  Set<UserId> gatewaysMet() {
+    return gateways.met();
+  }
+
   void write(Siblings siblings, SideChannel side, long now) {
-    isNew |= siblings.areExpected() && state.storeAge() == StoreAge.NEW;
-    if (storage.history().end() != null) {
-      isMadeGood = true;
-    } else if (!storage.isHome) {
-      // Once the home server has given its count, anybody may fill that.
-      wasCounted |= homeLag.isBehind();
-      isMadeGood |= (wasCounted || homeLag.hearsHome()) && !state.awaitsHome();
-    } else if (isOpen()) {
-      gateways.review(side.neighbours(), state, now);
-      expectsAnother = siblings.areExpected() || gateways.areAnyValid();
-      isRefilled |= gateways.hasMetAny();
-      boolean hasJoined = siblings.areServing() && !siblings.isBehind();
-      boolean givesUp =
-          (isRefilled || !siblings.areExpected())
-              && now - gateways.awaitedSince() >= GATEWAY_WAIT_MILLIS;
-      isMadeGood =
-          givesUp || (!state.knowsOfLoss() && (hasJoined || (isRefilled && gateways.hasMetAll())));
-    }
+    if (storage.history().end() != null) isMadeGood = true;
+    else if (storage.isHome) reviewAtHome(siblings, side, now);
+    else reviewAtGateway();
     String due = dueNote();
     if (Objects.equals(due, noted) || !expectsAnother) return;
     storage.store.putNote(NOTE, due);
     storage.group().answers.add(() -> noted = due);
   }
 
+  private void reviewAtGateway() {
+    if (homeLag.hearsHome()) ofHome = home.continuity();
+    // It has only what that server has, and may stand in for one that had more.
+    isNew |= ofHome == Continuity.LOST && state.storeAge() == StoreAge.NEW;
+    // Once the home server has given its count, anybody may fill that.
+    wasCounted |= homeLag.isBehind();
+    boolean vouches = ofHome == Continuity.UNBROKEN || (!isOpen() && ofHome != Continuity.LOST);
+    isMadeGood |= vouches && (wasCounted || homeLag.hearsHome()) && !state.awaitsHome();
+  }
+
+  private void reviewAtHome(Siblings siblings, SideChannel side, long now) {
+    isNew |= siblings.areExpected() && state.storeAge() == StoreAge.NEW;
+    if (siblings.state() == Siblings.State.JOINING && !wasAway) {
+      wasAway = true;
+      gateways = new AwaitedGateways(storage);
+    }
+    if (!isOpen() && now - servingNotedAt >= SERVING_GAP_MILLIS) {
+      servingNotedAt = now;
+      AwaitedGateways.noteServing(storage, side.neighbours());
+    }
+    if (!isOpen() && !wasAway) return;
+
+    gateways.review(side.neighbours(), state, now);
+    gateways.addMet(siblings.gatewaysMet());
+    expectsAnother = siblings.areExpected() || gateways.areAnyValid();
+    List<Continuity> others = siblings.continuities();
+    boolean hasMetAllHomes = siblings.areExpected() && siblings.hasReadAll();
+    isRefilled |=
+        isOpen()
+            && !state.knowsOfLoss()
+            && (!gateways.met().isEmpty()
+                || hasMetAllHomes
+                || others.contains(Continuity.RESTARTED));
+    // Servers that all start together, with what they had, have missed nothing of one another.
+    Continuity own = continuity();
+    boolean areAlike =
+        hasMetAllHomes && own != Continuity.LOST && others.stream().allMatch(own::equals);
+    boolean isVouchedFor =
+        (areAlike || others.contains(Continuity.UNBROKEN)) && !siblings.isBehind();
+    boolean hasHeardAll = (hasMetAllHomes || !gateways.met().isEmpty()) && gateways.hasMetAll();
+    boolean givesUp =
+        (isRefilled || !isOpen() || !siblings.areExpected())
+            && now - gateways.awaitedSince() >= GATEWAY_WAIT_MILLIS;
+    if (!givesUp && (state.knowsOfLoss() || !(isVouchedFor || hasHeardAll))) return;
+    isMadeGood |= isOpen();
+    wasAway &= siblings.state() == Siblings.State.JOINING;
+  }
+
   private @Nullable String dueNote() {
     if (!isOpen()) return null;
-    if (isRefilled) return REFILLED;
-    if (noted != null) return noted;
-    return state.knowsOfLoss() ? LOST : NEW;
+    if (!isCertain()) return NEW;
+    return isRefilled ? REFILLED : LOST;
   }
 }

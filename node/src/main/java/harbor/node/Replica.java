@@ -113,12 +113,12 @@ public final class Replica {
     inquiry = new ClockInquiry(storage, device, clock, recovery.isRestored(), sync);
     CatchUpState state =
         new CatchUpState(sync, device, clock, recovery, marks, storage.time, homeCount);
-    siblings =
-        new Siblings(
-            new SiblingsHost(storage, sync, state, disk, chores::add), clock::steadyMillis);
     HomeStanding home =
         new HomeStanding(sync.sideChannel(), sync.progress().homeLag(), storage.isHome);
-    LossNote loss = new LossNote(storage, state, sync.progress().homeLag());
+    LossNote loss = new LossNote(storage, state, sync.progress().homeLag(), home);
+    siblings =
+        new Siblings(
+            new SiblingsHost(storage, sync, state, loss, disk, chores::add), clock::steadyMillis);
     standing = new Standing(state, siblings, home, loss, disk);
     servers = new TipChannel(storage, device, sync.sideChannel());
     readiness = guards(random);
@@ -219,6 +219,14 @@ public final class Replica {
   public boolean isStarting() {
     return readiness.state.isStarting()
         || (siblings.areExpected() && standing.loss().awaitsItsFirstServer());
+  }
+
+  /**
+   * Whether it is a gateway with an empty or old disk that is still being filled. It lacks most
+   * people's joins, and so refuses their talk.
+   */
+  public boolean isFilling() {
+    return storage.isHost && !storage.isHome && history().end() == null && standing.isFilling();
   }
 
   /**
@@ -392,7 +400,7 @@ public final class Replica {
     if (canStore() && storeWiper.dueAt() <= wokeAt) commit(List.of(), storeWiper::runIfDue);
     List<Write> writes = takeWrites();
     commit(writes, () -> write(writes));
-    if (storage.isHome) standing.home().tell(standing::word);
+    if (storage.isHome) standing.home().tell(standing::notice);
     dueAt = Math.min(Math.min(sync().advance(), siblings.advance()), nextOwnDeadline());
     contactTracker.review();
     if (recovery.isUnderway())
@@ -474,6 +482,8 @@ public final class Replica {
     deliveries.take(receipts, canStore());
     for (Write write : writes) {
       try {
+        if (siblings.state() == Siblings.State.CLOSED)
+          throw new Refused(Refused.Reason.CATCHING_UP, "this server is about to stop");
         Event incoming = write.incoming();
         // A repeat writes nothing, and must be confirmed.
         if (incoming == null || !storage.store.events().holds(incoming.id()))

@@ -1,5 +1,6 @@
 package harbor.node;
 
+import harbor.node.siblings.Continuity;
 import harbor.node.siblings.Siblings;
 import harbor.room.History;
 import harbor.room.event.EventId;
@@ -14,7 +15,12 @@ import java.util.stream.Collectors;
 
 /** A node, as {@link Siblings} sees it. */
 record SiblingsHost(
-    StoredHistory archive, Sync sync, CatchUpState state, DiskProbe disk, Consumer<Write> chores)
+    StoredHistory archive,
+    Sync sync,
+    CatchUpState state,
+    LossNote loss,
+    DiskProbe disk,
+    Consumer<Write> chores)
     implements Siblings.Host {
   private static final String NOTE = "sibling/";
 
@@ -75,6 +81,16 @@ record SiblingsHost(
   public boolean knowsOfLoss() {
     // After the end a store is empty by design, and clients must be told why.
     return archive.history().end() == null && (state.knowsOfLoss() || LossNote.isCertain(archive));
+  }
+
+  @Override
+  public Continuity continuity() {
+    return loss.continuity();
+  }
+
+  @Override
+  public Set<UserId> gatewaysMet() {
+    return loss.gatewaysMet();
   }
 
   @Override

@@ -18,6 +18,11 @@ record Standing(
         || home.heard() == Word.FULL;
   }
 
+  /** See {@link Replica#isFilling}. */
+  boolean isFilling() {
+    return state.isFilling() || loss.lacksWhatItLost();
+  }
+
   /** A full node asks for nothing, and so learns of no gap. */
   @Override
   public boolean mayLackEvents() {
@@ -39,7 +44,11 @@ record Standing(
   }
 
   /** At a home server. */
-  Word word() {
+  HomeStanding.Notice notice() {
+    return new HomeStanding.Notice(word(), loss.continuity());
+  }
+
+  private Word word() {
     if (!disk.canStore() && siblings.areServing()) return Word.FULL;
     if (siblings.isBehind()) return Word.BEHIND;
     boolean isGathering =

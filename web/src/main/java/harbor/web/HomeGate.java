@@ -6,8 +6,9 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * Sends clients on to the other home servers while this one catches up with them, and newcomers too
- * while it is about to stop. Without its history it would give wrong answers, and end sessions.
+ * Sends clients on to the other home servers while this one catches up with them. When it is about
+ * to stop, it sends on newcomers first, and then everyone. Without its history it would give wrong
+ * answers, and end sessions.
  */
 public final class HomeGate {
   private static final String HARBOR = "/_matrix/client/unstable/chat.harbor";
@@ -28,10 +29,11 @@ public final class HomeGate {
    */
   public void admit(String path) {
     Siblings.State now = state.get();
-    if (now == Siblings.State.LEAVING && FOR_ARRIVING.contains(path))
+    boolean isForClients = path.startsWith("/_matrix/") && !FOR_WATCHING.contains(path);
+    if ((now.isStopping() && FOR_ARRIVING.contains(path))
+        || (now == Siblings.State.CLOSED && isForClients))
       throw refusal("This home server is about to stop.");
 
-    boolean isForClients = path.startsWith("/_matrix/") && !FOR_WATCHING.contains(path);
     if (now == Siblings.State.JOINING && (isForClients || path.equals(READY)))
       throw refusal("This home server is catching up with the others.");
   }

@@ -38,15 +38,16 @@ public record HostApi(
   /** How well a host can serve a page, the worst first. Its ordinal is what the API gives. */
   enum Fitness {
     HUNG,
-    FULL,
+    /** It refuses talk: it cannot store, or is a gateway that is still being filled. */
+    REFUSING,
     ALONE,
     OFFLINE,
     WELL;
 
-    static Fitness of(long silentMillis, @Nullable Status status) {
+    static Fitness of(long silentMillis, @Nullable Status status, boolean isFilling) {
       if (silentMillis >= HUNG_MILLIS) return HUNG;
       if (status == null) return ALONE;
-      if (status.storageFull()) return FULL;
+      if (status.storageFull() || isFilling) return REFUSING;
       // The home server is always online, but without a gateway it hears nothing of the venue.
       if (status.role() == Role.HOME) return status.gatewayNear() ? WELL : ALONE;
       if (status.online() || status.neighbourOnline()) return WELL;
@@ -68,14 +69,14 @@ public record HostApi(
   }
 
   private ObjectNode fitness() {
-    Fitness fitness = Fitness.of(monitor.silentMillis(), monitor.lastStatus());
+    Fitness fitness = Fitness.of(monitor.silentMillis(), monitor.lastStatus(), monitor.isFilling());
     if (siblings.state() != Siblings.State.SERVING) fitness = Fitness.HUNG;
     return Json.object().put("fitness", fitness.ordinal());
   }
 
   private ObjectNode condition() {
     ObjectNode json = fitness().put("users", sessions.userCount());
-    return siblings.state() == Siblings.State.LEAVING ? json.put("leaving", true) : json;
+    return siblings.state().isStopping() ? json.put("leaving", true) : json;
   }
 
   private JsonNode describe() {

@@ -171,7 +171,7 @@ public final class HomeCommand extends ServerCommand {
     LOG.info("Handing over to the other home servers");
     Thread.sleep(DRAIN_MILLIS);
 
-    long last = answerOf(node, replica -> replica.arrivals().latestArrival(), Long.MAX_VALUE);
+    long last = answerOf(node, replica -> replica.siblings().close(), Long.MAX_VALUE);
     long endAt = Clock.SYSTEM.steadyMillis() + COPY_MILLIS_MAX;
     while (Clock.SYSTEM.steadyMillis() < endAt
         && !answerOf(node, replica -> replica.siblings().haveCopied(last), false))

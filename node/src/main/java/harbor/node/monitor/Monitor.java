@@ -51,6 +51,7 @@ public final class Monitor {
 
   private volatile @Nullable Function<Reading, String> report;
   private volatile boolean starting = true;
+  private volatile boolean filling;
 
   /** On the node's thread. */
   private Waits waits = Waits.NONE;
@@ -143,6 +144,11 @@ public final class Monitor {
     return starting;
   }
 
+  /** {@link Replica#isFilling}, as of the last reading. */
+  public boolean isFilling() {
+    return filling;
+  }
+
   private void load(Replica replica) {
     serverRoster.load(replica);
     isServer = ServerRoster.isServers(replica.device().enrolment());
@@ -154,6 +160,7 @@ public final class Monitor {
 
   private Reading take(Replica replica) {
     starting = replica.isStarting();
+    filling = replica.isFilling();
     List<Reading.Traffic> links = new ArrayList<>();
     for (MeteredLink link : inbox.links()) {
       Reading.Traffic traffic = link.traffic(replica.neighboursOn(link));

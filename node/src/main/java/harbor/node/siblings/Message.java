@@ -19,9 +19,16 @@ interface Message {
    * @param isWhole whether it has no reason to think that it has lost events
    * @param gateways those that have a stream to it
    * @param isGathering whether other servers may hold what it has yet to take
+   * @param gatewaysMet those with which it has been level since its last break
    */
   record Report(
-      long latest, boolean serves, boolean isWhole, List<UserId> gateways, boolean isGathering)
+      long latest,
+      boolean serves,
+      boolean isWhole,
+      List<UserId> gateways,
+      boolean isGathering,
+      Continuity continuity,
+      List<UserId> gatewaysMet)
       implements Message {
     static final int GATEWAYS_MAX = 1_024;
 
@@ -34,6 +41,8 @@ interface Message {
           .bool(isWhole)
           .list(gateways, UserId::write)
           .bool(isGathering)
+          .u8(continuity.ordinal())
+          .list(gatewaysMet, UserId::write)
           .toBytes();
     }
   }
@@ -70,7 +79,9 @@ interface Message {
               in.bool(),
               in.bool(),
               in.list(Report.GATEWAYS_MAX, UserId::read),
-              in.remaining() > 0 && in.bool());
+              in.bool(),
+              Continuity.of(in.u8()),
+              in.list(Report.GATEWAYS_MAX, UserId::read));
       case 1 -> new Ask(in.fixed(Long.BYTES), in.fixed(Long.BYTES));
       case 2 -> new Page(in.fixed(Long.BYTES), in.list(IDS_MAX, EventId::read));
       default -> null;

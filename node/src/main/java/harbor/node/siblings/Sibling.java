@@ -41,10 +41,11 @@ final class Sibling {
   private long progressAt;
   private long lackedAt = Timers.LONG_AGO;
 
-  // The last report's number, and when it came. Null once the mark has reached it.
-  private @Nullable Long goal;
+  // The report that the mark is to reach, and when it came. Null once it has.
+  private Message.@Nullable Report goal;
   private long goalAt;
   private boolean wasLevel;
+  private Message.@Nullable Report reached;
 
   Sibling(UserId user, long mark, Siblings.Host host, Consumer<byte[]> out, long now) {
     this.user = user;
@@ -70,7 +71,7 @@ final class Sibling {
     } else if (message instanceof Message.Report latest) {
       report = latest;
       if (goal != null) return;
-      goal = latest.latest();
+      goal = latest;
       goalAt = now;
     }
   }
@@ -117,15 +118,17 @@ final class Sibling {
     progressAt = now;
     boolean isLast = open.ids().size() < Message.IDS_MAX;
     askAt = isLast ? now + ASK_GAP_MILLIS : now;
-    if (goal == null || mark < goal) return;
+    if (goal == null || mark < goal.latest()) return;
 
     wasLevel |= isAskCurrent && isLast && now - goalAt <= LAG_MILLIS_MAX;
+    reached = wasLevel ? goal : null;
     goal = null;
   }
 
   /** What was proved before now counts for nothing. */
   void doubt(long now) {
     wasLevel = false;
+    reached = null;
     isAskCurrent = false;
     progressAt = now;
   }
@@ -143,6 +146,11 @@ final class Sibling {
   /** Whether this node has been level with it at some time, on this stream. */
   boolean wasLevel() {
     return wasLevel;
+  }
+
+  /** Its last report, of those for which this node holds all that it did. */
+  Message.@Nullable Report reached() {
+    return reached;
   }
 
   /** Whether it has events that have been too long in coming here. */

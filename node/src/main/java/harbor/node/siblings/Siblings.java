@@ -8,6 +8,7 @@ import harbor.sync.time.Timers;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * What a home server knows of the other active ones, and whether it may serve clients. It serves
@@ -65,6 +67,11 @@ public final class Siblings {
     /** Whether other servers may hold what it has yet to take. */
     boolean isGathering();
 
+    Continuity continuity();
+
+    /** Those with which it has been level since its last break. */
+    Set<UserId> gatewaysMet();
+
     /** The node holds all that a home server does which is whole. */
     void provedWhole();
 
@@ -77,7 +84,13 @@ public final class Siblings {
     JOINING,
     SERVING,
     /** It is about to stop, and sends its clients to the others. */
-    LEAVING
+    LEAVING,
+    /** It confirms nothing more, so that the others can copy all that it has. */
+    CLOSED;
+
+    public boolean isStopping() {
+      return this == LEAVING || this == CLOSED;
+    }
   }
 
   private final Host host;
@@ -107,7 +120,7 @@ public final class Siblings {
 
   /** The node has heard nothing for a while, as when it was frozen. */
   void rejoin() {
-    if (expected == 0 || state == State.LEAVING) return;
+    if (expected == 0 || state.isStopping()) return;
     state = State.JOINING;
     joiningSince = clock.getAsLong();
     byPeer.values().forEach(each -> each.doubt(joiningSince));
@@ -168,16 +181,20 @@ public final class Siblings {
 
   private void report(long now) {
     reportAt = now + REPORT_GAP_MILLIS;
-    List<UserId> gateways =
-        host.gateways().stream().limit(Message.Report.GATEWAYS_MAX).collect(Collectors.toList());
     Message report =
         new Message.Report(
             host.arrivals().latestArrival(),
             state == State.SERVING && host.canStore(),
             host.isWhole(),
-            gateways,
-            host.isGathering());
+            listOf(host.gateways()),
+            host.isGathering(),
+            host.continuity(),
+            listOf(host.gatewaysMet()));
     for (Sibling each : byPeer.values()) each.send(report);
+  }
+
+  private static List<UserId> listOf(Set<UserId> gateways) {
+    return gateways.stream().limit(Message.Report.GATEWAYS_MAX).collect(Collectors.toList());
   }
 
   /** The first that it meets proves nothing while another may come, which may hold more. */
@@ -201,6 +218,12 @@ public final class Siblings {
   public boolean leave() {
     if (state == State.SERVING && areServing()) state = State.LEAVING;
     return state == State.LEAVING;
+  }
+
+  /** After {@link #leave}. Returns the arrival number that covers all that it has confirmed. */
+  public long close() {
+    state = State.CLOSED;
+    return host.arrivals().latestArrival();
   }
 
   /** Any thread may ask, and may wake from a freeze before the node's does. */
@@ -252,6 +275,28 @@ public final class Siblings {
   /** Whether another has yet to take all that its gateways hold. */
   public boolean areGathering() {
     return any(each -> each.isGathering(clock.getAsLong()));
+  }
+
+  /** Of the others that it has been level with. One that takes no clients is left out. */
+  public List<Continuity> continuities() {
+    return reached()
+        .filter(Message.Report::serves)
+        .map(Message.Report::continuity)
+        .collect(Collectors.toList());
+  }
+
+  /** Whether it has been level with all the others, and they all take clients. */
+  public boolean hasReadAll() {
+    return continuities().size() >= expected;
+  }
+
+  /** The gateways whose events it has had by way of the others. */
+  public Set<UserId> gatewaysMet() {
+    return reached().flatMap(each -> each.gatewaysMet().stream()).collect(Collectors.toSet());
+  }
+
+  private Stream<Message.Report> reached() {
+    return byPeer.values().stream().map(Sibling::reached).filter(Objects::nonNull);
   }
 
   /** Whether another holds all the events up to this node's arrival number. */

@@ -110,6 +110,16 @@ class SiblingsTest {
     }
 
     @Override
+    public Continuity continuity() {
+      return knowsOfLoss ? Continuity.LOST : Continuity.UNBROKEN;
+    }
+
+    @Override
+    public Set<UserId> gatewaysMet() {
+      return Set.of();
+    }
+
+    @Override
     public void provedWhole() {
       isProved = true;
     }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Request;
 import harbor.node.folder.LagFile.Lag;
+import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.event.Device;
+import harbor.room.event.JoinRule;
 import harbor.room.identity.Role;
 import harbor.sync.frame.Item;
 import java.math.BigInteger;
@@ -20,6 +22,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BehindHomeTest {
   private static final int MESSAGES = 300;
 
+  /** By one server, of one person. */
+  private static final int RESTORED_MAX = 256;
+
   private final Conference venue = new Conference(11);
   private final Peer home = venue.home();
   private final Peer ben = venue.member("ben");
@@ -27,7 +32,7 @@ class BehindHomeTest {
 
   @ParameterizedTest
   @CsvSource({"0, false", "0, true", "500, false", "500, true"})
-  void aGatewaySignsNoCutUntilItHasAllThatTheHomeServerHad(int ownBacklog, boolean restarts) {
+  void aGatewayClosesNoRoomUntilItHasAllThatTheHomeServerHad(int ownBacklog, boolean restarts) {
     Peer gateway = online(venue.gateway("gateway"));
     missBensTalk();
     talkOffline(gateway, ownBacklog);
@@ -38,12 +43,41 @@ class BehindHomeTest {
     venue.pass(3_600_000);
 
     assertThat(Lag.of(gateway.replica())).isEqualTo(Lag.BEHIND);
-    assertThat(banBen(gateway).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
+    assertThat(close(gateway).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
     home.restart();
-    venue.within(600_000, () -> !banBen(gateway).confirmations.isEmpty());
+    venue.within(600_000, () -> !close(gateway).confirmations.isEmpty());
+    assertThat(gateway.timeline()).containsAll(ben.timeline());
     venue.awaitAgreement(gateway, home);
     assertThat(home.timeline()).containsAll(ben.timeline());
     venue.within(60_000, () -> Lag.of(gateway.replica()) == Lag.LEVEL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"gateway", "restarted gateway", "emptied gateway", "phone", "partial phone"})
+  void aBanWaitsOnlyUntilTheHomeServerHasBeenGoneForAMinute(String kind) {
+    Peer host =
+        online(kind.endsWith("phone") ? new Peer(venue, venue.organiser) : venue.gateway("hall"));
+    missBensTalk(RESTORED_MAX);
+    int more = kind.equals("partial phone") ? Item.Appetite.EVENTS_MAX : 0;
+    home.restart();
+    for (int i = 0; i < more; i++) home.publish(ben.post("word " + i));
+    loseInternet();
+    venue.pass(60_000);
+    if (kind.equals("emptied gateway")) host.restartWith(new MemoryStore());
+    cutOffAfter(20, host);
+    if (kind.equals("restarted gateway")) host.restart();
+
+    venue.pass(45_000);
+    assertThat(banBen(host).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
+    venue.pass(15_000);
+    assertThat(close(host).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
+    venue.within(40_000, () -> !banBen(host).confirmations.isEmpty());
+
+    assertThat(host.replica().status().catchingUp()).isTrue();
+    home.restart();
+    venue.pass(300_000);
+    assertThat(home.timeline()).as("the talk from before the ban").hasSize(RESTORED_MAX + more);
   }
 
   @Test
@@ -70,7 +104,7 @@ class BehindHomeTest {
       cutOffAfter(20, phone);
 
       venue.pass(600_000);
-      assertThat(banBen(phone).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
+      assertThat(close(phone).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
       venue.pass(400_000);
       assertThat(phone.replica().status().catchingUp()).isFalse();
       home.restart();
@@ -99,7 +133,7 @@ class BehindHomeTest {
 
   /** Its store is too far from the home server's to mend, so only the pull shows what it lacks. */
   @Test
-  void aPhoneThatIsFarBehindSignsNoCutUntilItHasItsRoom() {
+  void aPhoneThatIsFarBehindClosesNoRoomUntilItHasIt() {
     Peer phone = online(new Peer(venue, venue.organiser));
     missBensTalk();
     home.restart();
@@ -110,9 +144,10 @@ class BehindHomeTest {
 
     venue.pass(600_000);
     assertThat(phone.replica().isPartial()).isTrue();
-    assertThat(banBen(phone).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
+    assertThat(close(phone).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
     home.restart();
-    venue.within(600_000, () -> !banBen(phone).confirmations.isEmpty());
+    venue.within(600_000, () -> !close(phone).confirmations.isEmpty());
+    assertThat(phone.timeline()).hasSize(MESSAGES + Item.Appetite.EVENTS_MAX);
     venue.awaitAgreement(phone, home);
     assertThat(home.timeline()).hasSize(MESSAGES + Item.Appetite.EVENTS_MAX);
     venue.within(60_000, () -> !phone.replica().status().catchingUp());
@@ -142,9 +177,13 @@ class BehindHomeTest {
 
   /** Leaves the home server off, with talk that only Ben holds besides. */
   private void missBensTalk() {
+    missBensTalk(MESSAGES);
+  }
+
+  private void missBensTalk(int messages) {
     loseInternet();
     home.restart();
-    for (int i = 0; i < MESSAGES; i++) home.publish(ben.post(longText()));
+    for (int i = 0; i < messages; i++) home.publish(ben.post(longText()));
     loseInternet();
     venue.pass(60_000);
   }
@@ -176,6 +215,10 @@ class BehindHomeTest {
 
   private Reply banBen(Peer host) {
     return ask(host, venue.organiser, new Action.Ban(ben.device.user()));
+  }
+
+  private Reply close(Peer host) {
+    return ask(host, venue.organiser, new Action.SetJoinRule(JoinRule.INVITE));
   }
 
   private Reply ask(Peer host, Device author, Action action) {

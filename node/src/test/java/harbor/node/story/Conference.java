@@ -17,6 +17,7 @@ import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -36,6 +37,14 @@ final class Conference implements Clock {
   final Event creation;
 
   final SigningKey venueKey;
+
+  /**
+   * What {@code venue make} writes for the home servers: for each gateway's badge, the enrolment of
+   * a device that never runs.
+   */
+  final List<Event> roll = new ArrayList<>();
+
+  final List<Peer> homes = new ArrayList<>();
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::atMillis).thenComparingLong(Task::serial));
   private long nowMillis;
@@ -138,6 +147,12 @@ final class Conference implements Clock {
   }
 
   PrintedBadge print(String name, Role role) {
-    return PrintedBadge.issue(venueKey, new UserId(++badges), role, name, random);
+    PrintedBadge badge = PrintedBadge.issue(venueKey, new UserId(++badges), role, name, random);
+    if (role == Role.GATEWAY) {
+      Event enrolment = Device.enrol(badge, SigningKey.generate(new Random(badges))).enrolment();
+      roll.add(enrolment);
+      for (Peer home : homes) home.importAll(List.of(enrolment));
+    }
+    return badge;
   }
 }

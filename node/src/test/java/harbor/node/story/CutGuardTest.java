@@ -14,6 +14,7 @@ import harbor.room.Refused;
 import harbor.room.event.Cut;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
@@ -33,7 +34,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An act with a cut is refused, or its signer has all that a connected server held before it was
@@ -220,6 +220,38 @@ class CutGuardTest {
     assertThat(story.insist(story.east, act).refusals).isEmpty();
   }
 
+  /** An invitation beyond a split and one that was backdated are the same bytes. */
+  @Test
+  void aBanAtAGatewayWithAnOldDiskAndNoLineUndoesALostInvitationButKeepsTheTalk() {
+    TwoHalls story = withAnOldDiskInTheEast();
+    story.attempt(story.east, Act.BAN).event();
+
+    story.lines.mend();
+    story.venue.pass(5 * MINUTE);
+    story.settle();
+
+    assertThat(story.made).extracting(RoomEvent::kind).contains(Kind.INVITE, Kind.MESSAGE);
+    for (Peer each : story.servers)
+      for (RoomEvent lost : story.made)
+        assertThat(TwoHalls.accepts(each, lost)).isEqualTo(lost.kind() != Kind.INVITE);
+  }
+
+  @Test
+  void aHomeServerThatHasClosedConfirmsNothingThatTheOtherHasNotCopied() {
+    TwoHalls story = joined();
+    Device olga = story.olgaAt(story.north);
+    Siblings siblings = story.north.replica().siblings();
+    assertThat(siblings.leave()).isTrue();
+    RoomEvent whileDraining = story.ask(story.north, olga, story.room, TALK).event();
+
+    long last = siblings.close();
+
+    assertThat(story.ask(story.north, olga, story.room, TALK).refusal())
+        .isEqualTo(Refused.Reason.CATCHING_UP);
+    story.venue.within(2_000, () -> siblings.haveCopied(last));
+    assertThat(story.south.holds(whileDraining)).isTrue();
+  }
+
   @Test
   void norDoesItDenyAJoinOrAMessageThatItHasLost() {
     TwoHalls story = withAnOldDiskInTheEast();
@@ -365,7 +397,6 @@ class CutGuardTest {
   }
 
   @Test
-  @ExpectedToFail("It knows its gateways only from its store")
   void norDoesASpareIfTheWholeStoreIsLost() {
     Conference venue = new Conference(1);
     Peer home = venue.home();
@@ -421,15 +452,22 @@ class CutGuardTest {
     venue.within(7 * MINUTE, () -> !home.replica().status().catchingUp());
   }
 
+  /** It has the same bytes as an old copy that was put back. */
   @Test
-  @ExpectedToFail("It has the same bytes as an old copy that was put back")
-  void aHomeServerWhoseFolderWasOnlyMovedWaitsForNoGateway() {
+  void aHomeServerWhoseFolderWasOnlyMovedTakesTalkButClosesNoRoomForAQuarterOfAnHour() {
     Conference venue = new Conference(1);
     Peer home = withAMovedFolder(venue);
+    home.tell(each -> each.host(venue.organiser.enrolment(), refusal -> {}));
+    Action closing = new Action.SetJoinRule(JoinRule.INVITE);
 
-    venue.pass(2 * MINUTE);
+    venue.pass(14 * MINUTE);
 
-    assertThat(home.replica().status().catchingUp()).isFalse();
+    assertThat(home.replica().status().catchingUp()).isTrue();
+    assertThat(home.askAs(venue.organiser, TALK).refusals).isEmpty();
+    assertThat(home.askAs(venue.organiser, closing).refusal())
+        .isEqualTo(Refused.Reason.CATCHING_UP);
+    venue.within(2 * MINUTE, () -> !home.replica().status().catchingUp());
+    assertThat(home.askAs(venue.organiser, closing).refusals).isEmpty();
   }
 
   @Test

@@ -6,6 +6,7 @@ import harbor.node.Request;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.event.Event;
+import harbor.room.event.JoinRule;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.sync.frame.Item;
@@ -124,7 +125,7 @@ class HomeLagEndsTest {
     venue.within(5 * MINUTE, () -> gateway.held().size() > held);
     loseInternet();
     venue.pass(MINUTE);
-    assertThat(ask(new Action.Ban(ben.device.user())).refusals).isNotEmpty();
+    assertThat(ask(new Action.SetJoinRule(JoinRule.INVITE)).refusals).isNotEmpty();
   }
 
   private void loseInternet() {
@@ -144,8 +145,14 @@ class HomeLagEndsTest {
         0, List.of(new Item.Digest(Range.ALL, events, venue.random.nextLong())));
   }
 
+  /** While it hears the home server, a ban waits for as long as it is behind. */
   private void bansWithin(long millis) {
-    venue.within(millis, () -> ask(new Action.Ban(ben.device.user())).refusals.isEmpty());
+    long end = venue.steadyMillis() + millis;
+    venue.within(millis, () -> gateway.replica().status().online());
+    venue.pass(1_000);
+    venue.within(
+        end - venue.steadyMillis(),
+        () -> ask(new Action.Ban(ben.device.user())).refusals.isEmpty());
   }
 
   private Reply ask(Action action) {

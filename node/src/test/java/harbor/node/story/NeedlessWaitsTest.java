@@ -9,7 +9,6 @@ import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers that hold everything, and must not go on saying that they are catching up. */
 class NeedlessWaitsTest {
@@ -25,7 +24,6 @@ class NeedlessWaitsTest {
   }
 
   @Test
-  @ExpectedToFail("wc4: it waits for the device of the disk that was replaced")
   void thoughThatGatewaysDiskWasOnceReplaced() {
     venue.meet(home, startGateway());
     restoreBeside(startGateway());

@@ -12,6 +12,7 @@ import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
 import harbor.room.identity.Venue;
 import harbor.room.identity.VerifyingKey;
+import java.math.BigInteger;
 import org.junit.jupiter.api.Test;
 
 /** A gateway that starts empty on the third day. The line's round trip is 80 ms. */
@@ -37,6 +38,47 @@ class NewGatewayTest {
     assertThat(venue.steadyMillis() - startMillis).isLessThan(20_000);
     venue.within(30_000, () -> home.holds(offline));
     venue.awaitAgreement(gateway, home);
+  }
+
+  @Test
+  void itSaysThatItIsFillingUntilItHasTheHistoryThoughItRestarts() {
+    for (int i = 0; i < 300; i++)
+      home.publish(venue.organisersMessage(noise(), venue.wallMillis(), 0));
+    venue.pass(60_000);
+    Peer gateway = venue.gateway("gateway");
+    venue.internet.throttle(gateway, 100_000);
+    venue.internet.connect(gateway);
+    venue.pass(10_000);
+
+    for (int second = 0; second < 20; second++) {
+      if (second == 10) gateway.restart();
+      venue.pass(1_000);
+      assertThat(gateway.replica().isFilling()).isTrue();
+      assertThat(gateway.replica().status().catchingUp()).isTrue();
+    }
+
+    venue.awaitAgreement(gateway, home);
+    venue.within(30_000, () -> !gateway.replica().isFilling());
+    assertThat(home.replica().isFilling()).isFalse();
+  }
+
+  @Test
+  void oneThatOnlyFallsBehindLaterKeepsItsPages() {
+    Peer gateway = venue.gateway("gateway");
+    venue.internet.connect(gateway);
+    venue.pass(60_000);
+    venue.internet.stall();
+    for (int i = 0; i < 300; i++)
+      home.publish(venue.organisersMessage(noise(), venue.wallMillis(), 0));
+    venue.internet.throttle(gateway, 100_000);
+
+    venue.within(120_000, () -> gateway.replica().status().eventsMissing() > 100);
+
+    assertThat(gateway.replica().isFilling()).isFalse();
+  }
+
+  private String noise() {
+    return new BigInteger(30_000, venue.random).toString(36);
   }
 
   private void fillHome() {

@@ -20,6 +20,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.Notary;
 import harbor.room.event.RoomEvent;
+import harbor.room.identity.Role;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.link.Link;
@@ -85,6 +86,7 @@ final class Peer implements Clock {
     this.device = device;
     this.radio = conference.air.new Radio(this);
     links.add(radio);
+    if (device.enrolment().badge().role() == Role.HOME) conference.homes.add(this);
     restart();
     publish(conference.organiser.enrolment());
     publish(conference.creation);
@@ -154,6 +156,12 @@ final class Peer implements Clock {
     if (hasRunBefore) replica.hasRunBefore();
     if (takesOver) replica.takesOver();
     tell(each -> links.forEach(each::attach));
+    if (conference.homes.contains(this)) importAll(conference.roll);
+  }
+
+  /** As {@code --import} does, at each start and when its file grows. */
+  void importAll(List<Event> events) {
+    for (Event event : events) tell(each -> each.importEvent(event, refusal -> {}));
   }
 
   void switchOff() {
@@ -197,6 +205,11 @@ final class Peer implements Clock {
 
   Reply ask(Action action, @Nullable String transaction) {
     return ask(request(action, transaction));
+  }
+
+  /** For a guest whose key it keeps. */
+  Reply askAs(Device guest, Action action) {
+    return ask(new Request(guest, conference.creation.id(), action, null));
   }
 
   private Reply ask(Request request) {

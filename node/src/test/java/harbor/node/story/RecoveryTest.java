@@ -12,6 +12,7 @@ import harbor.room.Refused;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
 import harbor.sync.frame.Item;
@@ -337,7 +338,7 @@ class RecoveryTest {
   void aGatewayThatIsAheadAndAlsoBehindWaitsWhenItsLineFails(boolean restartsAtOnce) {
     Peer home = homeWithBensTalk();
     Peer gateway = venue.gateway("gateway");
-    Device guest = guestWhoTalksOffline(gateway, 500);
+    guestWhoTalksOffline(gateway, 500);
     int own = gateway.held().size();
     venue.internet.connect(gateway);
     while (gateway.held().size() < own + 20) venue.pass(1);
@@ -350,7 +351,7 @@ class RecoveryTest {
 
     assertThat(gateway.held()).hasSizeLessThan(own + 200);
     assertThat(gateway.replica().status().catchingUp()).isTrue();
-    assertThat(ask(gateway, venue.organiser, new Action.Ban(guest.user())).refusal())
+    assertThat(ask(gateway, venue.organiser, new Action.SetJoinRule(JoinRule.INVITE)).refusal())
         .isEqualTo(Refused.Reason.CATCHING_UP);
   }
 

@@ -75,6 +75,11 @@ public final class HomeLag {
     return home != null && home.lane.isOpen();
   }
 
+  /** For how long the home server has not been heard, in this run. */
+  public long silentMillis() {
+    return home == null ? context.timers.since(context.startedAt) : home.silentMillis();
+  }
+
   /** The most that the home server has counted since this node fell behind. */
   public Tally tally() {
     return tally;
