@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** a review of the known issues
-- **Test:** `TwoDesksTest.aCopyOfADeskStopsBeforeAnyBadgeOfTheOtherIsUsed`; expected to fail: `twoCopiesOfADeskThatNeverMeetIssueNoNumberTwice`
+- **Test:** `TwoDesksTest.aCopyOfADeskStopsBeforeAnyBadgeOfTheOtherIsUsed`, `twoCopiesOfADeskThatNeverMeetCanIssueOneNumberAndStopOnceTheyDo`
 - **Cost:** that of tc4
 
 **How it showed.** A desk's folder was started twice. Neither copy stopped until someone had signed in with a badge from the other.

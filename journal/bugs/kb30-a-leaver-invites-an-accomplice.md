@@ -2,10 +2,10 @@
 
 - **Status:** no fix exists
 - **Found by:** a review of the code
-- **Test:** `LateKeysTest.someoneWhoHasLeftCannotInviteAnAccomplice`, which is expected to fail
+- **Test:** `LateKeysTest.aLeaversBackdatedGuestIsListedAndReadsNothingEarlierAndAKickEndsThat`, and for the notice `PrivateTalkIT.aMessageToSomeoneWhoHasNotSignedInIsOnlyInThisBrowserUntilSheHas`
 - **Cost:** none
 
-**How it shows.** With a modified client she signs an invitation that cites her old join. The accomplice reads what is written after that, and is announced as a new reader.
+**How it shows.** With a modified client she signs an invitation that cites her old join. The accomplice reads what is written after that, and is announced as a new reader who was invited by someone who has left. An honest guest of a leaver is announced in the same words.
 
 **Why no fix can keep honest guests too.** She signs both the leave and the invitation, so nothing but her word says which came first. These two stories leave the same events:
 

@@ -22,8 +22,12 @@
 | Ben's device posts the text again, as an edit | It signs in his name what he did not ask for, can undo an edit from his other device, and cannot carry a file or a reaction |
 | A ratchet, so that a late secret opens only later posts | Every post would need its index, and no stored post could be mended |
 
-**Its limits.** The writer's device must come back, and still be a member. Someone who had left and is invited back gets no such key, since a writer who has seen her go is promised to give her none.
+**Its limits.** The writer's device must come back, and still be a member.
 
 `WhoReadsTest` found one more at its seed 14: the writer had seen the inviter leave, and not her invitation. A key for that guest would give a leaver's accomplice all that was said since the leave ([KB30](kb30-a-leaver-invites-an-accomplice.md)). So none is given, and the test excuses a late invitation that leads through someone who has left.
 
-Neither limit can be lifted. In the first, the writer wrote in the belief that she had gone, and is promised that she gets no key. In the second, the honest guest and the accomplice leave the same events. One narrow case could be: a writer who had heard of neither her first stay nor its end. No event records what its writer had not seen, so that was not built.
+That limit cannot be lifted, since the honest guest and the accomplice leave the same events (`LateKeysTest.aGuestGetsNoKeyForAPostWhoseWriterHadSeenHerInviterLeaveAndNotHerInvitation`).
+
+**A returning invitee.** At first nobody who had ever left got such a key, since a writer who has seen her go is promised to give her none. That guarded nothing: the new invitation comes from someone who can read the post, and could forward it. Now only a departure that follows the invitation bars her (`aReturningInviteeReadsWhatRacedHerInvitationAndNothingFromHerAbsence`). A browser notes when each leaver last went, or a later host could show it her first invitation. The joins of her earlier stay are measured against the post and not its epoch, or the device of that stay would have kept the key from the one with which she returns.
+
+The app also told her that her own badge had a new device. It had forgotten her devices when she left, as it does those of any leaver.

@@ -238,10 +238,12 @@ test("only a reader's earlier invitation, of someone not known to have gone, ear
     );
 
   assert.deepEqual(overlooked({}), [guest]);
+  assert.deepEqual(overlooked({ gone: [guest], goneAt: { [guest]: time - 1 } }), [guest]);
   for (const change of [
     { time: time - 1 },
     { users: [999] },
     { gone: [guest] },
+    { gone: [guest], goneAt: { [guest]: time + 1 } },
     { users: [host, guest] },
   ])
     assert.deepEqual(overlooked(change), []);

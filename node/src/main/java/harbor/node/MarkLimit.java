@@ -4,7 +4,7 @@ import harbor.node.store.OwnEvent;
 import harbor.room.graph.Placed;
 import java.util.List;
 
-/** Holds a message's mark back, for as long as its file has not come as far. */
+/** Holds a message's mark back, for as long as its file or its key has not come as far. */
 public interface MarkLimit {
   /** With the mark that readers are to see. */
   default OwnEvent limit(OwnEvent own) {

@@ -22,7 +22,7 @@ public final class Readers {
   private static final int FAULTS_ALL_LOGGED = 16;
 
   private final List<Listener> listeners = new ArrayList<>();
-  private MarkLimit markLimit = new MarkLimit() {};
+  private final List<MarkLimit> markLimits = new ArrayList<>();
   private long faultCount;
 
   Readers() {}
@@ -48,16 +48,20 @@ public final class Readers {
   }
 
   public void limitMarksBy(MarkLimit limit) {
-    markLimit = limit;
+    markLimits.add(limit);
   }
 
   /** With the mark that readers are to see. */
   OwnEvent shown(OwnEvent own) {
-    return markLimit.limit(own);
+    OwnEvent shown = own;
+    for (MarkLimit each : markLimits) shown = each.limit(shown);
+    return shown;
   }
 
   List<Placed> withFileOnlyHere() {
-    return markLimit.withFileOnlyHere();
+    List<Placed> messages = new ArrayList<>();
+    for (MarkLimit each : markLimits) messages.addAll(each.withFileOnlyHere());
+    return messages;
   }
 
   /** Tells the listeners of a mark whose limit has moved. */

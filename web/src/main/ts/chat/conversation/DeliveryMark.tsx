@@ -24,8 +24,19 @@ export function whereItIs(delivery: Delivery, session: Session): string {
 }
 
 /** The good news is only an icon, unless `spelt`. The warning is always in words. */
-export function DeliveryMark(props: { delivery: Delivery; session: Session; spelt: boolean }) {
-  const words = whereItIs(props.delivery, props.session);
+export function DeliveryMark(props: {
+  delivery: Delivery;
+  session: Session;
+  room?: Room;
+  spelt: boolean;
+}) {
+  const { session, room } = props;
+  // A host holds the mark back for as long as the message's key is only in this browser.
+  const isKeyHere = session.hosts && room?.readers.awaited.value.length;
+  const words =
+    isKeyHere && props.delivery === "only_on_this_device"
+      ? "Only in this browser"
+      : whereItIs(props.delivery, session);
   const spelt = props.spelt || props.delivery === "only_on_this_device";
   return (
     <span class="delivery" title={words}>

@@ -20,6 +20,8 @@ export interface Told extends Proof, NeedsPage {
   revoked: string[];
   /** All who have ever left or been removed. */
   gone?: string[];
+  /** For each of them, the time of the last such event in the room's order. */
+  gone_at?: Record<string, number>;
   /** For each member who is banned from the venue, or whose badge is revoked, that event. */
   sanctions?: Record<string, string>;
   /** The ids of the enrolments and invitations that it rests on. */
@@ -42,6 +44,18 @@ export interface Writing {
   time: number;
   users: number[];
   gone: number[];
+  /** When each of them last went. An earlier release did not note that. */
+  goneAt?: Record<number, number>;
+}
+
+/** For each user whom a proof invites, the inviter. It checks no signature. */
+export function invitersIn({ invitations }: Proof): Map<number, number> {
+  const events = invitations.map((text) => parse(fromBase64(text)));
+  return new Map(
+    events
+      .filter(({ kind }) => kind === "invite")
+      .map(({ user, body }) => [new Reader(body).varint(), user]),
+  );
 }
 
 /** Checks the signatures in what a host tells of a sealed room, so that it can slip nobody in. */
@@ -95,7 +109,7 @@ export class Auditor {
   }
 
   /** Those who were invited before an epoch, by someone who was to have it, and yet were left out. */
-  overlookedBy({ time, users, gone }: Writing, proof: Proof, room: string): number[] {
+  overlookedBy({ time, users, gone, goneAt }: Writing, proof: Proof, room: string): number[] {
     const signers = proof.signers.map(this.genuine);
     const found: number[] = [];
     for (const text of proof.invitations) {
@@ -103,7 +117,8 @@ export class Auditor {
       expect(event?.kind === "invite" && hexOf(room).startsWith(event.roomPrefix), "invitation");
       const guest = new Reader(event.body).varint();
       const isByReader = users.includes(event.user) || found.includes(event.user);
-      if (isByReader && event.declaredTime <= time && ![...users, ...gone].includes(guest))
+      const isSpent = gone.includes(guest) && event.declaredTime <= (goneAt?.[guest] ?? Infinity);
+      if (isByReader && event.declaredTime <= time && !users.includes(guest) && !isSpent)
         found.push(guest);
     }
     return found;

@@ -1,6 +1,7 @@
 /** What the app says of who can read a room. */
 import { useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
+import { nodeOf } from "../conversation/DeliveryMark";
 import { UNREADABLE } from "../model/events";
 import type { Room } from "../model/Room";
 import { Dialog } from "../ui/Dialog";
@@ -72,6 +73,16 @@ export function PrivacyNotes({ room }: { room: Room }) {
           </span>
         </p>
       )}
+      {readers.awaited.value.length > 0 && (
+        <p class="privacy-note warning" role="status">
+          <Icon name="key" size={16} />
+          <span>
+            No device of {namesOf(room, readers.awaited.value)} is known yet. Until one is, the key
+            to what you write here is only{" "}
+            {room.session.hosts ? "in this browser" : `on this ${nodeOf(room.session)}`}.
+          </span>
+        </p>
+      )}
       {readers.news.value.length > 0 && (
         <div class="privacy-note warning" role="status">
           <Icon name="key" size={16} />
@@ -107,6 +118,13 @@ function newsIn(room: Room, news: Arrival[]): string {
     devices.length > 0 &&
       `${namesOf(room, devices)} ${devices.length > 1 ? "each have" : "has"} a new device, which can read what is written from now on.`,
     members.length > 0 && `${namesOf(room, members)} can now read what is written here.`,
+    ...new Set(
+      others.map(
+        ({ user, invitedByLeaver: leaver }) =>
+          leaver &&
+          `${namesOf(room, [user])} was invited by ${namesOf(room, [leaver])}, who has left this room.`,
+      ),
+    ),
   ]
     .filter(Boolean)
     .join(" ");

@@ -6,7 +6,7 @@ import type { Session } from "../model/Session";
 import type { Shelf } from "../model/Shelf";
 import { hashOf } from "../roaming/drafts";
 import { numberOf, userOf } from "../roaming/intents";
-import type { Told, Writing } from "./Auditor";
+import { invitersIn, type Told, type Writing } from "./Auditor";
 import { readEnrolment } from "./devices";
 import { Grounds } from "./Grounds";
 import type { Witness } from "./Sealer";
@@ -22,13 +22,18 @@ export interface ReadingDevice {
 }
 
 /** A device that has come since the user first saw the room. */
-export type Arrival = ReadingDevice & { isOfNewMember: boolean };
+export interface Arrival extends ReadingDevice {
+  isOfNewMember: boolean;
+  /** Her inviter, if that is no reader any more. A leaver can still sign an invitation. */
+  invitedByLeaver?: string;
+}
 
 interface Known {
   isSealed?: boolean;
   digest?: string;
   grounds?: string[];
   devices: ReadingDevice[];
+  invited?: string[];
   /** The devices seen of each present member, at any host. */
   seen: Record<string, string[]>;
   news: Arrival[];
@@ -48,6 +53,11 @@ export class Readers implements Witness {
   readonly isSealed = computed(() => this.known.value.isSealed === true);
   readonly devices = computed(() => this.known.value.devices);
   readonly news = computed(() => this.known.value.news.filter(({ user }) => !this.hasGone(user)));
+  /** The invitees for whom no device but this one has the key, since none of theirs is known. */
+  readonly awaited = computed(() => {
+    const { devices, invited = [] } = this.known.value;
+    return devices.length === 1 ? invited.filter((user) => !this.hasGone(user)) : [];
+  });
   private asking: "no" | "yes" | "again" = "no";
   private readonly grounds: Grounds | undefined;
 
@@ -81,7 +91,8 @@ export class Readers implements Witness {
       if (!event.unsigned || orderOf(event) < (departures[user]?.[1] ?? "")) continue;
       if (isGone(event.content.membership)) {
         departures[user] = [event.event_id, orderOf(event)];
-        delete seen[user];
+        // Her own devices are no news to her when she is invited back.
+        if (user !== this.session.user) delete seen[user];
       } else delete departures[user];
     }
     this.change({ departures, seen });
@@ -122,23 +133,35 @@ export class Readers implements Witness {
     });
     const seen = { ...before.seen };
     const news = [...before.news];
+    const readers = [...told.invited, ...devices.map(({ user }) => user)];
+    const inviters = invitersIn(told);
+    const leaverBehind = (user: string) => {
+      const inviter = userOf(inviters.get(numberOf(user)) ?? numberOf(user));
+      return told.gone?.includes(inviter) && !readers.includes(inviter) ? inviter : undefined;
+    };
     for (const device of devices) {
       const { user, fingerprint } = device;
       if (seen[user]?.includes(fingerprint)) continue;
       seen[user] = [...(seen[user] ?? []), fingerprint];
-      if (before.digest) news.push({ ...device, isOfNewMember: !before.seen[user] });
+      if (!before.digest) continue;
+      const isOfNewMember = !before.seen[user];
+      const invitedByLeaver = isOfNewMember ? leaverBehind(user) : undefined;
+      news.push({ ...device, isOfNewMember, invitedByLeaver });
     }
     const revoked = [...new Set([...before.revoked, ...told.revoked])];
     const sanctions = { ...before.sanctions, ...told.sanctions };
-    const { digest, grounds } = told;
-    this.change({ digest, grounds, devices, seen, news, sanctions, revoked });
+    const { digest, grounds, invited } = told;
+    this.change({ digest, grounds, devices, invited, seen, news, sanctions, revoked });
   }
 
   noteWriting(writing: Writing) {
     if (this.writingUnder(writing.epoch)) return;
     const { writings = [], departures } = this.known.peek();
     const gone = [...writing.gone, ...Object.keys(departures).map(numberOf)];
-    this.change({ writings: [...writings, { ...writing, gone }].slice(-WRITINGS_MAX) });
+    const goneAt = { ...writing.goneAt };
+    for (const [user, [, order]] of Object.entries(departures))
+      goneAt[numberOf(user)] = Math.max(goneAt[numberOf(user)] ?? 0, timeIn(order));
+    this.change({ writings: [...writings, { ...writing, gone, goneAt }].slice(-WRITINGS_MAX) });
   }
 
   writingUnder(epoch: string): Writing | undefined {
@@ -182,5 +205,7 @@ export class Readers implements Witness {
     this.shelf.put("readers", next);
   }
 }
+
+const timeIn = (order: string) => parseInt(order.slice(0, 16), 16);
 
 const isGone = (membership: unknown) => membership === "leave" || membership === "ban";

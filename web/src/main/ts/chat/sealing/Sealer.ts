@@ -168,6 +168,9 @@ export class Sealer {
       time,
       users: [...new Set(users)],
       gone: (told.gone ?? []).map(numberOf),
+      goneAt: Object.fromEntries(
+        Object.entries(told.gone_at ?? {}).map(([user, time]) => [numberOf(user), time]),
+      ),
     });
     const current = { epoch, share, exclusions, digest: told.digest };
     this.current.set(room, current);

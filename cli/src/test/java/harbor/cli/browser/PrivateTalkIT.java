@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -198,6 +199,63 @@ class PrivateTalkIT extends BrowserTest {
 
     assertThat(cy.message("Unaware walrus")).isVisible();
     assertThat(cy.message(NO_KEY)).hasCount(1);
+  }
+
+  @Test
+  void aReturningInviteeGetsTheKeyOfARacingPostAndNoWarningOfHerOwnDevice() throws Exception {
+    Host ben = start(SmallVenue.BEN);
+    Chat ana = arrive(east, "u3");
+    Chat cy = arrive(west, "u5");
+    String room =
+        createRoom(ben, Map.of("name", "Crew", "invite", List.of("@u3:harbor", "@u5:harbor")));
+    accept(ana, "Crew");
+    accept(cy, "Crew");
+    cy.send("First stay");
+    assertThat(ana.message("First stay")).isVisible();
+    leave(cy);
+    awaitReaders(ana, 2);
+    ana.send("While Cy is away");
+    ben.awaitText(room, "While Cy is away");
+    ana.page().route(west.publicAddress() + "/**", Route::abort);
+    east.leaveHall();
+    ben.call("POST", "rooms/" + RunningNode.id(room) + "/invite", Map.of("user_id", "@u5:harbor"));
+    accept(cy, "Crew");
+    ana.send("Unaware walrus");
+    assertThat(ana.row("Unaware walrus")).hasAttribute("data-delivery", "only_on_this_device");
+    ana.page().unrouteAll();
+
+    east.enterHall();
+
+    assertThat(cy.message("Unaware walrus")).isVisible();
+    assertThat(cy.message(NO_KEY)).hasCount(1);
+    awaitReaders(cy, 3);
+    assertThat(cy.page().getByText("Your badge has a new device")).hasCount(0);
+  }
+
+  @Test
+  void aMessageToSomeoneWhoHasNotSignedInIsOnlyInThisBrowserUntilSheHas() throws Exception {
+    Chat ana = arrive(east, "u3");
+    Host ben = start(SmallVenue.BEN);
+    String room = createRoom(ben, Map.of("name", "Crew", "invite", List.of("@u3:harbor")));
+    accept(ana, "Crew");
+    ben.call("POST", "rooms/" + RunningNode.id(room) + "/invite", Map.of("user_id", "@u5:harbor"));
+    ben.call("POST", "rooms/" + RunningNode.id(room) + "/leave", Map.of());
+    assertThat(ana.page().getByText("the key to what you write here is only in this")).isVisible();
+
+    ana.send("Lone walrus");
+    Shell.await("West has it", () -> eventsAt(west) == eventsAt(east));
+    ana.page().reload();
+
+    assertThat(ana.row("Lone walrus")).hasAttribute("data-delivery", "only_on_this_device");
+    ana.tab().audit("private-lone-key");
+    Chat cy = arrive(west, "u5");
+    ana.awaitDelivery("Lone walrus", "left_this_device", "Left this gateway");
+    assertThat(ana.page().getByText(Pattern.compile("was invited by .*, who has left this room")))
+        .isVisible();
+    ana.tab().audit("private-leavers-guest");
+    ana.page().navigate("about:blank");
+    accept(cy, "Crew");
+    assertThat(cy.message("Lone walrus")).isVisible();
   }
 
   @Test
@@ -430,15 +488,19 @@ class PrivateTalkIT extends BrowserTest {
     browsers.open(linkOf(east, "u4")).button("Start chatting").click();
     assertThat(ana.page().getByText("has a new device")).isVisible();
 
-    ben.tab().find(LINK, "Members").click();
-    ben.tab().button("Leave").click();
-    ben.page().locator("dialog").locator(ben.tab().button("Leave")).click();
+    leave(ben);
 
     assertThat(ana.page().getByText("Nobody will read what you write here")).isVisible();
     assertThat(ana.page().getByText("has a new device")).hasCount(0);
     ana.page().reload();
     assertThat(ana.page().getByText("Nobody will read what you write here")).isVisible();
     ana.tab().audit("private-alone");
+  }
+
+  private static void leave(Chat member) {
+    member.tab().find(LINK, "Members").click();
+    member.tab().button("Leave").click();
+    member.page().locator("dialog").locator(member.tab().button("Leave")).click();
   }
 
   private static void writeTo(Chat writer, String name) throws IOException {

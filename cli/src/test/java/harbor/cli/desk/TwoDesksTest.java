@@ -24,7 +24,6 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.StdIo;
 
 /** Each desk, and the venue's folder, knows what the others did. Each story has its own people. */
@@ -293,17 +292,23 @@ class TwoDesksTest {
   }
 
   @Test
-  @ExpectedToFail("KB12: neither copy can know of the other")
-  void twoCopiesOfADeskThatNeverMeetIssueNoNumberTwice(@TempDir Path folder) throws Exception {
+  void twoCopiesOfADeskThatNeverMeetCanIssueOneNumberAndStopOnceTheyDo(@TempDir Path folder)
+      throws Exception {
     try (TwoDesks other = new TwoDesks(folder, List.of())) {
       Path file = other.organiser.fest().resolve("setup/gateway-front/desk");
       Desk copy = new Desk(file, folder, other.side.ask(Replica::device).venue(), other.side.node);
       List<UserId> issued = new ArrayList<>();
+      // More than the desk's thousand numbers, which neither copy can know.
       for (int i = 0; i < 501; i++)
         for (Desk each : List.of(other.front, copy))
           issued.add(each.admit("Guest", "").badge().user());
+      assertThat(issued.stream().distinct().count()).isLessThan(issued.size());
 
-      assertThat(issued).doesNotHaveDuplicates();
+      other.sync();
+      copy.refresh();
+
+      assertThat(List.of(other.front, copy))
+          .allSatisfy(each -> assertThat(each.obstacle()).contains("Another copy"));
     }
   }
 

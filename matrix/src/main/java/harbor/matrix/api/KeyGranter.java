@@ -54,6 +54,7 @@ final class KeyGranter implements Listener {
         started -> {
           replica = started;
           started.listen(this);
+          KeyMarks.attachTo(node, started);
           notice(started.device().user());
         });
   }

@@ -121,7 +121,14 @@ final class SealingApi {
     Invitations invitations = new Invitations(room, history);
     addProof(invitations.proofOf(users), List.of(), history, json);
     ArrayNode gone = json.putArray("gone");
-    for (UserId user : invitations.everGone()) gone.add(Ids.user(user));
+    ObjectNode goneAt = json.putObject("gone_at");
+    invitations
+        .lastDepartures()
+        .forEach(
+            (user, departure) -> {
+              gone.add(Ids.user(user));
+              goneAt.put(Ids.user(user), departure.time());
+            });
     ObjectNode sanctions = json.putObject("sanctions");
     for (Placed each : history.venueSanctions()) {
       UserId user = each.subject();

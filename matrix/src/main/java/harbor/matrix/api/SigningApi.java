@@ -166,7 +166,7 @@ final class SigningApi {
       outcomes.add(
           upload
               .outcome()
-              .thenCompose(outcome -> withHomeReceipt(upload.event(), outcome))
+              .thenCompose(outcome -> withMark(upload.event(), outcome))
               .handle((outcome, failure) -> describe(upload.event(), outcome, failure)));
     }
     writes.addAll(outcomes);
@@ -220,16 +220,19 @@ final class SigningApi {
         : new CompletionException(failure);
   }
 
-  /** A node follows only the events that came in through it. This may have come in elsewhere. */
-  private CompletableFuture<Upload.Outcome> withHomeReceipt(
-      RoomEvent event, Upload.Outcome outcome) {
-    if (outcome.delivery() != Delivery.LEFT_THIS_DEVICE) return completedFuture(outcome);
+  /**
+   * A node follows only the events that came in through it, and this may have come in elsewhere.
+   * Its key may not have come as far.
+   */
+  private CompletableFuture<Upload.Outcome> withMark(RoomEvent event, Upload.Outcome outcome) {
+    if (outcome.delivery() == Delivery.ONLY_ON_THIS_DEVICE) return completedFuture(outcome);
     return node.ask(
         replica -> {
           Placed placed = replica.history().placed(event.id());
-          return placed != null && replica.hasReachedHome(placed)
-              ? new Upload.Outcome(Delivery.REACHED_HOME, outcome.verdict())
-              : outcome;
+          boolean isAtHome = placed != null && replica.hasReachedHome(placed);
+          Delivery delivery = isAtHome ? Delivery.REACHED_HOME : outcome.delivery();
+          return new Upload.Outcome(
+              KeyMarks.limit(replica, event.id(), delivery), outcome.verdict());
         });
   }
 

@@ -16,7 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Whom a room's accepted invitations lead to, from its creator. Nobody else is given keys. */
 public final class Invitations {
@@ -33,14 +34,14 @@ public final class Invitations {
   private final Map<UserId, List<Placed>> bySender = new HashMap<>();
 
   /** Whatever the verdict, since a writer may have seen it stand. */
-  private final Set<UserId> everGone = new HashSet<>();
+  private final SortedMap<UserId, OrderKey> lastDepartures = new TreeMap<>();
 
   public Invitations(Room room, History history) {
 
     acts = history.stateEvents(room.id());
     for (Placed each : acts) {
       UserId sender = each.roomEvent().sender();
-      if (isDeparture(each)) everGone.add(requireNonNull(each.subject()));
+      if (isDeparture(each)) lastDepartures.put(requireNonNull(each.subject()), each.key());
       boolean invites = each.kind() == Kind.INVITE && !sender.equals(each.subject());
       if (invites) anyBySender.computeIfAbsent(sender, none -> new ArrayList<>()).add(each);
       if ((!invites && each.kind() != Kind.LEAVE) || !history.verdict(each).isAccepted()) continue;
@@ -98,8 +99,9 @@ public final class Invitations {
   }
 
   /**
-   * Those who were invited before an epoch was made, unknown to its maker. An invitation can be
-   * backdated, so it counts only from someone who was to have that epoch anyway.
+   * Those who were invited before an epoch was made, unknown to its maker, and have not gone since.
+   * An invitation can be backdated, so it counts only from someone who was to have that epoch
+   * anyway.
    *
    * @param known the users that the epoch was made for
    * @return each with that invitation, an inviter before her guests
@@ -108,12 +110,14 @@ public final class Invitations {
     Map<UserId, Placed> overlooked = new LinkedHashMap<>();
     Set<UserId> found = new HashSet<>(known);
     UserId creator = creation.roomEvent().sender();
-    if (!everGone.contains(creator)) found.add(creator);
+    if (!lastDepartures.containsKey(creator)) found.add(creator);
     List<UserId> open = new ArrayList<>(found);
     for (int i = 0; i < open.size(); i++) {
       for (Placed each : bySender.getOrDefault(open.get(i), List.of())) {
         UserId guest = requireNonNull(each.subject());
-        if (each.key().compareTo(made) < 0 && !everGone.contains(guest) && found.add(guest)) {
+        OrderKey departure = lastDepartures.get(guest);
+        boolean hasGoneSince = departure != null && departure.compareTo(each.key()) > 0;
+        if (each.key().compareTo(made) < 0 && !hasGoneSince && found.add(guest)) {
           open.add(guest);
           overlooked.put(guest, each);
         }
@@ -122,9 +126,9 @@ public final class Invitations {
     return overlooked;
   }
 
-  /** Whoever has ever left or been removed, whatever the verdict. */
-  public Set<UserId> everGone() {
-    return new TreeSet<>(everGone);
+  /** Of whoever has ever left or been removed, whatever the verdict. */
+  public SortedMap<UserId, OrderKey> lastDepartures() {
+    return new TreeMap<>(lastDepartures);
   }
 
   /**

@@ -228,7 +228,7 @@ public final class KeyGrants {
   boolean isOwed(DeviceId device, Room room, List<Shares.Found> found) {
     List<ShareSummary> parts = Shares.summariesOf(found);
     if (!parts.get(0).invited().contains(device.user())) return false;
-    Set<DeviceId> joiners = surveyOf(room).needs.joinersOf(device.user(), parts);
+    Set<DeviceId> joiners = surveyOf(room).needs.joinersOf(device.user(), parts.get(0).key);
     return joiners.contains(device)
         && !KeyNeeds.listsAny(parts, joiners)
         && !isGranted(joiners, room.id(), parts.get(0).epoch, grant -> !grant.lists(device));

@@ -83,10 +83,10 @@ final class KeyNeeds {
     Map<UserId, Placed> overlooked =
         invitations.overlookedAt(parts.get(parts.size() - 1).key, known);
     List<Need> needs = new ArrayList<>();
-    for (UserId user : parts.get(0).invited()) needs.add(ofInvitee(user, parts));
+    for (UserId user : parts.get(0).invited()) needs.add(ofInvitee(user, parts.get(0).key));
     // Only a writer has checked that these shares are the epoch's own.
     for (UserId user : overlooked.keySet()) {
-      Set<DeviceId> joiners = joinersOf(user, parts);
+      Set<DeviceId> joiners = joinersOf(user, parts.get(0).key);
       // A member who had signed out is in no share either, and was not overlooked.
       if (joiners.stream().noneMatch(signOuts::includes)) needs.add(new Need(joiners, true));
     }
@@ -111,12 +111,12 @@ final class KeyNeeds {
     List<Placed> proof = List.copyOf(missed.values());
     for (Placed each : epoch.invitations()) missed.remove(each.subject());
     List<Need> needs = new ArrayList<>();
-    for (UserId user : missed.keySet()) needs.add(ofInvitee(user, epoch.parts()));
+    for (UserId user : missed.keySet()) needs.add(ofInvitee(user, post));
     return new OfPost(needs, proof);
   }
 
-  private Need ofInvitee(UserId user, List<ShareSummary> parts) {
-    Set<DeviceId> joiners = joinersOf(user, parts);
+  private Need ofInvitee(UserId user, OrderKey sealedAt) {
+    Set<DeviceId> joiners = joinersOf(user, sealedAt);
     // The writer may be gone for good by the time that the invitee joins.
     return joiners.isEmpty()
         ? new Need(devicesOfInvited.getOrDefault(user, Set.of()), true)
@@ -136,16 +136,16 @@ final class KeyNeeds {
 
   /**
    * The devices that have signed the user's joins. Once she has come back, those of a stay that
-   * ended before the epoch no longer count.
+   * ended before the epoch or post no longer count.
    */
-  Set<DeviceId> joinersOf(UserId user, List<ShareSummary> parts) {
+  Set<DeviceId> joinersOf(UserId user, OrderKey sealedAt) {
     Set<DeviceId> joiners = new HashSet<>();
     boolean hasEnded = false;
     for (Placed each : joinsAndDepartures.getOrDefault(user, List.of())) {
       boolean joins = each.kind() == Kind.JOIN;
       if (joins && hasEnded) joiners.clear();
       if (joins) joiners.add(each.roomEvent().device());
-      hasEnded = !joins && (hasEnded || each.key().compareTo(parts.get(0).key) < 0);
+      hasEnded = !joins && (hasEnded || each.key().compareTo(sealedAt) < 0);
     }
     return joiners;
   }

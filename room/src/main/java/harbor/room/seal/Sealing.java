@@ -16,6 +16,7 @@ public final class Sealing implements KeyTracker {
   public final Opener opener;
   public final KeyGrants keyGrants;
   public final PostKeys postKeys;
+  public final LoneKeys loneKeys;
   public final SignOuts signOuts;
 
   private final History history;
@@ -26,6 +27,7 @@ public final class Sealing implements KeyTracker {
     shares = new Shares(history, store);
     signOuts = new SignOuts(store);
     postKeys = new PostKeys(history, shares);
+    loneKeys = new LoneKeys(history, shares);
     keyGrants = new KeyGrants(history, store, shares);
     sealer = new Sealer(history, store, shares, keyGrants);
     opener = new Opener(history, shares, keyGrants, postKeys);

@@ -40,6 +40,10 @@ final class ShareSummary {
     return Arrays.binarySearch(devices, packed(device)) >= 0;
   }
 
+  boolean listsAnotherThan(DeviceId device) {
+    return Arrays.stream(devices).anyMatch(each -> each != packed(device));
+  }
+
   Set<UserId> invited() {
     return Arrays.stream(invited)
         .mapToObj(UserId::new)

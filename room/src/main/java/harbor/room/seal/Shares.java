@@ -49,6 +49,9 @@ final class Shares {
     final Map<Gift, List<ShareSummary>> grants = new HashMap<>();
     final Map<DeviceId, List<ShareSummary>> grantsByAuthor = new HashMap<>();
 
+    /** By id, the epochs that are for invitees, and list no device but their author's. */
+    final Map<EventId, ShareSummary> lone = new HashMap<>();
+
     /** By the post that they open. */
     final Map<EventId, List<ShareSummary>> postKeys = new LinkedHashMap<>();
 
@@ -70,6 +73,9 @@ final class Shares {
       if (!summary.isGrant()) {
         parts.add(summary);
         if (share.wraps().size() == KeyShare.WRAPS_MAX) longEpochs.add(summary.epoch);
+        if (!longEpochs.contains(summary.epoch)
+            && !summary.listsAnotherThan(summary.author)
+            && !share.header().invited().isEmpty()) lone.put(summary.id, summary);
         return;
       }
       grantsByAuthor.computeIfAbsent(summary.author, none -> new ArrayList<>()).add(summary);
@@ -123,6 +129,24 @@ final class Shares {
 
   List<ShareSummary> grantsBy(DeviceId author, EventId room) {
     return indexOf(room).grantsByAuthor.getOrDefault(author, List.of());
+  }
+
+  /** By id, the shares that are for invitees, and list no device but their author's. */
+  Map<EventId, ShareSummary> loneIn(EventId room) {
+    return indexOf(room).lone;
+  }
+
+  /** By any device of this user. */
+  List<ShareSummary> grantsOf(EventId epoch, UserId granter, EventId room) {
+    List<ShareSummary> grants = new ArrayList<>();
+    indexOf(room)
+        .grantsByAuthor
+        .forEach(
+            (device, all) -> {
+              if (device.user().equals(granter)) grants.addAll(all);
+            });
+    grants.removeIf(each -> !each.epoch.equals(epoch));
+    return grants;
   }
 
   List<ShareSummary> grantsTo(DeviceId device, EventId room, EventId epoch) {

@@ -21,7 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The keys of those who come to a room after it is in use, and what they cost. */
 class LateKeysTest {
@@ -113,15 +114,23 @@ class LateKeysTest {
     assertThat(hall.read(laptop, first)).isEqualTo("NO_KEY");
   }
 
+  /** The next test shows why. */
   @Test
-  @ExpectedToFail("a leave has no cut, so an invitation that cites her old join counts")
-  void someoneWhoHasLeftCannotInviteAnAccomplice() throws Refused {
+  void aLeaversBackdatedGuestIsListedAndReadsNothingEarlierAndAKickEndsThat() throws Refused {
     EventId oldJoin = requireNonNull(hall.room().member(ben.user())).since().id();
     hall.act(ben, new Action.Leave());
+    RoomEvent before = hall.post(ana, "before");
     hall.add(cleo.enrolment());
     hall.forge(
         ben, oldJoin, new Body.SetMembership(Kind.INVITE, cleo.user(), null, Cut.KEEPS_NOTHING));
 
+    RoomEvent after = hall.post(ana, "after");
+
+    assertThat(hall.audience().devices()).contains(cleo.enrolment());
+    assertThat(hall.grant(ana)).isZero();
+    assertThat(hall.read(cleo, before)).isEqualTo("NO_KEY");
+    assertThat(hall.read(cleo, after)).isEqualTo("after");
+    hall.act(ana, new Action.Kick(cleo.user()));
     assertThat(hall.read(cleo, hall.post(ana, "secret"))).isEqualTo("NO_KEY");
   }
 
@@ -158,6 +167,47 @@ class LateKeysTest {
     assertThat(hall.read(cleo, racing)).isEqualTo("after");
     assertThat(hall.read(cleo, before)).isEqualTo("NO_KEY");
     assertThat(hall.grant(ben)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aReturningInviteeReadsWhatRacedHerInvitationAndNothingFromHerAbsence(
+      boolean hadHeardOfHerStay, boolean hasNewDevice) throws Refused {
+    RoomEvent first = hall.post(ben, "first");
+    Hall far = hall.split();
+    hall.act(ana, new Action.Invite(cleo.user()));
+    hall.act(cleo, new Action.Join());
+    hall.act(cleo, new Action.Leave());
+    if (hadHeardOfHerStay) far.hear(hall);
+    RoomEvent away = far.post(ben, "away");
+    hall.act(ana, new Action.Invite(cleo.user()));
+    RoomEvent racing = far.post(ben, "back");
+    hall.hear(far);
+    hall.grant(ben);
+    Device device = hasNewDevice ? conference.newDeviceOf(cleo.user()) : cleo;
+    hall.act(device, new Action.Join());
+
+    hall.grant(ben);
+
+    assertThat(hall.read(device, racing)).isEqualTo("back");
+    assertThat(List.of(hall.read(device, first), hall.read(device, away))).containsOnly("NO_KEY");
+    assertThat(hall.grant(ben)).isZero();
+  }
+
+  /** She and a leaver's accomplice leave the same events. */
+  @Test
+  void aGuestGetsNoKeyForAPostWhoseWriterHadSeenHerInviterLeaveAndNotHerInvitation()
+      throws Refused {
+    Hall far = hall.split();
+    far.act(conference.newDeviceOf(ben.user()), new Action.Invite(cleo.user()));
+    far.act(cleo, new Action.Join());
+    hall.act(ben, new Action.Leave());
+    RoomEvent racing = hall.post(ana, "racing");
+    hall.hear(far);
+
+    assertThat(hall.grant(ana)).isZero();
+    assertThat(hall.read(cleo, racing)).isEqualTo("NO_KEY");
+    assertThat(hall.read(cleo, hall.post(ana, "said again"))).isEqualTo("said again");
   }
 
   @Test
