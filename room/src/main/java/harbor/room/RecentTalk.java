@@ -1,76 +1,58 @@
 package harbor.room;
 
+import harbor.room.Branches.Branch;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.window.LooseEnds;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** A room's last accepted talk, from which new talk takes its parents. See {@link LooseEnds}. */
 final class RecentTalk {
   private static final int EVENTS_MAX = 16;
-
-  /** Shorter branches come of talk that crosses on the air, and are not worth four bytes. */
-  private static final int BRANCH_MIN = 4;
-
   private static final long RUSH_MILLIS = 5_000;
 
-  /** The hints that each cites. */
-  private final NavigableMap<OrderKey, List<Integer>> cited = new TreeMap<>();
+  private final NavigableSet<OrderKey> keys = new TreeSet<>();
 
-  void add(Placed placed) {
-    if (!placed.kind().isTalk()) return;
-    cited.put(placed.key(), LooseEnds.parentsOf(placed.roomEvent()));
-    if (cited.size() > EVENTS_MAX) cited.pollFirstEntry();
+  void add(Placed talk) {
+    keys.add(talk.key());
+    if (keys.size() > EVENTS_MAX) keys.pollFirst();
   }
 
   boolean contains(Placed placed) {
-    return cited.containsKey(placed.key());
-  }
-
-  boolean isEmpty() {
-    return cited.isEmpty();
+    return keys.contains(placed.key());
   }
 
   /**
-   * The last, and the end of the longest branch that it does not lead to, as after a split. The
-   * first words after a rush cite the last three instead, which warns a reader who has missed it.
+   * The last talk, and the end of the longest other branch. Three parents warn a reader that
+   * citations prove too little here, so they are given only after a rush, or where two would leave
+   * much talk uncited.
+   *
+   * @param branches the longest first
+   * @param taken how many of the new talk's parents are no talk
    */
-  List<EventId> headsAt(long time) {
-    if (cited.isEmpty()) return List.of();
-    long endedAt = cited.lastKey().time();
-    if (cited.size() == EVENTS_MAX
-        && endedAt - cited.firstKey().time() < RUSH_MILLIS
-        && time - endedAt > RUSH_MILLIS)
-      return cited.descendingKeySet().stream()
+  List<EventId> headsAt(long time, List<Branch> branches, int taken) {
+    if (keys.isEmpty()) return List.of();
+    OrderKey last = keys.last();
+    if (keys.size() == EVENTS_MAX
+        && last.time() - keys.first().time() < RUSH_MILLIS
+        && time - last.time() > RUSH_MILLIS)
+      return keys.descendingSet().stream()
           .limit(RoomEvent.PARENTS_MAX)
           .map(OrderKey::id)
           .collect(Collectors.toList());
-    EventId last = cited.lastKey().id();
-    Set<Integer> reached = new HashSet<>(List.of(last.hint()));
-    for (Map.Entry<OrderKey, List<Integer>> each : cited.descendingMap().entrySet())
-      if (reached.contains(each.getKey().id().hint())) reached.addAll(each.getValue());
-    Map<Integer, Integer> lengths = new HashMap<>();
-    EventId other = null;
-    int longest = BRANCH_MIN;
-    for (Map.Entry<OrderKey, List<Integer>> each : cited.entrySet()) {
-      EventId id = each.getKey().id();
-      if (reached.contains(id.hint())) continue;
-      int length = 1;
-      for (int hint : each.getValue()) length = Math.max(length, 1 + lengths.getOrDefault(hint, 0));
-      lengths.put(id.hint(), length);
-      if (length < longest) continue;
-      longest = length;
-      other = id;
-    }
-    return other == null ? List.of(last) : List.of(last, other);
+    List<Branch> others = new ArrayList<>(branches);
+    others.removeIf(branch -> branch.end().equals(last));
+    int cited = RoomEvent.PARENTS_MAX - 2 - taken;
+    if (others.stream().skip(cited).mapToInt(Branch::length).sum() >= EVENTS_MAX)
+      cited = RoomEvent.PARENTS_MAX - 1;
+    List<EventId> heads = new ArrayList<>(List.of(last.id()));
+    others.stream().limit(cited).forEach(branch -> heads.add(branch.end().id()));
+    return heads;
   }
 }

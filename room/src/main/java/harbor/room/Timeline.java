@@ -1,5 +1,6 @@
 package harbor.room;
 
+import harbor.room.Branches.Branch;
 import harbor.room.event.EventId;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.OrderKey;
@@ -7,6 +8,7 @@ import harbor.room.graph.Placed;
 import harbor.room.state.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,9 @@ final class Timeline {
   /** More than one badge can sign, and under a second of a node's time. */
   private static final int REJECTED_READ_MAX = 50_000;
 
+  /** How far back branches are sought that came before this node started. */
+  private static final int BRANCHES_READ_EVENTS = 512;
+
   private final EventStore store;
   private final EventId room;
   private final Function<Placed, Verdict> verdicts;
@@ -36,6 +42,8 @@ final class Timeline {
   /** From the first key of each run to its last. No event from the one to the other is accepted. */
   private final NavigableMap<OrderKey, OrderKey> runs = new TreeMap<>();
 
+  private final Branches branches = new Branches();
+  private boolean hasReadBranches;
   private @Nullable List<Placed> tail;
   private @Nullable RecentTalk recentTalk;
   private int rejectedArrivals;
@@ -80,25 +88,52 @@ final class Timeline {
     return tail;
   }
 
-  /** The talk that new talk cites. Only the last is sought behind a crowd's joins. */
-  List<EventId> headsOfTalkAt(long time) {
-    if (recentTalk != null) return recentTalk.headsAt(time);
-    RecentTalk found = new RecentTalk();
-    List<Placed> page = page(true, null, STEP_EVENTS);
+  /**
+   * The talk that new talk cites.
+   *
+   * @param mayCite of the ends of other branches than the last
+   * @param taken how many of the new talk's parents are no talk
+   */
+  List<EventId> headsOfTalkAt(long time, Predicate<OrderKey> mayCite, int taken) {
+    if (recentTalk == null) recentTalk = readRecentTalk();
+    List<Branch> others = new ArrayList<>(branches.worthCiting());
+    others.removeIf(branch -> !mayCite.test(branch.end()) || !isAccepted(branch.end().id()));
+    return recentTalk.headsAt(time, others, taken);
+  }
+
+  /** Only the last is sought behind a crowd's joins. */
+  private RecentTalk readRecentTalk() {
+    List<Placed> talk = new ArrayList<>();
+    List<Placed> page = page(true, null, hasReadBranches ? STEP_EVENTS : BRANCHES_READ_EVENTS);
+    hasReadBranches = true;
     while (!page.isEmpty()) {
-      for (Placed each : page) if (verdicts.apply(each).isAccepted()) found.add(each);
-      if (!found.isEmpty()) break;
+      for (Placed each : page)
+        if (each.kind().isTalk() && verdicts.apply(each).isAccepted()) talk.add(each);
+      if (!talk.isEmpty()) break;
       page = page(true, page.get(page.size() - 1).key(), 4 * STEP_EVENTS);
     }
-    recentTalk = found;
-    return found.headsAt(time);
+    Collections.reverse(talk);
+    if (!talk.isEmpty()) branches.forgetFrom(talk.get(0).key());
+    talk.forEach(branches::add);
+    RecentTalk found = new RecentTalk();
+    talk.forEach(found::add);
+    return found;
+  }
+
+  private boolean isAccepted(EventId id) {
+    Placed placed = store.placed(id);
+    return placed != null && verdicts.apply(placed).isAccepted();
   }
 
   /** Must hear of every change in the room, or else be told to {@link #forget}. */
   void note(Change change) {
     Placed placed = change.placed();
-    if (recentTalk != null && change.shows()) recentTalk.add(placed);
-    else if (recentTalk != null && recentTalk.contains(placed)) recentTalk = null;
+    if (change.shows() && placed.kind().isTalk()) {
+      branches.add(placed);
+      if (recentTalk != null) recentTalk.add(placed);
+    } else if (recentTalk != null && recentTalk.contains(placed)) {
+      recentTalk = null;
+    }
     if (change.shows()) {
       splitRunAt(placed.key());
       if (tail != null && (tail.isEmpty() || tail.get(0).key().compareTo(placed.key()) < 0))

@@ -104,7 +104,7 @@ class MessagesTest extends Story {
   }
 
   @Test
-  void theParentIsTheRoomsLastEventUnlessTheLinkNamesThat() throws Refused {
+  void theParentsAreTheEndsOfTheTalkUnlessTheLinkNamesTheOnlyOne() throws Refused {
     Site garden = hall.split();
     Event left = hall.post(ben, "left");
     Event right = garden.post(cy, "right");
@@ -115,7 +115,8 @@ class MessagesTest extends Story {
     RoomEvent again = hall.post(ana, "again");
 
     assertThat(right.clock()).isGreaterThan(left.clock());
-    assertThat(merging.parentHints()).containsExactly(right.id().hint());
+    assertThat(merging.parentHints())
+        .containsExactlyInAnyOrder(left.id().hint(), right.id().hint());
     assertThat(next.parentHints()).containsExactly(merging.id().hint());
     assertThat(again.parentHints()).isEmpty();
   }
