@@ -1,10 +1,15 @@
 package harbor.node;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.node.time.Clock;
+import harbor.room.Room;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import harbor.room.state.Member;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.lane.Arrival;
 import harbor.sync.time.Timers;
@@ -14,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rooms that a user has left on this phone or has been removed from, and that it therefore
@@ -68,22 +74,32 @@ final class Departures implements BackgroundWriter {
 
   /** Returns whether the rooms have changed. */
   private boolean review() {
-    Map<EventId, Placed> lastByRoom = new HashMap<>();
-    for (Placed each : storage.store.events().about(storage.owner()))
-      lastByRoom.merge(
-          each.room(), each, (one, other) -> one.key().compareTo(other.key()) > 0 ? one : other);
+    Set<EventId> everLeft = new HashSet<>();
+    for (Placed each : storage.store.events().about(storage.owner())) {
+      wasEverRemoved |= isRemoval(each);
+      if (isRemoval(each) || each.kind() == Kind.LEAVE) everLeft.add(each.room());
+    }
     Set<EventId> before = rooms;
     rooms = new HashSet<>();
     dueAt = Timers.NEVER;
-    for (Placed last : lastByRoom.values()) {
-      wasEverRemoved |= isRemoval(last);
-      boolean hasLeft = last.kind() == Kind.LEAVE && storage.own(last.id()) != null;
-      if (!hasLeft && !isRemoval(last)) continue;
-      long leftMillis = GRACE_MILLIS - ageOf(last);
+    for (EventId room : everLeft) {
+      Placed departure = departureOf(storage.owner(), room, storage);
+      if (departure == null) continue;
+      boolean hasLeft = departure.kind() == Kind.LEAVE;
+      if (hasLeft && storage.own(departure.id()) == null) continue;
+      long leftMillis = GRACE_MILLIS - ageOf(departure);
       if (leftMillis > 0) dueAt = Math.min(dueAt, clock.steadyMillis() + leftMillis);
-      else if (hasLeft || stands(last)) rooms.add(last.room());
+      else if (hasLeft || !isInDoubt(room)) rooms.add(room);
     }
     return !rooms.equals(before);
+  }
+
+  /** The event by which the user is out of the room, as its state has it. The latest may not be. */
+  private static @Nullable Placed departureOf(UserId user, EventId id, StoredHistory storage) {
+    Room room = storage.history().room(id);
+    Member member = room == null ? null : room.member(user);
+    Placed since = member == null ? null : member.since();
+    return since != null && (isRemoval(since) || since.kind() == Kind.LEAVE) ? since : null;
   }
 
   private long ageOf(Placed departure) {
@@ -93,7 +109,7 @@ final class Departures implements BackgroundWriter {
         : clock.wallMillis() - departure.event().clock();
   }
 
-  private boolean stands(Placed removal) {
+  private boolean isInDoubt(EventId room) {
     Set<Integer> roomsInDoubt = new HashSet<>();
     storage
         .store
@@ -102,8 +118,7 @@ final class Departures implements BackgroundWriter {
             event -> {
               if (mayUndoARemoval(event)) roomsInDoubt.add(HeldRooms.roomOf(event));
             });
-    return !roomsInDoubt.contains(removal.room().hint())
-        && storage.history().verdict(removal).isAccepted();
+    return roomsInDoubt.contains(room.hint());
   }
 
   private boolean mayUndoARemoval(Event event) {
@@ -116,9 +131,11 @@ final class Departures implements BackgroundWriter {
         && !placed.room().equals(EventId.VENUE);
   }
 
-  /** None, unless the event is a kick or a ban that has been withdrawn. */
+  /** None, unless the event is a kick or a ban that is withdrawn, or keeps nobody out. */
   static List<Event> actsThatUndo(Placed placed, StoredHistory storage) {
-    if (!isRemoval(placed) || storage.history().verdict(placed).isAccepted()) return List.of();
+    if (!isRemoval(placed)) return List.of();
+    boolean isOut = departureOf(requireNonNull(placed.subject()), placed.room(), storage) != null;
+    if (isOut && storage.history().verdict(placed).isAccepted()) return List.of();
     List<Event> acts = new ArrayList<>();
     for (Placed each : storage.store.events().stateEvents(placed.room()))
       if (each.kind().governs()) acts.add(each.event());

@@ -12,10 +12,13 @@ import harbor.room.Room;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.PowerLevels;
+import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import harbor.sync.frame.Item;
 import harbor.sync.lane.Arrival;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -29,7 +32,8 @@ class EvictionTest {
 
   private final Conference venue = new Conference(3);
   private final Peer gateway = withLittleSpace(venue.gateway("gateway"));
-  private final Peer stranger = withLittleSpace(venue.bystander("stranger"));
+  private Peer stranger = withLittleSpace(venue.bystander("stranger"));
+  private Set<Peer> meeting = new HashSet<>();
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -124,10 +128,7 @@ class EvictionTest {
   @ValueSource(booleans = {false, true})
   void aRoomIsFetchedAgainIfTheKickIsWithdrawnHoursLater(boolean restarts) {
     Peer olga = new Peer(venue, venue.organiser);
-    Peer moderator = venue.member("moderator");
-    venue.meet(olga, moderator, gateway);
-    olga.act(new Action.SetPower(levelsOf(olga).with(moderator.device.user(), 50)));
-    venue.meet(olga, moderator, gateway);
+    Peer moderator = appointModerator(olga);
     Set<Peer> hall = venue.air.hall(gateway, stranger);
     talkAt(gateway);
     stranger.act(new Action.Join());
@@ -148,6 +149,59 @@ class EvictionTest {
 
     venue.within(5 * MINUTE, () -> stranger.timeline().equals(gateway.timeline()));
     assertThat(roomAt(stranger).membership(stranger.device.user())).isEqualTo(Membership.JOINED);
+  }
+
+  @ParameterizedTest(name = "restarts: {0}")
+  @ValueSource(booleans = {false, true})
+  void aMemberGoesOnFetchingThoughAKickIsTheLatestEventAboutHer(boolean restarts) {
+    Peer olga = new Peer(venue, venue.organiser);
+    Peer moderator = appointModerator(olga);
+    stranger.act(new Action.Join());
+    venue.meet(stranger, gateway, olga, moderator);
+    talkBeside(gateway);
+    kick(moderator);
+    stranger.act(new Action.Join());
+    venue.pass(MINUTE);
+    olga.act(new Action.Kick(stranger.device.user(), ""));
+    venue.meet(olga, gateway);
+
+    assertThatSheIsAMemberWhoFetchesHerRoom(restarts);
+  }
+
+  @ParameterizedTest(name = "banned: {0}")
+  @ValueSource(booleans = {false, true})
+  void anOrganiserGoesOnFetchingThoughSomeoneWhoMissedHerJoinRemovedHer(boolean isBanned) {
+    Peer moderator = appointModerator(new Peer(venue, venue.organiser));
+    stranger = withLittleSpace(new Peer(venue, venue.enrol("Oda", Role.ORGANISER)));
+    UserId oda = stranger.device.user();
+    if (!isBanned) moderator.act(new Action.Invite(oda));
+    talkBeside(gateway);
+    stranger.act(new Action.Join());
+    venue.pass(MINUTE);
+    moderator.act(isBanned ? new Action.Ban(oda, "") : new Action.Kick(oda, ""));
+    venue.meet(moderator, gateway);
+
+    assertThatSheIsAMemberWhoFetchesHerRoom(false);
+  }
+
+  private void assertThatSheIsAMemberWhoFetchesHerRoom(boolean restarts) {
+    venue.pass(70 * MINUTE);
+    assertThat(List.of(gateway, stranger))
+        .allMatch(each -> roomAt(each).membership(stranger.device.user()) == Membership.JOINED);
+    meeting.clear();
+    if (restarts) stranger.restart();
+    talkAt(gateway);
+    venue.air.hall(gateway, stranger);
+
+    venue.within(5 * MINUTE, () -> stranger.timeline().equals(gateway.timeline()));
+  }
+
+  private Peer appointModerator(Peer olga) {
+    Peer moderator = venue.member("moderator");
+    venue.meet(olga, moderator, gateway);
+    olga.act(new Action.SetPower(levelsOf(olga).with(moderator.device.user(), 50)));
+    venue.meet(olga, moderator, gateway);
+    return moderator;
   }
 
   private void kick(Peer moderator) {
@@ -236,7 +290,7 @@ class EvictionTest {
   }
 
   private List<Event> talkBeside(Peer holder) {
-    venue.air.hall(holder, stranger);
+    meeting = venue.air.hall(holder, stranger);
     return talkAt(holder);
   }
 
