@@ -97,7 +97,7 @@ final class DownloadApi {
     Map<String, String> headers = new HashMap<>(HEADERS);
     if (endpoint.isNamed()) headers.put("Content-Disposition", attachmentNamed(call.path("name")));
     return media
-        .standingOf(blob)
+        .standingOf(blob, waitMillis)
         .thenAcceptAsync(standing -> requireInUse(standing, isAnonymous), call.loop())
         .thenCompose(inUse -> fetch(blob, reader, endpoint.isTap(), waitMillis))
         .thenCompose(
@@ -120,7 +120,8 @@ final class DownloadApi {
 
   private static void requireInUse(Media.Standing standing, boolean isAnonymous) {
     if (standing == Media.Standing.REMOVED) throw MatrixError.notFound("That file is deleted.");
-    if (standing == Media.Standing.UNKNOWN && isAnonymous) throw notHereYet();
+    if (standing == Media.Standing.IN_DOUBT || (standing == Media.Standing.UNKNOWN && isAnonymous))
+      throw notHereYet();
   }
 
   private CompletableFuture<Integer> fetch(

@@ -76,19 +76,19 @@ final class BlobStandings {
 
   /** Such a blob is neither sought nor stored. */
   boolean isErased(BlobId blob) {
-    if (replica.history().end() != null) return true;
-    if (!messages.naming(blob).isEmpty() || !hasTombstone(blob)) return false;
-    // Its text may have come back, or someone may have forwarded it.
-    sweeper.readHistoryOnce();
-    return true;
+    return replica.history().end() != null
+        || (messages.naming(blob).isEmpty() && of(blob).mayBeRemoved());
   }
 
+  /** One message that stands is proof enough. That none does takes the whole history. */
   Standing of(BlobId blob) {
+    if (replica.history().end() != null) return Standing.REMOVED;
     List<EventId> naming = messages.naming(blob);
-    if (!naming.isEmpty())
-      return naming.stream().allMatch(this::isRemoved) ? Standing.REMOVED : Standing.IN_USE;
-    Standing unnamed = isErased(blob) ? Standing.REMOVED : Standing.IN_USE;
-    return sweeper.hasReadHistory() ? unnamed : Standing.UNKNOWN;
+    if (!naming.stream().allMatch(this::isRemoved)) return Standing.IN_USE;
+    if (naming.isEmpty() && !hasTombstone(blob))
+      return sweeper.isReadingHistory() ? Standing.UNKNOWN : Standing.IN_USE;
+    sweeper.readHistoryOnce();
+    return sweeper.isReadingHistory() ? Standing.IN_DOUBT : Standing.REMOVED;
   }
 
   private boolean isRemoved(EventId message) {

@@ -55,12 +55,9 @@ final class BlobSweeper {
     if (!store.isEmpty()) stored();
   }
 
-  /**
-   * Whether the pass through the history that follows a start is over. A phone with no files skips
-   * it.
-   */
-  boolean hasReadHistory() {
-    return hasReadHistory || hasSkippedHistory;
+  /** Whether the first pass is under way. A phone with no files puts it off until it matters. */
+  boolean isReadingHistory() {
+    return !hasReadHistory && !hasSkippedHistory;
   }
 
   void readHistoryOnce() {

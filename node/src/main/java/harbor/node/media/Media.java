@@ -49,6 +49,8 @@ import org.jspecify.annotations.Nullable;
 public final class Media implements Listener {
   private record Waiter(CompletableFuture<Integer> received) {}
 
+  private static final long DOUBT_MILLIS = 100;
+
   public final BlobStore store;
 
   private final DeviceId self;
@@ -247,11 +249,26 @@ public final class Media implements Listener {
     /** Each is deleted, erased or withdrawn. */
     REMOVED,
     /** The node has just started, and may not have come to them. */
-    UNKNOWN
+    UNKNOWN,
+    /** Each that it has come to is removed, and it has the rest of its history still to read. */
+    IN_DOUBT;
+
+    boolean mayBeRemoved() {
+      return this == REMOVED || this == IN_DOUBT;
+    }
   }
 
-  public CompletableFuture<Standing> standingOf(BlobId blob) {
-    return CompletableFuture.supplyAsync(() -> standings.of(blob), disk.node());
+  /** It waits up to so long for a doubt to end. */
+  public CompletableFuture<Standing> standingOf(BlobId blob, long waitMillis) {
+    CompletableFuture<Standing> answer = new CompletableFuture<>();
+    disk.node().execute(() -> judge(blob, waitMillis, answer));
+    return answer;
+  }
+
+  private void judge(BlobId blob, long waitMillis, CompletableFuture<Standing> answer) {
+    Standing standing = standings.of(blob);
+    if (standing != Standing.IN_DOUBT || waitMillis < DOUBT_MILLIS) answer.complete(standing);
+    else timers.alarm(() -> judge(blob, waitMillis - DOUBT_MILLIS, answer)).after(DOUBT_MILLIS);
   }
 
   /**
@@ -279,8 +296,7 @@ public final class Media implements Listener {
                 return;
               }
               await(blob, waitMillis, received);
-              if (!standings.isErased(blob) && standings.of(blob) != Standing.REMOVED)
-                downloads.seek(blob, reader, overBluetooth);
+              if (!standings.of(blob).mayBeRemoved()) downloads.seek(blob, reader, overBluetooth);
             });
     return received;
   }
@@ -350,7 +366,7 @@ public final class Media implements Listener {
 
   /** The asker may not know of the deletion. Offers go on, since that can still be undone. */
   private boolean isWithheld(BlobId blob) {
-    return store.has(blob) && standings.of(blob) == Standing.REMOVED;
+    return store.has(blob) && standings.of(blob).mayBeRemoved();
   }
 
   private void serve(Get get, Neighbour asker) {

@@ -3,18 +3,22 @@ package harbor.node.story;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.Eraser;
 import harbor.node.media.BlobStore;
 import harbor.node.media.Media.Standing;
 import harbor.node.media.RestoredFiles;
 import harbor.room.Action;
 import harbor.room.event.BlobId;
 import harbor.room.event.Cut;
+import harbor.room.event.Event;
 import harbor.room.event.Revocation.Reason;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -178,6 +182,41 @@ class FileErasureTest extends FileStory {
     millisToFetch(ben, blob, false);
   }
 
+  @ParameterizedTest(name = "the first is deleted {0} the restart")
+  @ValueSource(strings = {"before", "after"})
+  void aFileThatWasForwardedBeforeARestartIsNeverCalledDeleted(String when) {
+    Peer ben = dialling(open(conference.member("ben")), home);
+    RoomEvent forward = sendHome(hall, blob);
+    conference.within(60_000, () -> ben.shows(forward));
+    if (when.equals("after")) kill(ben);
+    Event deletion = hall.act(new Action.Redact(message.id()));
+    conference.within(60_000, () -> ben.holds(deletion));
+    if (when.equals("before")) kill(ben);
+
+    assertThat(standingAt(ben)).isEqualTo(Standing.IN_USE);
+    millisToFetch(ben, blob, false);
+  }
+
+  @Test
+  void aServerThatIsStillReadingItsHistoryNeitherServesADeletedFileNorCallsItDeleted() {
+    eraseAfter(Eraser.USUAL_DELAY_MILLIS, home);
+    for (int i = 0; i < 50; i++) Passerby.chatter(conference).forEach(home::publish);
+    Event deletion = hall.act(new Action.Redact(message.id()));
+    conference.within(60_000, () -> home.holds(deletion));
+
+    assertThat(standingsWhileStarting()).containsExactly(Standing.IN_DOUBT, Standing.REMOVED);
+  }
+
+  private Set<Standing> standingsWhileStarting() {
+    kill(home);
+    Set<Standing> seen = new LinkedHashSet<>();
+    for (int i = 0; i < 50; i++) {
+      conference.pass(10);
+      of(home).standingOf(BlobId.of(blob), 0).thenAccept(seen::add);
+    }
+    return seen;
+  }
+
   private void deleteBy(Peer peer) {
     peer.act(new Action.Redact(message.id()));
     conference.within(60_000, () -> filesOf(home).isEmpty());
@@ -201,7 +240,7 @@ class FileErasureTest extends FileStory {
   }
 
   private Standing standingAt(Peer node) {
-    CompletableFuture<Standing> standing = of(node).standingOf(BlobId.of(blob));
+    CompletableFuture<Standing> standing = of(node).standingOf(BlobId.of(blob), 900);
     conference.within(1_000, standing::isDone);
     return standing.join();
   }
