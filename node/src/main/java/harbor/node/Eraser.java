@@ -17,6 +17,7 @@ import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Replaces what was deleted by its stub, a day after the order was placed here. The day lets the
@@ -68,13 +69,13 @@ public final class Eraser implements BackgroundWriter {
   @Override
   public void write(boolean maySign) {
     takeOrders();
-    eraseWhatIsDue(STEPS_PER_COMMIT);
+    eraseWhatIsDue(STEPS_PER_COMMIT, storage.followers::isKeptHere);
   }
 
   /** As {@link #write}, in a group that is small enough for the store's reserve. */
   void writeWhileFull() {
     if (!storage.group().stored.isEmpty()) takeOrders();
-    eraseWhatIsDue(STEPS_PER_COMMIT / 8);
+    eraseWhatIsDue(STEPS_PER_COMMIT / 8, room -> false);
   }
 
   /** Every group that stores events must do this much, or their orders are never carried out. */
@@ -91,9 +92,12 @@ public final class Eraser implements BackgroundWriter {
     hasReviewedStubs = true;
   }
 
-  private void eraseWhatIsDue(int stepsMax) {
+  /**
+   * @param isFetched see {@link Erasures#orderedBy(Event, Predicate)}
+   */
+  private void eraseWhatIsDue(int stepsMax, Predicate<EventId> isFetched) {
     if (queue.peek() != null) time.saveIfStale();
-    for (int steps = 0; steps < stepsMax && waitMillis() <= 0; steps++) step();
+    for (int steps = 0; steps < stepsMax && waitMillis() <= 0; steps++) step(isFetched);
     if (purges.dueAt() > clock.steadyMillis()) return;
     erasures().waitingEditsOfStubs().forEach(this::erase);
     purges.runAfter(storage.group(), delayMillis);
@@ -141,23 +145,23 @@ public final class Eraser implements BackgroundWriter {
     return entry.since() > time.nowMillis();
   }
 
-  private void step() {
+  private void step(Predicate<EventId> isFetched) {
     ErasureQueue.Entry first = requireNonNull(queue.peek());
     if (!underway.isEmpty()) erase(underway.remove());
-    else if (queue.counts(first)) begin(first);
+    else if (queue.counts(first)) begin(first, isFetched);
     if (underway.isEmpty()) queue.remove();
   }
 
   /**
    * An order that is not in force, and a stub that nothing has deleted, are looked at every day.
    */
-  private void begin(ErasureQueue.Entry entry) {
+  private void begin(ErasureQueue.Entry entry, Predicate<EventId> isFetched) {
     Event event = storage.store.events().held(entry.id());
     if (event == null) return;
     if (isAhead(entry)) {
       enqueue(event);
     } else if (erasures().isOrder(event)) {
-      List<EventId> ordered = erasures().orderedBy(event);
+      List<EventId> ordered = erasures().orderedBy(event, isFetched);
       if (ordered == null) enqueue(event);
       else underway.addAll(ordered);
     } else if (erasures().isDeleted(event.id())) {

@@ -1,6 +1,7 @@
 package harbor.node;
 
 import harbor.node.time.Clock;
+import harbor.room.Erasures;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
 import harbor.sync.time.Timers;
@@ -55,7 +56,10 @@ final class MissingTexts implements BackgroundWriter {
 
   private boolean isMissing(EventId id) {
     Placed placed = storage.history().placed(id);
-    return placed != null && placed.event().isStub() && !storage.history().erasures().isDeleted(id);
+    if (placed == null || !placed.event().isStub()) return false;
+    Erasures erasures = storage.history().erasures();
+    return !erasures.isDeleted(id)
+        && (!erasures.hasOnlyAWaitingOrder(id) || storage.followers.isKeptHere(placed.room()));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package harbor.node;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.room.Admission;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -49,10 +51,15 @@ final class OwedDeletions {
     owed.clear();
     for (Arrival each : due) {
       int bytes = bytesWhileFull + each.event().bytes().length;
-      // One that cannot be judged would erase nothing.
       if (bytes <= BYTES_WHILE_FULL_MAX
-          && storage.history().missingNeeds(each.event()).isEmpty()
+          && canBeObeyed((RoomEvent) each.event())
           && storage.add(each) == Admission.STORED) bytesWhileFull = bytes;
     }
+  }
+
+  /** Another's deletion must be judged. The author's own needs only its signature. */
+  private boolean canBeObeyed(RoomEvent deletion) {
+    return requireNonNull(deletion.target()).author().equals(deletion.sender())
+        || storage.history().missingNeeds(deletion).isEmpty();
   }
 }

@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,6 +133,11 @@ public final class Erasures {
     return waiting().targets().contains(target) || redactionOrdering(target) != null;
   }
 
+  /** Whether an order for it was held that waits, and none is placed. */
+  public boolean hasOnlyAWaitingOrder(EventId target) {
+    return waiting().targets().contains(target) && redactionOrdering(target) == null;
+  }
+
   /** A placed redaction of the event that is an order. */
   public @Nullable Placed redactionOrdering(EventId target) {
     for (Placed each : store.pageOfRelated(Relation.AMENDMENT, target, null, AMENDMENTS_READ_MAX))
@@ -167,7 +173,16 @@ public final class Erasures {
 
   /** The held events that an order is about, or null if it is not in force. */
   public @Nullable List<EventId> orderedBy(Event order) {
-    if (!isInForce(order)) return null;
+    return orderedBy(order, room -> true);
+  }
+
+  /**
+   * @param isFetched whether this node fetches what a deletion in that room waits for. If not, it
+   *     obeys an author's own deletion on its signature alone. If it did so everywhere, one that
+   *     can never be placed would blank a message that stands
+   */
+  public @Nullable List<EventId> orderedBy(Event order, Predicate<EventId> isFetched) {
+    if (!isInForce(order, isFetched)) return null;
     List<EventId> ids = new ArrayList<>();
     if (order.kind() != Kind.REDACTION) {
       Set<UserId> subjects = new HashSet<>(subjectsOf(order));
@@ -201,13 +216,14 @@ public final class Erasures {
   }
 
   /** A phone that only carries a message can judge neither it nor its deletion. */
-  private boolean isInForce(Event order) {
+  private boolean isInForce(Event order, Predicate<EventId> isFetched) {
     Placed placed = store.placed(order.id());
     if (placed != null) return rooms.verdict(placed).isAccepted() || outlastsVenueBan(placed);
     if (!(order instanceof RoomEvent redaction) || order.kind() != Kind.REDACTION) return false;
     EventId target = requireNonNull(redaction.target());
+    Placed shown = store.placed(target);
     return store.holds(target)
-        && store.placed(target) == null
+        && (shown == null || (hasOwnTarget(redaction) && !isFetched.test(shown.room())))
         && rooms.revocations().covering(redaction.device()) == null;
   }
 

@@ -57,7 +57,7 @@ public final class CarriedEvents {
 
   private final List<Node> waiting = new ArrayList<>();
 
-  /** By the stub that no node would take without it. */
+  /** By the target with which each stays. No node would take a stub without its order. */
   private final Map<EventId, Node> waitingOrders = new HashMap<>();
 
   private final Map<UserId, List<Node>> enrolments = new HashMap<>();
@@ -81,10 +81,15 @@ public final class CarriedEvents {
   }
 
   /** Until the next {@link #choose}. */
-  void addWaiting(Event event, boolean warrantsStub) {
+  void addWaiting(Event event, boolean staysWithTarget) {
     Node node = nodeOf(event, List.of());
     waiting.add(node);
-    if (warrantsStub) waitingOrders.putIfAbsent(requireNonNull(((RoomEvent) event).target()), node);
+    if (staysWithTarget)
+      waitingOrders.putIfAbsent(requireNonNull(((RoomEvent) event).target()), node);
+  }
+
+  boolean contains(EventId id) {
+    return placed.containsKey(id);
   }
 
   void addNeeds(EventId id, List<EventId> late) {
@@ -174,8 +179,8 @@ public final class CarriedEvents {
   private void retainWaitingOrders() {
     waitingOrders.forEach(
         (id, order) -> {
-          Node stub = placed.get(id);
-          if (stub != null && stub.stays) retain(order, Long.MAX_VALUE);
+          Node target = placed.get(id);
+          if (target == null || target.stays) retain(order, Long.MAX_VALUE);
         });
   }
 

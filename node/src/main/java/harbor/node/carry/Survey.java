@@ -1,5 +1,7 @@
 package harbor.node.carry;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.node.store.OwnEvent;
 import harbor.node.store.Store;
 import harbor.room.History;
@@ -39,6 +41,10 @@ public final class Survey {
   private final Function<Event, List<Long>> namedByOldReceipt;
   private final CarriedEvents carried = new CarriedEvents();
   private final Set<EventId> withLateNeeds = new HashSet<>();
+
+  /** The carried events that may change how something reads that she can see. */
+  private final Set<EventId> rereadings = new HashSet<>();
+
   private final Set<Long> atHome = new HashSet<>();
 
   /** The first event that was not inherited, until it has been read. */
@@ -101,6 +107,7 @@ public final class Survey {
         carried.noteResident(event, Past.earlyOf(placed), placed.subject());
         continue;
       }
+      if (mayChangeAReading(placed)) rereadings.add(placed.id());
       carried.add(event, Past.earlyOf(placed), isInheriting, isStale && event.kind().isPost());
       boolean lackedLink =
           event.isTalk() && placed.previous() == null && placed.roomEvent().link() != null;
@@ -129,10 +136,37 @@ public final class Survey {
             || event.authEvents().stream().anyMatch(history::isOverdrawn));
   }
 
-  private boolean isOfAStub(Event order) {
-    EventId id = order instanceof RoomEvent signed ? signed.target() : null;
-    Event target = id == null ? null : store.events().held(id);
-    return target != null && target.isStub();
+  private boolean mayChangeAReading(Placed placed) {
+    Kind kind = placed.kind();
+    if (kind.amends()) return isHers(placed.target());
+    return (kind.governs() || kind == Kind.KEEP) && formerRooms.ids().contains(placed.room());
+  }
+
+  /** Whether it is placed, and more than a stranger's talk: it stays, or is of a former room. */
+  private boolean isHers(@Nullable EventId id) {
+    Placed placed = id == null ? null : store.events().placed(id);
+    return placed != null
+        && (!carried.contains(placed.id()) || formerRooms.ids().contains(placed.room()));
+  }
+
+  /** An event stays only with all that has changed its reading, or it would read as before. */
+  private void keepReadings(History history) {
+    for (EventId id : rereadings) {
+      Placed placed = history.placed(id);
+      if (placed == null) continue;
+      if (!history.verdict(placed).isAccepted() && !history.erasures().isOrder(placed.event()))
+        continue;
+      EventId target = placed.kind().amends() ? placed.target() : null;
+      if (target != null && carried.contains(target)) carried.addNeeds(target, List.of(id));
+      else carried.keep(id);
+    }
+  }
+
+  /** Whether it warrants a stub, or is yet to erase a text that no eviction may take first. */
+  private boolean staysWithItsTarget(Event waiting, History history) {
+    if (waiting.kind() != Kind.REDACTION || !history.erasures().isOrder(waiting)) return false;
+    Placed target = history.placed(requireNonNull(((RoomEvent) waiting).target()));
+    return target != null && (target.event().isStub() || isHers(target.id()));
   }
 
   /**
@@ -152,6 +186,7 @@ public final class Survey {
       Placed placed = history.placed(id);
       if (placed != null) carried.addNeeds(id, past.lateOf(placed));
     }
+    keepReadings(history);
     carried.takeInheritedTips(atHome).forEach(pledges::inherit);
     atHome.clear();
     for (EventId id : new ArrayList<>(pledges.ids()))
@@ -165,7 +200,7 @@ public final class Survey {
                   event instanceof RoomEvent signed && ownRoomHints.contains(signed.roomHint());
               if (isOwn || staysAnyway(event, history) || store.own(event.id()) != null)
                 carried.noteResident(event, event.needs(), null);
-              else carried.addWaiting(event, history.erasures().isOrder(event) && isOfAStub(event));
+              else carried.addWaiting(event, staysWithItsTarget(event, history));
             });
     return carried.choose(space, pledges, new HashSet<>(cargo), active, history::isStaff);
   }

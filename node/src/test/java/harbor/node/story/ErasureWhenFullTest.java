@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store that takes no more events must still give up what is erased. */
 class ErasureWhenFullTest {
@@ -106,8 +105,7 @@ class ErasureWhenFullTest {
   }
 
   @Test
-  @ExpectedToFail("A deletion is judged only with its author's earlier talk, which takes room")
-  void soItDoesIfTheAuthorHasSaidMoreMeanwhile() {
+  void aFullNodeObeysAnAuthorsDeletionThoughItLacksHerTalkInBetween() {
     Peer full = fullGateway(true);
 
     ana.post("more");
@@ -115,6 +113,18 @@ class ErasureWhenFullTest {
     venue.pass(120_000);
 
     assertThat(requireNonNull(full.disk.events().held(message.id())).isStub()).isTrue();
+  }
+
+  @Test
+  void aNodeWithRoomErasesNothingForADeletionThatCanNeverBePlaced() {
+    Peer gateway = venue.gateway("gateway");
+    venue.meet(ana, gateway);
+    ana.post("lost");
+
+    gateway.publish(ana.act(new Action.Redact(message.id())));
+    venue.pass(49 * 3_600_000L);
+
+    assertThat(requireNonNull(gateway.disk.events().held(message.id())).isStub()).isFalse();
   }
 
   @ParameterizedTest(name = "over a stream: {0}")
