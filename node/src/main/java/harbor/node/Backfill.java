@@ -68,6 +68,9 @@ public final class Backfill implements Paging, BackgroundWriter {
   private final Map<PageQuery, Long> wantedAt = new LinkedHashMap<>();
   private final Map<EventId, Long> openAt = new HashMap<>();
 
+  /** The hints of the rooms in which an event waits. Null if it may have changed. */
+  private @Nullable Set<Integer> awaiting;
+
   Backfill(StoredHistory storage, WindowNotes notes, Clock clock) {
     this.storage = storage;
     this.notes = notes;
@@ -81,6 +84,29 @@ public final class Backfill implements Paging, BackgroundWriter {
     if (start == null || start.time() == 0) return null;
     Progress known = progress.getOrDefault(room, UNKNOWN);
     return new Gap(start, known.missing(), known.missingAtFirst());
+  }
+
+  /**
+   * Whether this is a phone, and holds an event of the room that it cannot place. A server may show
+   * that event, since it has what the event rests on in whatever room.
+   */
+  public boolean hasWaitingEvent(EventId room) {
+    if (storage.isHost) return false;
+    if (awaiting == null) awaiting = roomsOfWaitingEvents();
+    return awaiting.contains(room.hint());
+  }
+
+  private Set<Integer> roomsOfWaitingEvents() {
+    Set<Integer> hints = new HashSet<>();
+    storage
+        .store
+        .events()
+        .forEachWaiting(
+            event -> {
+              if (event instanceof RoomEvent signed && !storage.history().isVoid(event.id()))
+                hints.add(signed.roomHint());
+            });
+    return hints;
   }
 
   /** A user has the room on the screen. */
@@ -300,6 +326,7 @@ public final class Backfill implements Paging, BackgroundWriter {
 
   @Override
   public void write(boolean maySign) {
+    awaiting = null;
     if (reports.isEmpty() && notes.isEmpty()) return;
     List<Runnable> due = List.copyOf(reports);
     reports.clear();
@@ -326,6 +353,7 @@ public final class Backfill implements Paging, BackgroundWriter {
 
   @Override
   public void reload() {
+    awaiting = null;
     fillings.clear();
     reports.clear();
   }

@@ -366,7 +366,14 @@ class PartialPhoneTest {
     home.publish(join);
 
     assertThat(isPlaced(home, join)).isTrue();
-    venue.within(60_000, () -> isPlaced(ana, join));
+    venue.within(10_000, () -> ana.holds(join));
+    for (int second = 0; !isPlaced(ana, join); second++, venue.pass(1_000)) {
+      assertThat(second).isLessThan(50);
+      assertThat(ana.replica().backfill().hasWaitingEvent(venue.creation.id())).isTrue();
+      assertThat(ana.replica().backfill().hasWaitingEvent(other)).isFalse();
+      assertThat(ana.replica().status().catchingUp()).isFalse();
+    }
+    assertThat(ana.replica().backfill().hasWaitingEvent(venue.creation.id())).isFalse();
   }
 
   @Test
