@@ -2,6 +2,7 @@ package harbor.matrix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.room.event.Event;
 import harbor.room.event.JoinRule;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,29 @@ class UnkeptRoomTest {
   }
 
   @Test
+  void aPhoneDoubtsAJoinedRoomWhileAnEventOfItWaits() {
+    try (Phone phone = new Phone(17, "Ana");
+        Phone gateway = Phone.gateway(18)) {
+      ben.tells(phone);
+      phone.owner().post("/rooms/" + room + "/join", "");
+      String other = phone.owner().createRoom();
+      ben.says(room, "question");
+      ben.says(room, "answer");
+      ben.tells(gateway);
+      List<Event> talk = gateway.eventsIn(room).stream().filter(Event::isTalk).toList();
+
+      phone.receive(talk.subList(1, 2));
+      assertThat(doubtsOf(phone)).containsOnly(true);
+      assertThat(doubtsOf(phone, other)).containsOnly(false);
+      assertThat(phone.owner().get(Client.HARBOR + "/status").required("catching_up").asBoolean())
+          .isFalse();
+
+      phone.receive(talk.subList(0, 1));
+      assertThat(doubtsOf(phone)).containsOnly(false);
+    }
+  }
+
+  @Test
   void aGatewayKeepsEveryRoom() {
     try (Phone gateway = Phone.gateway(18)) {
       ben.tells(gateway);
@@ -37,6 +61,10 @@ class UnkeptRoomTest {
   }
 
   private List<Boolean> doubtsOf(Phone node) {
+    return doubtsOf(node, room);
+  }
+
+  private static List<Boolean> doubtsOf(Phone node, String room) {
     Client client = node.owner();
     String path = "/rooms/" + room;
     return List.of(

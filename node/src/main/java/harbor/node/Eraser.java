@@ -58,6 +58,11 @@ public final class Eraser implements BackgroundWriter {
     delayMillis = millis;
   }
 
+  /** Whether the event is in this node's store, placed or not. */
+  public boolean reaches(EventId id) {
+    return storage.store.events().holds(id);
+  }
+
   @Override
   public void reload() {
     queue = new ErasureQueue(storage.store, QUEUE_NOTE);

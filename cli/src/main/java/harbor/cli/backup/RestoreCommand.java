@@ -1,37 +1,33 @@
 package harbor.cli.backup;
 
-import harbor.cli.role.RestoredNotes;
+import harbor.cli.role.Handover;
+import harbor.cli.role.SpilledEvents;
+import harbor.cli.role.StoreAside;
 import harbor.node.Replica;
-import harbor.node.folder.Bundle;
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.PrivateFiles;
 import harbor.node.folder.Scratch;
 import harbor.node.media.RestoredFiles;
-import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.node.store.Salvage;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
 import harbor.room.event.Device;
-import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.DeviceId;
-import harbor.room.identity.Venue;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -89,16 +85,18 @@ public final class RestoreCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  /** The node checks every signature, so nothing of the damaged store is taken on trust. */
   private void salvage(List<Event> events, PrintWriter out) throws IOException {
-    Salvage.Finds finds =
-        Salvage.of(file.resolve(Path.of(DataFolder.DATABASE).getFileName()), events);
-    Map<EventId, OwnEvent> records = new HashMap<>();
-    // Any event whose record may have been lost may never have left.
-    if (!finds.hasAllOwn())
-      for (Event event : finds.events()) records.put(event.id(), OwnEvent.carried(event.id()));
-    for (OwnEvent own : finds.own()) records.put(own.id(), own);
-    handOver(finds.events()::forEach, records.values(), finds.notes(), isOwnStore(finds));
+    StoreAside store = new StoreAside(file);
+    Salvage.Finds finds;
+    try {
+      finds = Salvage.of(store.database(), events);
+    } catch (NoSuchFileException | FileNotFoundException gone) {
+      if (!store.wasTakenIn()) throw gone;
+      out.println("The node has taken in all of that store already.");
+      return;
+    }
+    Handover handover = new Handover(data, DataFolder.venueOf(data));
+    Map<EventId, OwnEvent> records = handover.give(finds, isOwnStore(finds));
     out.printf("Handed the %d events that could be read to the node.%n", finds.events().size());
     StrandedMessages.print(finds.events(), records, out);
   }
@@ -131,73 +129,8 @@ public final class RestoreCommand implements Callable<Integer> {
     if (!device.venue().equals(saved.venue())) throw new IOException(file + " is of another venue");
     try (DataFolder folder = new DataFolder(unpacked);
         Store store = folder.openStore(Sqlite.NO_QUOTA)) {
-      Bundle.Source events = store.events()::forEachEvent;
-      Map<String, Set<String>> notes = RestoredNotes.notesIn(store, enrolmentsIn(events));
-      handOver(events, store.ownUnderway(), notes, device.id().equals(saved.id()));
+      new Handover(data, device.venue()).give(store, device.id().equals(saved.id()));
     }
     RestoredFiles.handOver(unpacked.resolve(DataFolder.FILES), data.resolve(DataFolder.FILES));
-  }
-
-  /**
-   * @param isOwnStore whether the events and their records come from this very node
-   */
-  private void handOver(
-      Bundle.Source all,
-      Collection<OwnEvent> records,
-      Map<String, Set<String>> notes,
-      boolean isOwnStore)
-      throws IOException {
-    Venue venue = DataFolder.venueOf(data);
-    Path bundle = data.resolve(DataFolder.RESTORED);
-    Path unsentBundle = data.resolve(DataFolder.RESTORED_UNSENT);
-    Path carriedBundle = data.resolve(DataFolder.RESTORED_CARRIED);
-    RestoredNotes devices = RestoredNotes.ofDevices(data);
-    RestoredNotes accounts = RestoredNotes.ofAccounts(data);
-    if (devices.isWaiting()
-        || accounts.isWaiting()
-        || Files.exists(bundle)
-        || Files.exists(unsentBundle)
-        || Files.exists(carriedBundle)) {
-      throw new IOException("the node has not yet taken in the last restore, " + bundle);
-    }
-    devices.handOver(notes);
-    Set<EventId> unsent = new HashSet<>();
-    Set<EventId> carried = new HashSet<>();
-    for (OwnEvent own : records) {
-      if (own.delivery() != Delivery.ONLY_ON_THIS_DEVICE) continue;
-      (isOwnStore && !own.isCarried() ? unsent : carried).add(own.id());
-    }
-    // The node takes any other event to have a second holder, so these are handed over apart.
-    if (!unsent.isEmpty()) write(all, unsent::contains, venue, unsentBundle);
-    if (!carried.isEmpty()) write(all, carried::contains, venue, carriedBundle);
-    write(all, id -> !unsent.contains(id) && !carried.contains(id), venue, bundle);
-    // In a damaged store of another venue, the same numbers mean other people.
-    if (enrolmentsIn(all).stream().anyMatch(each -> ((Enrolment) each).isGenuine(venue)))
-      accounts.handOver(notes);
-  }
-
-  /** All enrolments come first, since no signature can be checked before its device's. */
-  private static void write(
-      Bundle.Source all, Predicate<EventId> isChosen, Venue venue, Path bundle) throws IOException {
-    List<Event> enrolments = enrolmentsIn(all);
-    Bundle.writeEach(
-        bundle,
-        venue,
-        out -> {
-          enrolments.forEach(out);
-          all.forEach(
-              each -> {
-                if (!(each instanceof Enrolment) && isChosen.test(each.id())) out.accept(each);
-              });
-        });
-  }
-
-  private static List<Event> enrolmentsIn(Bundle.Source events) {
-    List<Event> enrolments = new ArrayList<>();
-    events.forEach(
-        each -> {
-          if (each instanceof Enrolment) enrolments.add(each);
-        });
-    return enrolments;
   }
 }

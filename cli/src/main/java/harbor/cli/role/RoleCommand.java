@@ -4,7 +4,6 @@ import harbor.assembly.Assembly;
 import harbor.assembly.monitor.ServerReport;
 import harbor.cli.venue.KnownNodes;
 import harbor.matrix.http.Routes;
-import harbor.matrix.session.Devices;
 import harbor.matrix.session.Sessions;
 import harbor.matrix.view.Ids;
 import harbor.node.Eraser;
@@ -191,6 +190,7 @@ abstract class RoleCommand implements Callable<Integer> {
     try {
       assembleAndServe(launch, storeLease);
     } catch (StoreWiper.StoreEmptied e) {
+      OtherStores.deleteAll(data, launch.device());
       spec.commandLine().getOut().println(e.getMessage() + ".");
       apiPort = portInUse;
       assembleAndServe(launch, storeLease);
@@ -223,15 +223,8 @@ abstract class RoleCommand implements Callable<Integer> {
         importers.add(new Importer(file, device.venue(), node, end, Replica::importEvent));
       for (Importer importer : importers) importer.start();
       for (Path file : imports) KnownNodes.noteImport(file, data);
-      Importer restorer =
-          new Importer(data.resolve(DataFolder.RESTORED), device.venue(), node, end);
-      Path unsent = data.resolve(DataFolder.RESTORED_UNSENT);
-      Importer unsentRestorer =
-          new Importer(unsent, device.venue(), node, end, Replica::restoreUnsent);
-      Path carried = data.resolve(DataFolder.RESTORED_CARRIED);
-      Importer carriedRestorer = new Importer(carried, device.venue(), node, end, Replica::adopt);
-      RestoredNotes devices = RestoredNotes.ofDevices(data);
-      RestoredNotes accounts = RestoredNotes.ofAccounts(data);
+      Restorer restorer = new Restorer(new Handover(data, device.venue()), assembly, end);
+      OtherStores.takeIn(data, assembly, end);
       HeardFile heard = new HeardFile(data, Clock.SYSTEM);
       GatewaysFile gateways = new GatewaysFile(data);
       try (LagFile lag = new LagFile(data)) {
@@ -239,13 +232,7 @@ abstract class RoleCommand implements Callable<Integer> {
         if (!end.isDone()) announce(facts, device);
         while (!endsSoon(end)) {
           importers.forEach(Importer::poll);
-          // Read markers are to follow the events, whose file is written before theirs.
-          boolean hasAccounts = accounts.isWaiting();
-          devices.consume((name, saved) -> Devices.restore(node, name, saved), end);
-          unsentRestorer.consume();
-          carriedRestorer.consume();
           restorer.consume();
-          if (hasAccounts) accounts.consume(assembly.accountData()::restore, end);
           lag.say(lagOf(node));
           heard.say(answerOf(node, Replica::lastHeardAt, OptionalLong.empty()));
           gateways.say(answerOf(node, Replica::gatewaysNear, Set.of()));

@@ -1,47 +1,136 @@
 package harbor.cli.role;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The manual has a store renamed when it is damaged, and for a move to PostgreSQL. */
 class StoreSetAsideIT {
+  private static final String TEXT = "walrus555";
+
   @TempDir Path folder;
+  private SmallVenue venue;
 
-  @Test
-  @ExpectedToFail(value = "A server empties only its own", withExceptions = AssertionError.class)
-  void theEndOfTheEventDeletesItButNothingOutsideTheDataFolder() throws Exception {
-    SmallVenue venue = new SmallVenue(folder);
-    try {
-      RunningNode home = venue.startHome();
-      home.join(venue.room);
-      home.say(venue.room, "walrus555");
-      home.stop();
-      venue.shell.run("cp", "-a", "home/store", "copy");
-      Files.move(folder.resolve("home/store"), folder.resolve("home/old"));
-      Files.createSymbolicLink(folder.resolve("home/link"), folder.resolve("copy"));
-      Path notes = Files.writeString(folder.resolve("home/old/notes.txt"), "Moved on Monday");
-      RunningNode again = venue.startHome();
-      again.url();
-      assertThat(holdsTheText(venue, "home")).isTrue();
-
-      venue.shell.answer("venue end v", "y", "end the event");
-      Shell.await("it has ended", () -> again.output().contains("has deleted its history"));
-
-      assertThat(holdsTheText(venue, "home")).isFalse();
-      assertThat(holdsTheText(venue, "copy")).isTrue();
-      assertThat(notes).exists();
-    } finally {
-      venue.killAll();
-    }
+  @BeforeEach
+  void theOnlyCopyOfAMessageIsSetAside() throws Exception {
+    venue = new SmallVenue(folder);
+    RunningNode home = venue.startHome();
+    home.join(venue.room);
+    home.say(venue.room, "before");
+    home.say(venue.room, TEXT);
+    home.stop();
+    Files.createDirectory(folder.resolve("home/monday"));
+    Files.move(folder.resolve("home/store"), folder.resolve("home/monday/old"));
   }
 
-  private static boolean holdsTheText(SmallVenue venue, String path) throws Exception {
-    return venue.shell.attempt(List.of("grep", "-rq", "walrus555", path)).exitCode() == 0;
+  @AfterEach
+  void killAll() throws Exception {
+    venue.killAll();
+  }
+
+  @Test
+  void itIsTakenInAndDeletedButNoErasureReachesACopyOutsideTheDataFolder() throws Exception {
+    venue.shell.run("cp", "-a", "home/monday/old", "copy");
+    Files.createSymbolicLink(folder.resolve("home/link"), folder.resolve("copy"));
+    Path notes = Files.writeString(folder.resolve("home/monday/old/notes.txt"), "Moved on Monday");
+
+    RunningNode again = startUntilItSays("and deleted it");
+
+    again.awaitTexts(venue.room, "before", TEXT);
+    assertThat(holdsTheText("home/monday")).isFalse();
+    assertThat(venue.shell.runHarbor("restore home/monday/old home")).contains("already");
+    end(again);
+    Shell.await("its own store is purged", () -> !holdsTheText("home"));
+    assertThat(holdsTheText("copy")).isTrue();
+    assertThat(notes).exists();
+  }
+
+  @Test
+  void aDamagedOneGivesWhatItCanAndStaysUntilTheEnd() throws Exception {
+    Path database = folder.resolve("home/monday/old/harbor.db");
+    String sound = Files.readString(database, ISO_8859_1);
+    Files.writeString(database, sound.replace(TEXT, TEXT.replace('w', 'W')) + TEXT, ISO_8859_1);
+    byte[] damaged = Files.readAllBytes(database);
+
+    RunningNode again = startUntilItSays("what could be read");
+
+    again.awaitTexts(venue.room, "before");
+    assertThat(database).hasBinaryContent(damaged);
+    end(again);
+    assertThat(holdsTheText("home")).isFalse();
+  }
+
+  @Test
+  void anotherVenuesStoreAndAnotherNodesFolderAreLeftAloneEvenAtTheEnd(@TempDir Path lastYear)
+      throws Exception {
+    SmallVenue other = new SmallVenue(lastYear);
+    try {
+      RunningNode theirs = other.startHome();
+      theirs.join(other.room);
+      theirs.stop();
+    } finally {
+      other.killAll();
+    }
+    venue.shell.run("cp", "-a", lastYear.resolve("home/store").toString(), "home/last-year");
+    venue.shell.run("cp", "-a", "home", "whole");
+    Files.move(folder.resolve("whole"), folder.resolve("home/another-node"));
+    Path theirs = folder.resolve("home/last-year/harbor.db");
+    byte[] before = Files.readAllBytes(theirs);
+
+    end(startUntilItSays("and deleted it"));
+
+    assertThat(theirs).hasBinaryContent(before);
+    assertThat(holdsTheText("home/another-node")).isTrue();
+  }
+
+  @Test
+  void itStaysWhileTheNodeIsTooFullToTakeItIn() throws Exception {
+    Path quota = Files.writeString(folder.resolve("home/quota"), "0");
+    startUntilItSays("stays for now").stop();
+    assertThat(holdsTheText("home/monday")).isTrue();
+
+    Files.delete(quota);
+    startUntilItSays("and deleted it").awaitTexts(venue.room, "before", TEXT);
+  }
+
+  @Test
+  void killsInTheMiddleLoseNothingAndLeaveNoCopy() throws Exception {
+    Path scratch = folder.resolve("home/.harbor-taking-in");
+    Path receipt = folder.resolve("home/monday/old/taken-in.txt");
+    for (Path sign :
+        List.of(scratch.resolve("copy"), scratch.resolve("restored.events"), receipt)) {
+      RunningNode home = venue.startHome();
+      for (int millis = 0; millis < 120_000; millis++) {
+        if (Files.exists(sign) || Files.exists(receipt)) break;
+        Thread.sleep(1);
+      }
+      home.kill();
+    }
+
+    venue.startHome().awaitTexts(venue.room, "before", TEXT);
+
+    Shell.await("it is gone", () -> !holdsTheText("home/monday") && !Files.exists(scratch));
+  }
+
+  private RunningNode startUntilItSays(String words) throws Exception {
+    RunningNode home = venue.startHome();
+    Shell.await("it says: " + words, () -> home.output().contains(words));
+    return home;
+  }
+
+  private void end(RunningNode home) throws Exception {
+    venue.shell.answer("venue end v", "y", "end the event");
+    Shell.await("it has ended", () -> home.output().contains("has deleted its history"));
+  }
+
+  private boolean holdsTheText(String path) throws Exception {
+    return venue.shell.attempt(List.of("grep", "-rq", TEXT, path)).exitCode() == 0;
   }
 }

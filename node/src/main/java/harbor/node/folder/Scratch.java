@@ -31,6 +31,17 @@ public final class Scratch implements Closeable {
     return new Scratch(Files.createTempDirectory(parent.toAbsolutePath(), ".harbor"));
   }
 
+  /** One that a later run can find, should this one be killed. */
+  public static Scratch at(Path folder) throws IOException {
+    deleteIfLeft(folder);
+    PrivateFiles.makeFolder(folder);
+    return new Scratch(folder);
+  }
+
+  public static void deleteIfLeft(Path folder) throws IOException {
+    if (Files.exists(folder)) new Scratch(folder).close();
+  }
+
   public Path folder() {
     return folder;
   }

@@ -95,7 +95,10 @@ public final class Salvage {
    */
   private boolean hasBrokenCommit;
 
-  private Salvage(List<Event> events) {
+  private final boolean takesOnlyEnrolments;
+
+  private Salvage(List<Event> events, boolean takesOnlyEnrolments) {
+    this.takesOnlyEnrolments = takesOnlyEnrolments;
     this.events = events;
   }
 
@@ -122,7 +125,18 @@ public final class Salvage {
    * @param events an empty list to hold them, which for a large store should be on the disk
    */
   public static Finds of(Path database, List<Event> events) throws IOException {
-    Salvage salvage = new Salvage(events);
+    return find(database, new Salvage(events, false));
+  }
+
+  /** They tell whose venue's store it is, and fit in memory. */
+  public static List<Enrolment> enrolmentsIn(Path database) throws IOException {
+    List<Enrolment> enrolments = new ArrayList<>();
+    for (Event each : find(database, new Salvage(new ArrayList<>(), true)).events())
+      enrolments.add((Enrolment) each);
+    return enrolments;
+  }
+
+  private static Finds find(Path database, Salvage salvage) throws IOException {
     try (RandomAccessFile file = openIfThere(database);
         RandomAccessFile log = openIfThere(Sqlite.logOf(database))) {
       if (file == null && log == null) throw new NoSuchFileException(database.toString());
@@ -275,7 +289,7 @@ public final class Salvage {
     }
     for (Page each : written) {
       ByteBuffer page = each.read();
-      if (page.get(0) == TABLE_LEAF) {
+      if (page.get(0) == TABLE_LEAF && !takesOnlyEnrolments) {
         for (ByteBuffer cell : cellsOf(page, CELLS_AT)) takeCell(cell, each.number());
       }
       for (int at = 0; at + 1 < PAGE; at++) {
@@ -372,6 +386,7 @@ public final class Salvage {
     try {
       Event event = Event.decode(bytes);
       if (!event.id().equals(EventId.fromBytes(id))) return null;
+      if (takesOnlyEnrolments && !(event instanceof Enrolment)) return event;
       indexes.put(event.id(), events.size());
       events.add(event);
       return event;

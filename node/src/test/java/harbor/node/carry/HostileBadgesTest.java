@@ -46,7 +46,9 @@ class HostileBadgesTest {
   }
 
   @Test
-  @ExpectedToFail("A room to which the user is invited counts as her own")
+  @ExpectedToFail(
+      value = "A room to which the user is invited counts as her own",
+      withExceptions = AssertionError.class)
   void soItDoesAfterAnInvitationThatIsNotAnswered() {
     Device host = crowd.enrol(Role.ATTENDEE);
     crowd.post(host, den, 1, null);
@@ -64,7 +66,9 @@ class HostileBadgesTest {
   }
 
   @Test
-  @ExpectedToFail("No receipt may be broken, and the room for them is finite")
+  @ExpectedToFail(
+      value = "No receipt may be broken, and the room for them is finite",
+      withExceptions = AssertionError.class)
   void soSheDoesAfterTwoHundredBadgesHaveClaimedAllThatTheyCan() {
     List<Device> flooders = crowd.attendees(200);
     for (int round = 0; round < 10; round++) flooders.forEach(this::postAndClaim);
@@ -81,7 +85,9 @@ class HostileBadgesTest {
   }
 
   @Test
-  @ExpectedToFail("An honest neighbour who cannot hear this phone sends the same frames")
+  @ExpectedToFail(
+      value = "An honest neighbour who cannot hear this phone sends the same frames",
+      withExceptions = AssertionError.class)
   void soIsOneThatIsRepeatedForAnHourAndNeverMadeGood() {
     for (int minute = 0; minute < 60; minute++) {
       hearFalseCount();

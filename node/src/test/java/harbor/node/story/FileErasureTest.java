@@ -127,6 +127,24 @@ class FileErasureTest extends FileStory {
     requireInVain(ben, () -> tap(ben, blob));
   }
 
+  /** No node can obey an order that has not reached it, and a stub does not name its file. */
+  @Test
+  void withNoServerThatEverHadTheMessageAnErasedFileIsCachedForADay() {
+    Peer stranger = holderThatHearsNoMore();
+    lines.get(1).cut();
+    deleteBy(hall);
+    Peer late = dialling(open(conference.gateway("late")), home);
+    conference.within(60_000, () -> late.holds(message));
+    lines.get(2).cut();
+    dialling(stranger, late);
+
+    millisToFetch(late, blob, false);
+
+    assertThat(standingAt(late)).isEqualTo(Standing.IN_USE);
+    conference.pass(25 * 3_600_000L);
+    assertThat(filesOf(late)).isEmpty();
+  }
+
   @Test
   void aServerGivesNobodyFromMemoryWhatItHasErased() {
     dialling(open(conference.bystander("earlier")), home);

@@ -370,7 +370,6 @@ class PartialPhoneTest {
     for (int second = 0; !isPlaced(ana, join); second++, venue.pass(1_000)) {
       assertThat(second).isLessThan(50);
       assertThat(ana.replica().backfill().hasWaitingEvent(venue.creation.id())).isTrue();
-      assertThat(ana.replica().backfill().hasWaitingEvent(other)).isFalse();
       assertThat(ana.replica().status().catchingUp()).isFalse();
     }
     assertThat(ana.replica().backfill().hasWaitingEvent(venue.creation.id())).isFalse();

@@ -1,4 +1,4 @@
-package harbor.cli.backup;
+package harbor.cli.role;
 
 import harbor.room.event.Event;
 import java.io.Closeable;
@@ -11,7 +11,7 @@ import java.util.Arrays;
 import java.util.Objects;
 
 /** A list of events that only grows, and lies in a file, since a history need not fit in memory. */
-final class SpilledEvents extends AbstractList<Event> implements Closeable {
+public final class SpilledEvents extends AbstractList<Event> implements Closeable {
   private final RandomAccessFile file;
 
   /** Where each event begins, and then where the last one ends. */
@@ -19,7 +19,7 @@ final class SpilledEvents extends AbstractList<Event> implements Closeable {
 
   private int size;
 
-  SpilledEvents(Path path) throws IOException {
+  public SpilledEvents(Path path) throws IOException {
     file = new RandomAccessFile(path.toFile(), "rw");
   }
 

@@ -1,0 +1,206 @@
+package harbor.cli.role;
+
+import harbor.assembly.Assembly;
+import harbor.node.Replica;
+import harbor.node.folder.Bundle;
+import harbor.node.folder.Scratch;
+import harbor.node.store.Salvage;
+import harbor.node.store.Sqlite;
+import harbor.node.store.StorageException;
+import harbor.node.store.Store;
+import harbor.room.event.Device;
+import harbor.room.event.EventId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sees to it that a data folder holds one store of its venue, so that an erasure has only one to
+ * reach. The node takes in any other as a restore would, and deletes it once it holds every event
+ * of it. One that cannot be read whole stays until the event's end.
+ */
+final class OtherStores {
+  private static final Logger LOG = LoggerFactory.getLogger(OtherStores.class);
+
+  private static final String SCRATCH = ".harbor-taking-in";
+
+  /** By its folder, the version of a store that stays, and need not be read again. */
+  private static final String NOTE = "other-store/";
+
+  /** A copy, the files that hand it over, and its events in the node's own store. */
+  private static final int DISK_PER_BYTE = 3;
+
+  /** The indexes of a store take less than a third of its size. */
+  private static final int BYTES_PER_HEAP_BYTE = 3;
+
+  private static final int CHECKED_AT_ONCE = 512;
+  private static final long RETRY_MILLIS = 1_000;
+
+  /** A node is assembled anew after the end, and the last one's thread may still be reading. */
+  private static final Object TURN = new Object();
+
+  private final Path data;
+  private final Assembly assembly;
+  private final CompletableFuture<?> end;
+
+  private OtherStores(Path data, Assembly assembly, CompletableFuture<?> end) {
+    this.data = data;
+    this.assembly = assembly;
+    this.end = end;
+  }
+
+  /**
+   * In the background, since a large store takes minutes. It may be cut short at any point.
+   *
+   * @param end completes when the node has died, or is to stop
+   */
+  static void takeIn(Path data, Assembly assembly, CompletableFuture<?> end) {
+    Thread thread = new Thread(new OtherStores(data, assembly, end)::run, "harbor-other-stores");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /** For the event's end. */
+  static void deleteAll(Path data, Device device) {
+    forEach(
+        data,
+        store -> {
+          if (store.isOfTheVenueOf(device)) store.delete();
+        });
+  }
+
+  private interface Task {
+    void run(StoreAside store) throws IOException;
+  }
+
+  private static void forEach(Path data, Task task) {
+    synchronized (TURN) {
+      try {
+        Scratch.deleteIfLeft(data.resolve(SCRATCH));
+        for (StoreAside store : StoreAside.allIn(data)) {
+          try {
+            if (!store.isInUse()) task.run(store);
+          } catch (IOException | UncheckedIOException | StorageException e) {
+            LOG.warn("The store in {} stays for now: {}", store.folder(), e.getMessage());
+          }
+        }
+      } catch (IOException e) {
+        LOG.warn("Cannot look for other stores in {}: {}", data, e.getMessage());
+      }
+    }
+  }
+
+  private void run() {
+    try {
+      if (ask(replica -> replica.history().end() != null)) deleteAll(data, assembly.device());
+      else forEach(data, this::review);
+    } catch (CancellationException stopped) {
+      LOG.debug("The node has stopped, so its next start goes on with the other stores");
+    }
+  }
+
+  private void review(StoreAside store) throws IOException {
+    String note = NOTE + data.toRealPath().relativize(store.folder());
+    String version = store.version();
+    if (ask(replica -> version.equals(replica.note(note)))) return;
+    boolean isOurs = store.isOfTheVenueOf(assembly.device());
+    if (isOurs && takeInWhole(store) && version.equals(store.version())) {
+      store.leaveReceipt();
+      store.delete();
+      LOG.info("Took in all of the store in {}, and deleted it", store.folder());
+      return;
+    }
+    if (isOurs)
+      LOG.warn(
+          "Took in what could be read of the store in {}. No erasure reaches it before the event's"
+              + " end, so delete it once this node has caught up",
+          store.folder());
+    assembly.node().tell(replica -> replica.putNote(note, version, refusal -> {}));
+  }
+
+  /** Returns whether it is undamaged, and the node's commits hold all of it. */
+  private boolean takeInWhole(StoreAside store) throws IOException {
+    requireRoomFor(store.bytes());
+    try (Scratch scratch = Scratch.at(data.resolve(SCRATCH))) {
+      // To open a store changes its files.
+      Path copy = store.copyTo(scratch.folder().resolve("copy")).database();
+      try (Store whole = Sqlite.open(copy, Sqlite.NO_QUOTA)) {
+        whole.verify();
+        Handover handover = handoverIn(scratch);
+        handover.give(whole, true);
+        consume(handover);
+        return holdsAll(whole.events()::forEachEvent);
+      } catch (StorageException unreadable) {
+        try (SpilledEvents events = new SpilledEvents(scratch.folder().resolve("events"))) {
+          Handover handover = handoverIn(scratch);
+          handover.give(Salvage.of(store.database(), events), true);
+          consume(handover);
+        }
+        return false;
+      }
+    }
+  }
+
+  private Handover handoverIn(Scratch scratch) {
+    return new Handover(scratch.folder(), assembly.device().venue());
+  }
+
+  /** The node's own work comes first. */
+  private void requireRoomFor(long bytes) throws IOException {
+    if (data.toFile().getUsableSpace() < DISK_PER_BYTE * bytes)
+      throw new IOException("the disk has too little room to take it in");
+    Runtime jvm = Runtime.getRuntime();
+    if (jvm.maxMemory() - jvm.totalMemory() + jvm.freeMemory() < bytes / BYTES_PER_HEAP_BYTE)
+      throw new IOException("this node has too little memory for it, so use 'harbor restore'");
+  }
+
+  private void consume(Handover handover) throws IOException {
+    Restorer restorer = new Restorer(handover, assembly, end);
+    for (restorer.consume(); handover.isWaiting(); restorer.consume()) {
+      if (ask(replica -> replica.status().storageFull())) throw new IOException("the node is full");
+      await(new CompletableFuture<>().completeOnTimeout(true, RETRY_MILLIS, TimeUnit.MILLISECONDS));
+    }
+  }
+
+  private boolean holdsAll(Bundle.Source events) {
+    List<EventId> batch = new ArrayList<>();
+    List<Boolean> answers = new ArrayList<>();
+    events.forEach(
+        event -> {
+          batch.add(event.id());
+          if (batch.size() < CHECKED_AT_ONCE) return;
+          answers.add(holdsAll(List.copyOf(batch)));
+          batch.clear();
+        });
+    return holdsAll(batch) && !answers.contains(false);
+  }
+
+  /** No node keeps what a badge has signed beyond its allowance. */
+  private boolean holdsAll(List<EventId> ids) {
+    return ask(
+        replica ->
+            ids.stream()
+                .allMatch(id -> replica.eraser().reaches(id) || replica.history().isVoid(id)));
+  }
+
+  private <T> T ask(Function<Replica, T> question) {
+    return await(assembly.node().ask(question));
+  }
+
+  /**
+   * @throws CancellationException if the node has stopped
+   */
+  private <T> T await(CompletableFuture<T> answer) {
+    CompletableFuture.anyOf(answer, end).exceptionally(died -> answer).join();
+    if (end.isDone() || answer.isCompletedExceptionally()) throw new CancellationException();
+    return answer.join();
+  }
+}
