@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class People {
   private static final String ERASED_NAME = "Erased person";
+  private static final String BANNED_NAME = "Banned person";
   private static final int USERS_KEPT = 8_192;
 
   /** A server asks for the rooms of each of its readers, with every sync. */
@@ -81,6 +82,8 @@ final class People {
 
   @Nullable String nameOf(UserId user) {
     if (rooms.revocations().erases(user)) return ERASED_NAME;
+    // The ban takes the chosen name, and the one on the badge may never have been shown.
+    if (rooms.revocations().banned().contains(user) && badgeOf(user) != null) return BANNED_NAME;
     Placed profile = profileOf(user);
     if (profile != null) return ((Body.Profile) profile.roomEvent().body()).name();
     Badge badge = badgeOf(user);

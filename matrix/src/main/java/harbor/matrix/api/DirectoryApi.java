@@ -19,10 +19,12 @@ import harbor.room.Directory;
 import harbor.room.Room;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
+import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -103,7 +105,9 @@ final class DirectoryApi {
     int size = limit < 1 ? PAGE_MAX : Math.min(limit, PAGE_MAX);
     boolean waits = !"false".equals(exchange.call().query("chat.harbor.wait"));
     return onceSearched(
-        exchange, replica -> find(replica, term, start, size), waits ? WAIT_MILLIS_MAX : 0);
+        exchange,
+        replica -> find(exchange, replica, term, start, size),
+        waits ? WAIT_MILLIS_MAX : 0);
   }
 
   /** A stock client asks once, so on a phone it waits for what other nodes have. */
@@ -127,25 +131,33 @@ final class DirectoryApi {
             });
   }
 
-  private static Found find(Replica replica, String term, int start, int size) {
+  private static Found find(Exchange exchange, Replica replica, String term, int start, int size) {
+    Set<String> ignored = exchange.reads().cache.ignoredBy(replica, exchange.session().user());
     Searches.Progress progress = replica.searches().seekRooms(term, start + size + 1);
     List<Directory.Match> matches = replica.searches().rooms(term);
     List<Listing> listings = new ArrayList<>();
     for (int i = start; i < Math.min(start + size, matches.size()); i++)
-      listings.add(listingOf(matches.get(i).room(), replica));
+      listings.add(listingOf(matches.get(i).room(), ignored, replica));
     return new Found(listings, start, size, matches.size(), SearchProgress.of(progress, replica));
   }
 
-  private static Listing listingOf(Room room, Replica replica) {
+  private static Listing listingOf(Room room, Set<String> ignored, Replica replica) {
     return new Listing(
         room.id(),
         room.shownSetting(Body.Setting.NAME),
-        room.shownSetting(Body.Setting.TOPIC),
+        topicOf(room, ignored),
         replica.searches().joinedCount(room),
         RoomView.isOfficial(room, replica),
         room.creation().roomEvent().sender().isVenue(),
         "true".equals(room.setting(Body.Setting.ARCHIVED)),
         RoomView.isAnnouncements(room, replica));
+  }
+
+  private static @Nullable String topicOf(Room room, Set<String> ignored) {
+    Placed topic = ignored.isEmpty() ? null : room.settings().get(Body.Setting.TOPIC);
+    return topic != null && ignored.contains(Ids.user(topic.roomEvent().sender()))
+        ? null
+        : room.shownSetting(Body.Setting.TOPIC);
   }
 
   private static JsonNode json(Found found) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.view.Ids;
+import harbor.matrix.view.Removal;
 import harbor.node.Replica;
 import harbor.room.Action;
 import harbor.room.History;
@@ -28,6 +29,18 @@ final class ErasureApi {
   static void addTo(Api api) {
     api.addExtension("POST", "/erase", ErasureApi::erase);
     api.addExtension("POST", "/erased", ErasureApi::erased);
+    api.addExtension("GET", "/removals/:event", ErasureApi::removal);
+  }
+
+  /** By this a client tells a host that lacks an act from one that knows it to be undone. */
+  private static CompletableFuture<JsonNode> removal(Exchange exchange) {
+    EventId act = Ids.parseEvent(exchange.call().path("event"));
+    return exchange.read(
+        replica -> {
+          if (replica.history().placed(act) == null) throw Refusals.unknownEvent();
+          return Removal.allIn(replica.history()).stream().anyMatch(each -> each.act().equals(act));
+        },
+        stands -> Json.object().put("stands", stands));
   }
 
   /** It only names the holder's other badges, since a volunteer may have been deceived. */

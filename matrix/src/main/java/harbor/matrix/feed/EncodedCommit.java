@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.http.Json;
+import harbor.matrix.json.RemovalJson;
 import harbor.matrix.json.StatusJson;
 import harbor.matrix.session.Session;
 import harbor.matrix.view.Ids;
+import harbor.matrix.view.Removal;
 import harbor.node.Status;
 import harbor.room.event.EventId;
 import java.nio.ByteBuffer;
@@ -76,6 +78,10 @@ record EncodedCommit(
   static EncodedCommit ofStatus(Status status) {
     return new EncodedCommit(
         null, new byte[0], List.of(), line("chat.harbor.status", StatusJson.of(status)));
+  }
+
+  static byte[] line(List<Removal> removals) {
+    return line(RemovalJson.FIELD, RemovalJson.of(removals));
   }
 
   static byte[] line(String key, JsonNode value) {

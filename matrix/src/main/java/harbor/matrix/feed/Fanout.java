@@ -38,11 +38,17 @@ final class Fanout {
     this.host = host;
   }
 
-  // The node's thread calls these three, and the loop keeps their order.
+  // The node's thread calls these four, and the loop keeps their order.
 
-  void admit(Subscriber subscriber, Batch batch, EncodedCommit.Cursor at, List<EventId> rooms) {
+  void admit(
+      Subscriber subscriber,
+      Batch batch,
+      EncodedCommit.Cursor at,
+      List<EventId> rooms,
+      byte[] removals) {
     loop.execute(
         () -> {
+          subscriber.tellOfRemovals(removals);
           try {
             Batch answer = batch.withSynthetics(at.token(), List.of());
             subscriber.addLine(EncodedCommit.line(json.write(answer, subscriber.session())));
@@ -61,6 +67,16 @@ final class Fanout {
         () -> {
           subscriber.setAdmittedAt(null);
           subscriberIndex.remove(subscriber);
+        });
+  }
+
+  void tellOfRemovals(byte[] line) {
+    loop.execute(
+        () -> {
+          for (Subscriber each : subscriberIndex.all()) {
+            each.tellOfRemovals(line);
+            each.writeSoon();
+          }
         });
   }
 

@@ -6,6 +6,7 @@ import harbor.matrix.session.Reader;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.ReadCache;
+import harbor.matrix.view.Removal;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.node.Status;
@@ -49,6 +50,9 @@ final class Publisher {
   private long countsDueAt = Long.MIN_VALUE;
   private EncodedCommit.Cursor published;
 
+  /** The line that lists the {@link Removal}s. Null until a stream needs it. */
+  private byte @Nullable [] removals;
+
   Publisher(Replica replica, ReadCache cache, Feed feed, Resumption resumption) {
     this.resumption = resumption;
     this.replica = replica;
@@ -73,7 +77,7 @@ final class Publisher {
     subscribers.add(subscriber, user, rooms);
     if (!cache.ignoredBy(replica, user).isEmpty()) ignorers.add(subscriber, user, rooms);
     fanouts.add(subscriber.fanout());
-    subscriber.fanout().admit(subscriber, batch, cursor, rooms);
+    subscriber.fanout().admit(subscriber, batch, cursor, rooms, removals());
   }
 
   /** For a stream that has ended. Returns how far it had come, if it was up to date. */
@@ -158,6 +162,17 @@ final class Publisher {
     countsDueAt = nowMillis + COUNTS_GAP_MILLIS;
     distribute(EncodedCommit.ofRooms(null, countsOwed.values()));
     countsOwed.clear();
+  }
+
+  /** They may have changed. */
+  void publishRemovals() {
+    removals = null;
+    if (!isIdle()) for (Fanout fanout : fanouts) fanout.tellOfRemovals(removals());
+  }
+
+  private byte[] removals() {
+    if (removals == null) removals = EncodedCommit.line(Removal.allIn(replica.history()));
+    return removals;
   }
 
   void publish(Status status) {

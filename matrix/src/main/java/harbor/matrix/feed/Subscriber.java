@@ -18,6 +18,7 @@ final class Subscriber {
   static final int UNWRITTEN_BYTES_MAX = 64 << 10;
 
   private static final byte[] BARE_HEARTBEAT = {'{', '}', '\n'};
+  private static final byte[] NO_REMOVALS = EncodedCommit.line(List.of());
 
   private final Session session;
   private final Fanout fanout;
@@ -30,6 +31,7 @@ final class Subscriber {
   private boolean isDue;
   private volatile boolean hasEnded;
   private byte[] hostTold = new byte[0];
+  private byte[] removalsTold = NO_REMOVALS;
 
   /** Null while it is not up to date. */
   private EncodedCommit.@Nullable Cursor admittedAt;
@@ -82,6 +84,11 @@ final class Subscriber {
   void addLine(byte[] line) {
     if (hasRoom()) add(line);
     open = null;
+  }
+
+  void tellOfRemovals(byte[] line) {
+    if (!Arrays.equals(line, removalsTold)) addLine(line);
+    removalsTold = line;
   }
 
   /** An edition's parts are one line, so that its cursor never comes without one of them. */

@@ -50,6 +50,7 @@ final class SyncNotifier implements Listener {
   private final Set<EventId> roomsTouched = new HashSet<>();
   private final Set<UserId> usersChanged = new HashSet<>();
   private final Set<UserId> sendersDelivered = new HashSet<>();
+  private boolean haveSanctionsChanged;
 
   private Set<UserId> banned;
   private List<EventId> announcements;
@@ -225,6 +226,7 @@ final class SyncNotifier implements Listener {
     Placed placed = change.placed();
     if (change.before() != null) noteChangeOfVerdict(placed.room());
     if (placed.room().equals(EventId.VENUE)) {
+      haveSanctionsChanged |= placed.kind() == Kind.BAN || placed.kind().revokes();
       if (placed.subject() != null && !SignOut.is(placed.event())) notePersonal(placed.subject());
       return;
     }
@@ -259,6 +261,7 @@ final class SyncNotifier implements Listener {
 
   @Override
   public void reset(EventId room) {
+    haveSanctionsChanged |= room.equals(EventId.VENUE);
     noteChangeOfVerdict(room);
     feed.add(new FeedItem.Reset(room));
     roomsTouched.add(room);
@@ -294,6 +297,8 @@ final class SyncNotifier implements Listener {
   public void settled() {
     noteAnnouncements();
     noteVenueBans();
+    if (haveSanctionsChanged) publisher.publishRemovals();
+    haveSanctionsChanged = false;
     Set<UserId> users =
         memberships.findChanges(
             replica,
@@ -329,7 +334,9 @@ final class SyncNotifier implements Listener {
   private void noteVenueBans() {
     Set<UserId> before = banned;
     banned = replica.history().bannedUsers();
-    if (!banned.equals(before)) memberships.doubt(EventId.VENUE);
+    if (banned.equals(before)) return;
+    haveSanctionsChanged = true;
+    memberships.doubt(EventId.VENUE);
     for (UserId user : banned) if (!before.contains(user)) notePersonal(user);
     for (UserId user : before) if (!banned.contains(user)) notePersonal(user);
   }
