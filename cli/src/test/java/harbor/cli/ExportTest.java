@@ -234,6 +234,29 @@ class ExportTest {
   }
 
   @Test
+  void theArchiveHasNoNameAndNoRowOfSomeoneWhoIsBannedFromTheVenue() throws Exception {
+    EventId lobby = room;
+    EventId spam = act(ben, new Action.Post("spam", null));
+    for (int i = 0; i < 30; i++) act(ben, new Action.Post("spam", null));
+    act(ana, new Action.Post("Stop that", spam));
+    act(ana, new Action.Kick(ben.user()));
+    Device olga = enrol(4, Role.ORGANISER, "Olga");
+    events.add(2, olga.enrolment());
+    history.add(olga.enrolment());
+    room = EventId.VENUE;
+    act(ben, new Action.Rename("Anonymous"));
+    act(olga, new Action.Ban(ben.user()));
+
+    archive();
+    export(0, "Lobby", "lobby.txt");
+
+    String page = Files.readString(desk.resolve("pages/room-" + lobby + "-1.html"));
+    assertThat(page).contains("Stop that", "kicked Banned person (u2)").doesNotContain("removed");
+    assertThat(page + Files.readString(desk.resolve("lobby.txt")))
+        .doesNotContain("Ben", "Anonymous", "spam");
+  }
+
+  @Test
   void theArchiveDoesNotMissARoomInWhichNothingWasSaid() throws Exception {
     room = EventId.VENUE;
     room = act(ana, new Action.Create(JoinRule.INVITE, PowerLevels.USUAL));

@@ -27,6 +27,9 @@ import java.util.stream.Collectors;
 final class ArchivePages {
   private static final int ITEMS_A_PAGE = 1_000;
   private static final int QUOTE_BYTES_MAX = 120;
+  private static final String FOLD =
+      "<details><summary class=\"act\">Unconfirmed: it is dated before its sender lost the right to"
+          + " post here, but nobody could confirm that.</summary>%s</details>";
 
   private record Listing(String name, boolean isOfficial, long messages, String html) {}
 
@@ -45,8 +48,9 @@ final class ArchivePages {
     times = DateTimeFormatter.ofPattern("HH:mm").withZone(zone);
   }
 
-  /** A room in which nothing was said is left out. */
-  void add(Room room, boolean isOfficial, List<Item> items) throws IOException {
+  /** A room in which nothing was said is left out, and so is what was withdrawn. */
+  void add(Room room, boolean isOfficial, List<Item> all) throws IOException {
+    List<Item> items = all.stream().filter(each -> !each.isWithdrawn()).toList();
     long messages = items.stream().filter(each -> each.isMessage() && each.text() != null).count();
     if (messages == 0) return;
     String name = PlainText.nameOf(room);
@@ -125,7 +129,7 @@ final class ArchivePages {
         .forEach((key, count) -> notes.append(" · <bdi>" + escaped(key) + "</bdi> " + count));
     return """
         <article id="m%d">%s<header><span class="quiet">%s</span> <bdi>%s</bdi> <span class="quiet"><a href="#m%1$d">%s</a>%s</span></header>
-        <p class="%s">%s</p>%s</article>
+        %s</article>
         """
         .formatted(
             place,
@@ -134,6 +138,12 @@ final class ArchivePages {
             escaped(item.name()),
             times.format(item.time()),
             notes,
+            item.unwitnessed() ? FOLD.formatted(content(item)) : content(item));
+  }
+
+  private String content(Item item) throws IOException {
+    return "<p class=\"%s\">%s</p>%s"
+        .formatted(
             item.isMessage() && item.text() != null ? "text" : "act",
             escaped(textOf(item)),
             files.add(item));
@@ -145,7 +155,9 @@ final class ArchivePages {
             fileOf(room, place),
             place,
             escaped(item.name()),
-            escaped(Shortening.to(QUOTE_BYTES_MAX, textOf(item))));
+            item.unwitnessed()
+                ? "(unconfirmed)"
+                : escaped(Shortening.to(QUOTE_BYTES_MAX, textOf(item))));
   }
 
   private static String textOf(Item item) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param time by the sender's clock, which may be wrong
  * @param removed why a message has no text: "deleted", or the verdict that withdrew it
+ * @param unwitnessed whether only its sender vouches that it was written while she could post
  * @param reactions how many people gave each
  */
 record Item(
@@ -25,9 +26,16 @@ record Item(
     @Nullable EventId replyTo,
     boolean edited,
     @Nullable String removed,
+    boolean unwitnessed,
     Map<String, Integer> reactions,
     @Nullable Attachment attachment) {
+  static final String DELETED = "deleted";
+
   boolean isMessage() {
     return kind == Kind.MESSAGE;
+  }
+
+  boolean isWithdrawn() {
+    return removed != null && !removed.equals(DELETED);
   }
 }

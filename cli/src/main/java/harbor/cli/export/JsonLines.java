@@ -25,6 +25,7 @@ final class JsonLines implements Format {
     json.put("sender", Ids.user(item.sender())).put("name", item.name()).put("text", item.text());
     if (item.replyTo() != null) json.put("reply_to", Ids.event(item.replyTo()));
     if (item.edited()) json.put("edited", true);
+    if (item.unwitnessed()) json.put("unwitnessed", true);
     if (item.removed() != null) json.put("removed", item.removed());
     if (!item.reactions().isEmpty()) item.reactions().forEach(json.putObject("reactions")::put);
     return json.toString();

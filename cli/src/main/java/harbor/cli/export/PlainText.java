@@ -39,6 +39,7 @@ final class PlainText implements Format {
     line.append(' ').append(item.sender()).append(' ').append(oneLine(item.name()));
     Integer answered = numbers.get(item.replyTo());
     if (answered != null) line.append(", to #").append(answered);
+    if (item.unwitnessed()) line.append(", unconfirmed");
     line.append(item.isMessage() ? ": " : " ").append(bodyOf(item));
     if (item.edited()) line.append(" (edited)");
     item.reactions().forEach((key, count) -> line.append(" [" + oneLine(key) + " " + count + "]"));
@@ -50,7 +51,7 @@ final class PlainText implements Format {
       return String.join("\n    ", item.text().lines().map(PlainText::oneLine).toList());
     }
     String why = Objects.requireNonNull(item.removed()).replace('_', ' ');
-    return why.equals("deleted") ? "(deleted)" : "(withdrawn: " + why + ")";
+    return item.isWithdrawn() ? "(withdrawn: " + why + ")" : "(deleted)";
   }
 
   /** Also keeps a terminal's escapes, and changes of direction, out of the file. */

@@ -56,8 +56,8 @@ final class Transcript {
   }
 
   private Item message(Entry entry, Body.Message first) {
-    if (!entry.verdict().isAccepted()) return item(entry, null, Ids.word(entry.verdict()));
-    if (entry.redaction() != null) return item(entry, null, "deleted");
+    if (!entry.isShown()) return item(entry, null, Ids.word(entry.verdict()));
+    if (entry.redaction() != null) return item(entry, null, Item.DELETED);
     Placed edit = entry.edit();
     return item(
         entry, edit == null ? first.text() : ((Body.Edit) edit.roomEvent().body()).text(), null);
@@ -92,6 +92,7 @@ final class Transcript {
         placed.target(),
         text != null && entry.edit() != null,
         removed,
+        text != null && entry.isUnwitnessed(),
         text == null ? Map.of() : reactionsTo(entry),
         text != null && event.body() instanceof Body.Message message
             ? message.options().attachment()
