@@ -11,6 +11,10 @@ import { Pins } from "./Pins";
 import { removalFrom } from "./words";
 
 const UNREAD_PAGE = 250;
+const WHY_UNREAD = {
+  banned: "Nobody else reads this conversation: the other person was banned from the venue.",
+  erased: "Nobody else reads this conversation: the other person was erased.",
+};
 
 /** A room's timeline and composer. It fills a flex column. `focus` is a message to go to. */
 export function Conversation({ room, focus }: { room: Room; focus?: string }) {
@@ -46,6 +50,7 @@ function obstacleIn(room: Room): string | undefined {
   if (membership.value === "ban") return `You cannot post here${why}.`;
   if (membership.value !== "join") return `Only members can post here${why}.`;
   if (state.archived.value) return "This room is archived.";
+  if (room.partnersRemoval.value) return WHY_UNREAD[room.partnersRemoval.value];
   return mayPost.value ? undefined : "Only moderators can post here.";
 }
 

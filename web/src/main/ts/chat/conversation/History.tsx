@@ -3,10 +3,12 @@ import type { RefObject } from "preact";
 import { useCallback, useEffect, useState } from "preact/hooks";
 import { firstFrom, orderOf } from "../model/events";
 import { keepViewing } from "../model/gaps";
+import type { Message } from "../model/messages";
 import type { Room } from "../model/Room";
 import { UNEXPLAINED } from "../model/Timeline";
 import { Icon } from "../ui/Icon";
 import { toast } from "../ui/Toasts";
+import { Fold } from "./Fold";
 import { GapRow } from "./GapRow";
 import { DeleteDialog, hasActions, MessageMenu } from "./MessageMenu";
 import { MessageRow } from "./MessageRow";
@@ -25,11 +27,13 @@ const FETCH_WITHIN_ROWS = 25;
 // The reach line tells of a lost connection, and what failed is tried again when it is back.
 const later = () => {};
 
-const messagesOf = (rows: Row[]) => rows.flatMap((row) => ("message" in row ? row.message : []));
+const messagesOf = (rows: Row[]) =>
+  rows.flatMap((row) => ("message" in row ? row.message : row.kind === "folded" ? row.fold : []));
 
 /** The scrolling part of a conversation. */
 export function History({ room, list }: { room: Room; list: RefObject<RowWindow<Row> | null> }) {
   const { reading, timeline, session } = room;
+  const opened = useSignal<ReadonlySet<string>>(new Set());
   const rows = useComputed(() => {
     const { outbox } = session;
     const held = room.outgoing.value.some(
@@ -37,7 +41,13 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
     );
     // Edits, reactions and deletions show at their targets in a moment, unless they are held up.
     const outgoing = room.outgoing.value.filter(({ deed }) => held || deed.kind === "post");
-    const all = rowsOf(session.user, timeline.events.value, room.messages.value, outgoing);
+    const all = rowsOf(
+      session.user,
+      room.events.value,
+      room.messages.value,
+      outgoing,
+      opened.value,
+    );
     return withGap(all, timeline.hole.value, timeline.showsBeyondHole.value);
   });
   // It stays where it was when the room was opened, although reading goes on.
@@ -101,6 +111,12 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
     );
   });
 
+  const toggle = (fold: Message[]) => {
+    const ids = new Set(opened.value);
+    for (const { id } of fold) if (!ids.delete(id)) ids.add(id);
+    opened.value = ids;
+  };
+
   const draw = (row: Row, index: number) => {
     const previous = rows.value[index - 1];
     const newDay = previous && row.kind !== "gap" && !sameDay(previous.time, row.time);
@@ -114,6 +130,14 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
         {row.kind === "notice" && <Notice room={room} event={row.event} />}
         {row.kind === "withdrawn" && (
           <Withdrawn room={room} message={row.message} count={row.count} />
+        )}
+        {"fold" in row && row.fold && (
+          <Fold
+            room={room}
+            run={row.fold}
+            isOpen={row.kind === "message"}
+            onToggle={() => toggle(row.fold!)}
+          />
         )}
         {row.kind === "outgoing" && <OutgoingRow room={room} entry={row.entry} />}
         {row.kind === "message" && (

@@ -4,6 +4,7 @@ import { EmojiPicker } from "./EmojiPicker";
 import { Icon } from "../ui/Icon";
 import { isReadable, type Message } from "../model/messages";
 import { mayBeBy } from "../model/events";
+import { mayRestore, restore } from "../model/restorable";
 import type { Room } from "../model/Room";
 import { FormDialog, reasonOf } from "../ui/FormDialog";
 import { Menu } from "../ui/Menu";
@@ -13,6 +14,8 @@ import { toast } from "../ui/Toasts";
 import { mayBanFromVenue } from "../members/mayBanFromVenue";
 
 const REACTIONS = ["👍", "❤️", "😂", "🎉", "😮", "🙏"];
+
+const tellOf = (failure: unknown) => toast(reasonOf(failure), { danger: true });
 
 export const isEditable = (message: Message) =>
   isReadable(message) && !message.isLocked && !message.file && !pollIn(message);
@@ -30,7 +33,9 @@ interface Props {
 
 /** A private threat can be reported even if its author has deleted it. */
 export const hasActions = (room: Room, message: Message) =>
-  isReadable(message) || (room.readers.isSealed.value && message.sender !== room.session.user);
+  isReadable(message) ||
+  !!message.folded ||
+  (room.readers.isSealed.value && message.sender !== room.session.user);
 
 /** What can be done with a message. */
 export function MessageMenu({
@@ -46,12 +51,10 @@ export function MessageMenu({
   const { user } = room.session;
   const own = message.sender === user;
   const joined = room.membership.value === "join";
-  const mayPost = room.mayPost.value;
+  const { folded } = message;
+  const mayAnswer = room.mayPost.value && !folded;
   const pinned = pinsIn(room).some((pin) => pin.message === message.id);
-  const togglePin = () =>
-    setPin(room, message.id, pinned ? undefined : "pinned").catch((failure) =>
-      toast(reasonOf(failure), { danger: true }),
-    );
+  const togglePin = () => setPin(room, message.id, pinned ? undefined : "pinned").catch(tellOf);
   const then = (action: () => void) => () => {
     onClose();
     action();
@@ -60,7 +63,7 @@ export function MessageMenu({
   if (isPicking)
     return <EmojiPicker onPick={(key) => toggleReaction(room, message, key)} onClose={onClose} />;
   const report = { label: "Report", icon: "warning", onSelect: onReport } as const;
-  if (!isReadable(message))
+  if (!isReadable(message) && !folded)
     return <Menu label="Message actions" anchor={anchor} onClose={onClose} items={[report]} />;
   return (
     <Menu
@@ -68,18 +71,33 @@ export function MessageMenu({
       anchor={anchor}
       onClose={onClose}
       items={[
-        mayPost && { label: "Reply", icon: "reply", onSelect: () => room.draft.reply(message.id) },
-        mayPost &&
+        mayAnswer && {
+          label: "Reply",
+          icon: "reply",
+          onSelect: () => room.draft.reply(message.id),
+        },
+        mayAnswer &&
           own &&
           isEditable(message) && {
             label: "Edit",
             icon: "edit",
             onSelect: () => room.draft.edit(message),
           },
-        { label: "Copy text", icon: "copy", onSelect: () => copy(message.text) },
+        { label: "Copy text", icon: "copy", onSelect: () => copy((folded ?? message).text) },
         !own && { label: "About the sender", icon: "person", onSelect: onPerson },
         !own && report,
-        mayPin(room) && { label: pinned ? "Unpin" : "Pin", icon: "pin", onSelect: togglePin },
+        !!folded &&
+          mayRestore(room) && {
+            label: "Restore",
+            icon: "check",
+            onSelect: () => restore(room, [message.id]).catch(tellOf),
+          },
+        mayPin(room) &&
+          (pinned || !folded) && {
+            label: pinned ? "Unpin" : "Pin",
+            icon: "pin",
+            onSelect: togglePin,
+          },
         joined &&
           (own || room.state.may(user, "redact")) && {
             label: "Delete",
@@ -95,7 +113,7 @@ export function MessageMenu({
         },
       ]}
     >
-      {mayPost && (
+      {mayAnswer && (
         <div class="reaction-picker" role="group" aria-label="React">
           {REACTIONS.map((key) => (
             <button onClick={then(() => toggleReaction(room, message, key))}>{key}</button>

@@ -30,7 +30,8 @@ interface Props {
 }
 
 export function MessageRow({ room, message, continued, last, late, onMenu, onPerson }: Props) {
-  const { id, sender, edit, deletion, replyTo, file } = message;
+  const { id, sender, edit, deletion, replyTo, folded } = message;
+  const { text, file } = folded ?? message;
   const poll = pollIn(message);
   const { session } = room;
   const own = sender === session.user;
@@ -41,7 +42,6 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
     own && !message.withdrawn ? session.deliveries.of(id, change?.event_id ?? id) : undefined;
   const whereabouts = useWhereabouts(session.files, own ? file : undefined, id);
   const delivery = file ? deliveryWith(ofEvents, whereabouts) : ofEvents;
-  const readable = isReadable(message);
   const hasMenu = hasActions(room, message);
   const openMenu = (anchor: EventTarget | null) => hasMenu && onMenu(id, anchor as Element);
   const onTap = (event: MouseEvent) => {
@@ -58,7 +58,7 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
   const traits = {
     own,
     continued,
-    gone: !readable,
+    gone: !isReadable(message) && !folded,
     unreadable: message.isLocked,
     mentioning: room.mentionsUser(message),
   };
@@ -98,7 +98,7 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
               <Quote room={room} id={replyTo} />
             </button>
           )}
-          {file && <FileView key={file.hash} session={session} file={file} text={message.text} />}
+          {file && <FileView key={file.hash} session={session} file={file} text={text} />}
           {whereabouts && <FileMark session={session} where={whereabouts} />}
           {poll && <PollView room={room} message={message} poll={poll} />}
           <div class="words">
@@ -109,6 +109,7 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
               {isAnnouncements(room) && replacementOf(room, id) && (
                 <span class="late">Replaced by a correction</span>
               )}
+              {folded && <span class="late">Unconfirmed</span>}
               {message.isRestored && <span class="late">Restored</span>}
               {edit && <span>edited</span>}
               <time>{clockOf(message.time)}</time>
@@ -134,7 +135,8 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
 }
 
 function Content({ room, message }: { room: Room; message: Message }) {
-  const { id, sender, text, mentioned, edit, deletion, withdrawn } = message;
+  const { id, sender, mentioned, edit, deletion, withdrawn } = message;
+  const { text } = message.folded ?? message;
   if (withdrawn) {
     // Only the user's own come here. They may want the words, to say them again.
     const event = room.timeline.get(id);

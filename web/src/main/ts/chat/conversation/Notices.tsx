@@ -7,6 +7,11 @@ import { Avatar } from "../ui/Avatar";
 import { Icon } from "../ui/Icon";
 import { counted, NOT_HERE, whyWithdrawn } from "./words";
 
+const WHY_REMOVED = {
+  banned: "the sender was banned from the venue",
+  erased: "the sender was erased",
+};
+
 export function Start({ room }: { room: Room }) {
   const name = room.state.name.value;
   if (room.membership.value !== "join") return <div class="start" />;
@@ -32,6 +37,10 @@ export function Withdrawn({
   message: Message;
   count: number;
 }) {
+  const removal = room.session.screening.removalOf(message.sender);
+  const why = removal
+    ? WHY_REMOVED[removal]
+    : whyWithdrawn(message.withdrawn!, `\u2068${room.state.nameOf(message.sender)}\u2069`);
   return (
     <article
       class="notice"
@@ -40,10 +49,7 @@ export function Withdrawn({
       tabIndex={-1}
     >
       <Icon name="ban" size={15} /> {count === 1 ? "Message" : counted(count, "message")}{" "}
-      {message.withdrawn === UNEXPLAINED
-        ? NOT_HERE
-        : `withdrawn: ${whyWithdrawn(message.withdrawn!, `\u2068${room.state.nameOf(message.sender)}\u2069`)}`}
-      .
+      {message.withdrawn === UNEXPLAINED && !removal ? NOT_HERE : `withdrawn: ${why}`}.
     </article>
   );
 }

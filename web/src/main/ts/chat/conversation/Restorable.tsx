@@ -2,7 +2,7 @@ import { signal, useSignal } from "@preact/signals";
 import { useEffect, useRef } from "preact/hooks";
 import { HARBOR } from "../../common/api";
 import { roomPath } from "../model/requests";
-import { declinedIn, hasOwnWithdrawn, mayRestore, restorable } from "../model/restorable";
+import { declinedIn, hasOwnWithdrawn, mayRestore, restorable, restore } from "../model/restorable";
 import type { Room } from "../model/Room";
 import { ActionButton } from "../ui/ActionButton";
 import { Dialog } from "../ui/Dialog";
@@ -20,6 +20,7 @@ interface Talk {
   origin_server_ts: number;
   kind: "message" | "edit" | "reaction" | "redaction";
   body?: string;
+  unwitnessed?: boolean;
 }
 
 /** Of the room that is open. */
@@ -39,8 +40,10 @@ export function Restorable({ room }: { room: Room }) {
   const ask = async () => {
     const path = HARBOR + roomPath(room.id, "restorable");
     const { chunk } = await session.request<{ chunk: Talk[] }>("GET", path);
-    if (isOpen.current) offered.value = chunk;
-    restorable.value = { ...restorable.value, [room.id]: chunk.map((each) => each.event_id) };
+    // Those that are folded are in the conversation, and are restored from there.
+    const hidden = chunk.filter((each) => !each.unwitnessed);
+    if (isOpen.current) offered.value = hidden;
+    restorable.value = { ...restorable.value, [room.id]: hidden.map((each) => each.event_id) };
   };
   useEffect(() => {
     if (!isWanted) return;
@@ -80,12 +83,11 @@ function Offer({ room, all, ask }: { room: Room; all: Talk[]; ask(): Promise<voi
   const declined = useSignal(declinedIn(room));
   const open = all.filter((each) => !declined.value.includes(each.event_id));
   if (open.length === 0) return null;
-  const restore = async (some: Talk[]) => {
+  const bringBack = async (some: Talk[]) => {
     // Without its author's deletions, a message could show that they had taken back.
     const authors = new Set(some.map((each) => each.sender));
     const deletions = all.filter((each) => each.kind === "redaction" && authors.has(each.sender));
-    const event_ids = [...new Set([...some, ...deletions].map((each) => each.event_id))];
-    await room.session.request("POST", HARBOR + roomPath(room.id, "restore"), { event_ids });
+    await restore(room, [...new Set([...deletions, ...some].map((each) => each.event_id))]);
     await ask();
   };
   const decline = () => {
@@ -101,7 +103,7 @@ function Offer({ room, all, ask }: { room: Room; all: Talk[]; ask(): Promise<voi
         {howMany(open)} from <bdi>{names[0]}</bdi>
         {names.length > 1 && " and others"} came too late to count. <u>Read first</u>
       </button>
-      <ActionButton class="pill" act={() => restore(open)}>
+      <ActionButton class="pill" act={() => bringBack(open)}>
         Restore
       </ActionButton>
       {reviewing.value && (
@@ -120,7 +122,7 @@ function Offer({ room, all, ask }: { room: Room; all: Talk[]; ask(): Promise<voi
                   <time class="quiet">{clockOf(each.origin_server_ts)}</time>
                   <span dir="auto">{wordsOf(each)}</span>
                 </p>
-                <ActionButton class="pill" act={() => restore([each])}>
+                <ActionButton class="pill" act={() => bringBack([each])}>
                   Restore
                 </ActionButton>
               </li>

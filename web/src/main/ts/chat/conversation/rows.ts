@@ -6,7 +6,9 @@ import type { Outgoing } from "../model/Outbox";
 export type Row = { key: string; time: number } & (
   | { kind: "start" }
   | { kind: "gap" }
-  | { kind: "message"; message: Message }
+  /** `fold` is the open run of unwitnessed messages that begins with it. */
+  | { kind: "message"; message: Message; fold?: Message[] }
+  | { kind: "folded"; fold: Message[] }
   | { kind: "withdrawn"; message: Message; count: number }
   | { kind: "notice"; event: RoomEvent }
   | { kind: "outgoing"; entry: Outgoing }
@@ -27,6 +29,8 @@ export function rowsOf(
   events: readonly RoomEvent[],
   messages: readonly Message[],
   outgoing: readonly Outgoing[],
+  /** The unwitnessed messages that the reader has opened. */
+  opened: ReadonlySet<string>,
 ): Row[] {
   const rows: Row[] = [{ kind: "start", key: "-", time: NaN }];
   const redacted = new Set(
@@ -45,13 +49,22 @@ export function rowsOf(
     const message = messages[i]!;
     const { order: key, time, sender, withdrawn } = message;
     addNoticesBefore(key);
-    let count = 0;
-    while (withdrawn && messages[i + count]?.withdrawn && messages[i + count]!.sender === sender) {
-      count++;
+    if (message.folded) {
+      const isOpen = opened.has(message.id);
+      const fold = runFrom(messages, i, (each) => !!each.folded && opened.has(each.id) === isOpen);
+      i += fold.length - 1;
+      if (!isOpen) rows.push({ kind: "folded", key, time, fold });
+      for (const each of isOpen ? fold : []) {
+        addNoticesBefore(each.order);
+        const row = { kind: "message", key: each.order, time: each.time, message: each } as const;
+        rows.push(each === message ? { ...row, fold } : row);
+      }
+      continue;
     }
     if (!withdrawn || sender === user) rows.push({ kind: "message", key, time, message });
     else {
-      if (count <= WITHDRAWN_APART_MAX) count = 1;
+      const { length } = runFrom(messages, i, (each) => !!each.withdrawn);
+      const count = length <= WITHDRAWN_APART_MAX ? 1 : length;
       rows.push({ kind: "withdrawn", key, time, message, count });
       i += count - 1;
     }
@@ -61,6 +74,13 @@ export function rowsOf(
     rows.push({ kind: "outgoing", key: `~${entry.id}`, time: entry.time, entry });
   }
   return rows;
+}
+
+/** One sender's messages, for as long as they fit. */
+function runFrom(messages: readonly Message[], from: number, fits: (each: Message) => boolean) {
+  let to = from;
+  while (messages[to]?.sender === messages[from]!.sender && fits(messages[to]!)) to++;
+  return messages.slice(from, to);
 }
 
 /** Marks where messages are missing. With nothing on show before that, the mark is the first row. */
@@ -73,7 +93,7 @@ export function withGap(rows: Row[], key: string | undefined, showsEarlier: bool
 
 /** Whether a row goes on from the one before, and so needs no name of its own. */
 export function continues(previous: Row | undefined, row: Row): boolean {
-  if (previous?.kind !== "message" || row.kind !== "message") return false;
+  if (previous?.kind !== "message" || row.kind !== "message" || row.fold) return false;
   return (
     previous.message.sender === row.message.sender && row.time - previous.time < GROUP_GAP_MILLIS
   );

@@ -1,5 +1,6 @@
 import { useEffect, useState } from "preact/hooks";
-import { loneMessage, type Message } from "../model/messages";
+import type { RoomEvent } from "../model/events";
+import type { Message } from "../model/messages";
 import { keepTrying } from "../model/requests";
 import type { Room } from "../model/Room";
 import { UNEXPLAINED } from "../model/Timeline";
@@ -13,7 +14,7 @@ export function useMessage(room: Room, id: string): Message | "missing" | undefi
   const held = room.message(id);
   // What lies before a gap may have been edited or deleted in it.
   const loaded = held && room.timeline.covers(held.order) ? held : undefined;
-  const [fetched, setFetched] = useState<Message | "missing">();
+  const [fetched, setFetched] = useState<RoomEvent | "missing">();
   const live = room.session.connection.value === "live";
   // A sync replaces, withdraws, edits or deletes it even when it lies before what is shown.
   const copy = room.timeline.get(id);
@@ -25,20 +26,24 @@ export function useMessage(room: Room, id: string): Message | "missing" | undefi
     let isCurrent = true;
     const stop = keepTrying(async () => {
       const event = await room.timeline.fetch(id);
-      if (isCurrent) setFetched(event ? loneMessage(event) : "missing");
+      if (isCurrent) setFetched(event ?? "missing");
     });
     return () => {
       isCurrent = false;
       stop();
     };
   }, [id, !loaded, live, copy, isWithdrawn, changes, room.timeline.gaps.value]);
-  return loaded ?? (fetched === "missing" || fetched?.id === id ? fetched : held);
+  if (loaded || fetched === "missing") return loaded ?? "missing";
+  return fetched?.event_id === id ? room.lone(fetched) : held;
 }
 
 export function gistOf(message: Message | "missing" | undefined, room: Room): string {
   if (!message) return "…";
   if (message === "missing" || message.withdrawn === UNEXPLAINED) return "Not available";
-  if (room.session.blocked.has(message.sender)) return "Blocked";
+  if (message.isBlocked) return "Blocked";
+  const removal = room.session.screening.removalOf(message.sender);
+  if (removal) return removal === "erased" ? "Erased" : "Withdrawn: its sender was banned";
   if (message.withdrawn) return `Withdrawn: ${whyWithdrawn(message.withdrawn, "its sender")}`;
+  if (message.folded) return "An unconfirmed message";
   return message.deletion ? "Deleted" : shortened(message.text, GIST_MAX);
 }

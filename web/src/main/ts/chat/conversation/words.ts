@@ -28,11 +28,14 @@ export const counted = (count: number, thing: string) =>
   `${count.toLocaleString()} ${thing}${count === 1 ? "" : "s"}`;
 
 /** How a moderator has put the user out, if one has. */
-export function removalFrom({ removal, state }: Room): string | undefined {
+export function removalFrom({ removal, state, session }: Room): string | undefined {
   const { sender, content } = removal.value ?? {};
   if (!sender || !content) return undefined;
   const deed = content.membership === "ban" ? "banned" : "removed";
-  const reason = content.reason ? `: \u2068${content.reason}\u2069` : "";
+  const reason =
+    content.reason && !session.screening.hidesWordsOf(sender)
+      ? `: \u2068${content.reason}\u2069`
+      : "";
   return `you were ${deed} by \u2068${state.nameOf(sender)}\u2069${reason}`;
 }
 

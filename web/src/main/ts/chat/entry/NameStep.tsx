@@ -1,5 +1,6 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import { isBlank } from "../text/scripts";
+import { LinkWarning } from "./LinkWarning";
 
 const NAME_BYTES_MAX = 64;
 
@@ -31,9 +32,11 @@ export function NameStep({ suggested, replaced, busy, problem, onName, onBack }:
         <p class="problem">
           This browser is signed in with badge {replaced}. If you go on, that login ends, and you
           write under the badge that you have just opened. What {replaced} has not sent yet waits
-          until that badge signs in here again.
+          until that badge signs in here again. Its key in this browser is deleted, so it cannot
+          read the encrypted messages that it has now again.
         </p>
       )}
+      {replaced && <LinkWarning />}
       <form
         onSubmit={(event) => {
           event.preventDefault();

@@ -86,7 +86,9 @@ async function requirePerson({ session }: Room, user: string) {
 
 /** People from the user's other rooms come first. */
 function candidates(room: Room, term: string, inVenue: Person[]): Person[] {
-  const known = new Map(room.session.rooms.value.flatMap(({ state }) => [...state.members.value]));
+  const { rooms, screening } = room.session;
+  const members = rooms.value.flatMap(({ state }) => [...state.members.value]);
+  const known = new Map(members.filter(([user]) => !screening.removalOf(user)));
   const number = /^u?([1-9]\d{0,8})$/.exec(term.trim())?.[1];
   const user = `@u${number}:harbor`;
   const found: Person[] = number

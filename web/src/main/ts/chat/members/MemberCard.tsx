@@ -36,7 +36,7 @@ export function MemberCard({ room, member, onClose }: Props) {
   const banning = useSignal(false);
   const erasing = useSignal(false);
   const reporting = useSignal(false);
-  const anyway = useAnyway("messages");
+  const anyway = useAnyway(chosen.value?.anyway ?? "");
   if (banning.value) return <VenueBan room={room} user={member.user} onClose={onClose} />;
   if (erasing.value)
     return (

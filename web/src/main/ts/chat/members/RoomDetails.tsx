@@ -40,6 +40,12 @@ export function RoomDetails({ room }: { room: Room }) {
             <RoomAvatar room={room} size="large" />
             <h2 dir="auto">{state.name.value}</h2>
             {state.topic.value && <p dir="auto">{state.topic.value}</p>}
+            {state.isOrphaned.value && !state.partner.value && (
+              <p class="quiet">
+                Whoever made this room was banned from the venue, and the name that they gave it
+                went too. An organiser can rename a room that anyone may join.
+              </p>
+            )}
             <p class="quiet">
               {audienceOf(room)}
               {!isAnnouncements(room) &&

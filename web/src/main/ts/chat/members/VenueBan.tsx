@@ -14,9 +14,11 @@ interface Props {
 }
 
 /** It cannot be undone, so the organiser types the badge's number as well. */
-export function VenueBan({ room, user, name = room.state.nameOf(user), onClose }: Props) {
+export function VenueBan({ room, user, name = room.state.roll.nameOf(user), onClose }: Props) {
   const badge = badgeOf(user);
-  const anyway = useAnyway("bans, invitations or deletions");
+  const anyway = useAnyway(
+    "Do not wait, even if that withdraws bans, invitations or deletions of theirs that I have seen",
+  );
   const { session } = room;
   const ban = (atOnce: boolean) => {
     const seen = atOnce ? [] : session.rooms.value.flatMap((each) => each.seenOf(user, true));
@@ -31,8 +33,9 @@ export function VenueBan({ room, user, name = room.state.nameOf(user), onClose }
       onClose={onClose}
     >
       <p>
-        All their messages go, in every room. Rooms that they made leave the directory, but what
-        others said there stays. Their badge stops working. <b>You cannot undo this.</b>
+        All their messages go, in every room. Rooms that they made leave the directory and lose
+        their names, but what others said there stays. Their badge stops working.{" "}
+        <b>You cannot undo this.</b>
       </p>
       <label class="field">
         Type their badge number, {badge}

@@ -16,6 +16,8 @@ export interface Deed {
   consequence: string;
   verb: string;
   danger?: boolean;
+  /** The choice not to wait for a node that lacks events of theirs that the user has seen. */
+  anyway?: string;
   /** @param anyway even at a node that lacks events of theirs that the user has seen */
   perform(anyway?: boolean): Promise<unknown>;
 }
@@ -25,11 +27,15 @@ export function titleOf(level: number): string | undefined {
   return level >= ADMIN ? "Admin" : level >= MODERATOR ? "Moderator" : undefined;
 }
 
-const UNSEEN =
-  "that this device has not received yet is withdrawn everywhere, even if others have seen it";
-
-const EARLIER_TALK =
+const UNSEEN_ACTS =
+  "Any use of their powers that this device has not received yet is withdrawn everywhere, even if others have seen it.";
+const TALK_WITHDRAWN =
   "Their earlier messages stay if this device or a server has them. Any others may be withdrawn everywhere.";
+const TALK_FOLDED =
+  "Their earlier messages stay. Any that neither this device nor a server has yet are shown folded, as unconfirmed.";
+const WITHDRAW_ANYWAY = "Do not wait, even if that withdraws messages of theirs that I have seen";
+const FOLD_ANYWAY =
+  "Do not wait, even if that folds messages or undoes other acts of theirs that I have seen";
 
 /** What anyone may do about anyone else, for themselves alone. */
 export function blockingOf({ blocked }: Session, user: string, name: string): Deed {
@@ -49,7 +55,7 @@ export function blockingOf({ blocked }: Session, user: string, name: string): De
         verb: "Block",
         danger: true,
         consequence:
-          "You will not see their messages or invitations, in any room. They are not told, and can still read what you write. You can undo this in Settings.",
+          "You will not see their messages, topics or invitations, in any room. They are not told, and can still read what you write. You can undo this in Settings.",
         perform: async () => blocked.block(user),
       };
 }
@@ -87,7 +93,8 @@ function removals(room: Room, { user, name, membership }: Member): Deed[] {
     consequence:
       state.joinRule.value === "public"
         ? "They can come back, and their messages stay."
-        : `They can come back if invited. ${EARLIER_TALK}`,
+        : `They can come back if invited. ${TALK_FOLDED}`,
+    anyway: FOLD_ANYWAY,
     verb: "Kick",
     danger: true,
     perform: ask("kick"),
@@ -96,7 +103,8 @@ function removals(room: Room, { user, name, membership }: Member): Deed[] {
     label: "Ban",
     icon: "ban",
     question: `Ban ${name}?`,
-    consequence: `They cannot come back until unbanned. ${EARLIER_TALK}`,
+    consequence: `They cannot come back until unbanned. ${TALK_WITHDRAWN}`,
+    anyway: WITHDRAW_ANYWAY,
     verb: "Ban",
     danger: true,
     perform: ask("ban"),
@@ -121,7 +129,9 @@ function changesOfLevel(room: Room, { user, name, membership }: Member): Deed[] 
     label: "Demote to member",
     icon: "person",
     question: `Demote ${name}?`,
-    consequence: `Any use of their powers ${UNSEEN}.`,
+    consequence:
+      levels.events_default > levels.users_default ? `${UNSEEN_ACTS} ${TALK_FOLDED}` : UNSEEN_ACTS,
+    anyway: FOLD_ANYWAY,
     verb: "Demote",
     danger: true,
     perform: (anyway) => setLevel(room, user, undefined, keeping(room, user, anyway)),

@@ -2,8 +2,12 @@ import { useSignal } from "@preact/signals";
 import { Refusal } from "../../common/api";
 import { BEHIND } from "../model/requests";
 
-/** For a dialog whose act a host puts off while it lacks what the user has seen of the subject. */
-export function useAnyway(withdrawn: string) {
+/**
+ * For a dialog whose act a host puts off while it lacks what the user has seen of the subject.
+ *
+ * @param label says what not waiting costs
+ */
+export function useAnyway(label: string) {
   const isBehind = useSignal(false);
   return {
     submit:
@@ -19,7 +23,7 @@ export function useAnyway(withdrawn: string) {
     choice: isBehind.value && (
       <label class="choice">
         <input type="checkbox" name="anyway" />
-        Do not wait, even if that withdraws {withdrawn} of theirs that I have seen
+        {label}
       </label>
     ),
   };

@@ -21,13 +21,13 @@ export class EarlierMentions {
 
   /** Without those that are loaded by now, or that a sync has taken back. */
   readonly messages = computed(() => {
-    const { timeline, session } = this.room;
+    const { timeline } = this.room;
     const deleted = new Set(timeline.events.value.map((event) => event.redacts));
     return this.events.value
-      .map((event) => loneMessage(timeline.get(event.event_id) ?? event))
+      .map((event) => this.room.lone(timeline.get(event.event_id) ?? event))
       .filter(({ id }) => !deleted.has(id) && !timeline.withdrawnElsewhere.value.has(id))
       .filter(({ id, order }) => !timeline.covers(order) && !this.room.message(id))
-      .filter((message) => isReadable(message) && !session.blocked.has(message.sender));
+      .filter(isReadable);
   });
 
   constructor(private readonly room: Room) {}

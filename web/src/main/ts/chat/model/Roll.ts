@@ -37,7 +37,7 @@ export class Roll {
   // From before the last whole state. Their messages may still be on the screen.
   private readonly former = signal<ReadonlyMap<string, StateEvent>>(new Map());
   private readonly named = computed(() =>
-    membersIn(new Map([...this.former.value, ...this.current.value])),
+    membersIn(new Map([...this.former.value, ...this.current.value]), this.listedName),
   );
   /** Since the last whole state. */
   private readonly askedFor = new Set<string>();
@@ -56,6 +56,7 @@ export class Roll {
   constructor(
     private readonly room: string,
     private readonly request: Request,
+    private readonly listedName = (_user: string, given: string) => given,
   ) {}
 
   apply(events: StateEvent[], whole: boolean) {
@@ -88,7 +89,7 @@ export class Roll {
       this.askedFor.add(user);
       void (name === undefined ? this.loadOne(user) : this.recheck(user, name));
     }
-    return name ?? badgeOf(user);
+    return name ?? this.listedName(user, badgeOf(user));
   }
 
   /** Whoever is not known to be in the room is taken to have left it. */
@@ -122,7 +123,7 @@ export class Roll {
     return this.load(`?chat.harbor.user=${encodeURIComponent(user)}`);
   }
 
-  /** A host may only lack the user's join. But a ban from the venue takes the join and the name. */
+  /** A host may only lack the user's join. But a revocation can take the join and the name. */
   private async recheck(user: string, name: string) {
     const isKnown = () => this.current.peek().has(user);
     await pause(REREADING_MILLIS);
@@ -162,10 +163,16 @@ const saysTheSame = ({ content }: StateEvent, held: StateEvent | undefined) =>
   content["chat.harbor.follows"] === held?.content["chat.harbor.follows"] &&
   content["chat.harbor.staff"] === held?.content["chat.harbor.staff"];
 
-function membersIn(events: Map<string, StateEvent>): ReadonlyMap<string, Member> {
+function membersIn(
+  events: Map<string, StateEvent>,
+  listedName: (user: string, given: string) => string,
+): ReadonlyMap<string, Member> {
   const members = [...events].map(([user, { content }]) => ({
     user,
-    name: isBlank(String(content.displayname ?? "")) ? badgeOf(user) : String(content.displayname),
+    name: listedName(
+      user,
+      isBlank(String(content.displayname ?? "")) ? badgeOf(user) : String(content.displayname),
+    ),
     staff: content["chat.harbor.staff"] === true,
     membership: content.membership as Membership,
     ...(content["chat.harbor.follows"] === true && { follows: true }),

@@ -17,7 +17,7 @@ import {
   type StateEvent,
 } from "./events";
 import { Mentions } from "./Mentions";
-import { isMessage, isReadable, messagesIn, type Message } from "./messages";
+import { isMessage, isReadable, loneMessage, messagesIn, type Message } from "./messages";
 import type { Deed } from "./Outbox";
 import { Reading } from "./Reading";
 import { Roll } from "./Roll";
@@ -55,13 +55,11 @@ export class Room {
       ? userOf(parseInt(hexOf(this.id).slice(-4), 16))
       : undefined,
   );
+  /** What is to be shown of the timeline. */
+  readonly events = computed(() => this.screened(this.timeline.events.value));
   /** The messages that are loaded, in the one true order. */
   readonly posts = computed<readonly Message[]>(() =>
-    messagesIn(
-      [...this.timeline.earlierEdits.value, ...this.timeline.events.value].filter(
-        (event) => !this.hides(event),
-      ),
-    ),
+    messagesIn([...this.screened(this.timeline.earlierEdits.value), ...this.events.value]),
   );
   /** The same, as the conversation shows them. */
   readonly messages = computed<readonly Message[]>(() =>
@@ -75,14 +73,21 @@ export class Room {
     () =>
       this.membership.value === "join" &&
       !this.state.archived.value &&
+      !this.partnersRemoval.value &&
       this.state.may(this.session.user, "events_default"),
+  );
+  /** Why nobody else reads it, if it is a direct conversation with someone who is gone for good. */
+  readonly partnersRemoval = computed(() =>
+    this.state.joinedCount.value > 2
+      ? undefined
+      : this.session.screening.removalOf(this.state.partner.value ?? ""),
   );
   /** The message that the conversation is to go to. It clears this when it has. */
   readonly wanted = signal<string | undefined>(undefined);
-  /** Whether it is an invitation from someone who is blocked, or one that has come to nothing. */
+  /** Whether it is an invitation from someone who is blocked or banned, or one that has come to nothing. */
   readonly unwanted = computed(() =>
     this.membership.value === "invite"
-      ? this.session.blocked.has(this.inviter.value)
+      ? this.session.screening.hidesInvitationsOf(this.inviter.value)
       : this.membership.value === "leave" && this.wasNeverIn.value,
   );
   // Only those who have been in a room are told its levels.
@@ -112,8 +117,9 @@ export class Room {
       },
     );
     this.state = new RoomState(
-      new Roll(id, session.request),
+      new Roll(id, session.request, (user, given) => session.screening.listedName(user, given)),
       session.user,
+      session.screening,
       async (event) => (await copyAtHost(session.request, id, event)) !== undefined,
     );
     this.readers = session.readersOf(id);
@@ -156,7 +162,7 @@ export class Room {
       {
         user: session.user,
         messages: this.messages,
-        event: (id) => [this.timeline.get(id)].find((event) => event && !this.hides(event)),
+        event: (id) => this.screened([this.timeline.get(id) ?? []].flat())[0],
         covers: (order) => this.timeline.covers(order),
         mentionsUser: (message) => this.mentionsUser(message),
         earlierMentions: this.earlierMentions.messages,
@@ -267,10 +273,15 @@ export class Room {
     return found?.id === id ? found : undefined;
   }
 
+  /** A message that was fetched by itself, as it is to be shown. */
+  lone(event: RoomEvent): Message {
+    return this.session.screening.message(loneMessage(event));
+  }
+
   /** Whether someone else names the user in it, or answers the user. */
   mentionsUser(message: Message): boolean {
     const { user } = this.session;
-    if (message.sender === user || message.isRestored) return false;
+    if (message.sender === user || message.isRestored || message.folded) return false;
     const { replyTo = "" } = message;
     const answered = this.timeline.get(replyTo)?.sender;
     const answersUser = answered ? answered === user : mayBeBy(replyTo, user);
@@ -295,15 +306,14 @@ export class Room {
   }
 
   private fateOf(id: string): Fate {
-    const { deletion, withdrawn = UNEXPLAINED, text } = this.message(id) ?? {};
+    const { deletion, withdrawn = UNEXPLAINED, folded, text } = this.message(id) ?? {};
     if (deletion) return { gone: deletion.sender === this.session.user ? "by user" : "by others" };
-    if (withdrawn !== UNEXPLAINED) return { gone: "by others" };
+    if (withdrawn !== UNEXPLAINED || folded) return { gone: "by others" };
     return this.outgoing.peek().some(({ deed }) => deed.kind === "edit") ? {} : { text };
   }
 
-  /** A blocked moderator's deletions still count. */
-  private hides(event: RoomEvent): boolean {
-    return !event.redacts && this.session.blocked.has(event.sender);
+  private screened(events: readonly RoomEvent[]): RoomEvent[] {
+    return events.flatMap((event) => this.session.screening.event(event) ?? []);
   }
 
   // The history leaves withdrawn events out, and the node explains one only if asked by its id. So

@@ -3,9 +3,12 @@ import { isBlank } from "../text/scripts";
 import type { Keeper } from "./Absences";
 import { orderOf, type RoomEvent, SEALED, type StateEvent } from "./events";
 import { isVenueItself, type Roll } from "./Roll";
+import type { Screening } from "./Screening";
 
 /** Of a larger room's newcomers, the stream tells only how many there are. */
 const CROWD_MEMBERS = 250;
+
+const NAMED_MAX = 3;
 
 export type Right = "events_default" | "state_default" | "invite" | "redact" | "kick" | "ban";
 
@@ -39,19 +42,30 @@ export class RoomState implements Keeper {
 
   readonly name = computed(() => {
     const partner = this.partner.value;
-    if (!partner) return roomName(this.text("m.room.name", "", "name"));
-    return this.nameOf(partner) + (this.joinedCount.value > 2 ? " and others" : "");
+    if (partner) return this.nameOf(partner) + (this.joinedCount.value > 2 ? " and others" : "");
+    return roomName(this.givenName.value ?? (this.isOrphaned.value ? this.someNames() : ""));
   });
   /** The other person, if it is a direct conversation that nobody has given a name. */
-  readonly partner = computed(() => {
-    if (this.text("m.room.name", "", "name")) return undefined;
-    const [creator, invitees] = [this.text("m.room.create", "", "creator"), this.setting("direct")];
+  readonly partner = computed(() => (this.givenName.value ? undefined : this.directWith.value));
+  private readonly directWith = computed(() => {
+    const [creator, invitees] = [this.creator.value, this.setting("direct")];
     if (creator === this.user) return /^@u\d+:harbor$/.test(invitees ?? "") ? invitees : undefined;
     const isInvited =
       this.members.value.has(this.user) && this.roll.eventsOf([this.user])[0]!.content.is_direct;
-    return isInvited || invitees === this.user ? creator : undefined;
+    if (isInvited || invitees === this.user) return creator;
+    // The ban took the setting that said so.
+    const isPair = this.joinRule.value === "invite" && this.joinedCount.value <= 2;
+    return this.isOrphaned.value && isPair && this.others().length === 0 ? creator : undefined;
   });
-  readonly topic = computed(() => this.text("m.room.topic", "", "topic"));
+  private readonly givenName = computed(() =>
+    this.shownText("m.room.name", "name", this.directWith.value !== undefined),
+  );
+  readonly topic = computed(() => this.shownText("m.room.topic", "topic"));
+  private readonly creator = computed(() => this.text("m.room.create", "", "creator"));
+  /** Whether its creator is banned from the venue, which takes the name and settings that they gave. */
+  readonly isOrphaned = computed(
+    () => this.screening.removalOf(this.creator.value ?? "") === "banned",
+  );
   readonly archived = computed(() => this.setting("archived") === "true");
   readonly slowModeSeconds = computed(() => Number(this.setting("slow_mode")) || 0);
   readonly joinRule = computed(() => this.text("m.room.join_rules", "", "join_rule"));
@@ -67,15 +81,16 @@ export class RoomState implements Keeper {
   readonly isFollowed = computed(() => this.members.value.get(this.user)?.follows === true);
 
   /** The members who are people. */
-  readonly peopleCount = computed(() => {
-    const creator = this.text("m.room.create", "", "creator");
-    return this.joinedCount.value - Number(isVenueItself(creator));
-  });
+  readonly peopleCount = computed(
+    () =>
+      this.joinedCount.value - Number(isVenueItself(this.creator.value) || this.isOrphaned.value),
+  );
 
   constructor(
     readonly roll: Roll,
-    private readonly user = "",
-    private readonly hostHolds = async (_id: string) => true,
+    private readonly user: string,
+    private readonly screening: Screening,
+    private readonly hostHolds: (id: string) => Promise<boolean>,
   ) {}
 
   get absentIds(): string[] {
@@ -138,7 +153,7 @@ export class RoomState implements Keeper {
   }
 
   nameOf(user: string): string {
-    return this.roll.nameOf(user);
+    return this.screening.name(user, this.roll.nameOf(user));
   }
 
   /** An organiser has every right in a public room, even one whose levels list her as less. */
@@ -150,6 +165,28 @@ export class RoomState implements Keeper {
 
   may(user: string, right: Right): boolean {
     return this.levelOf(user) >= (this.levels.value?.[right] ?? Infinity);
+  }
+
+  /** The known members besides the user and the creator. */
+  private others(): string[] {
+    return [...this.members.value.values()]
+      .filter(({ membership }) => membership === "join" || membership === "invite")
+      .map(({ user }) => user)
+      .filter((user) => user !== this.user && user !== this.creator.value);
+  }
+
+  /** As Matrix calls a room without a name. The node always tells of the lowest numbers. */
+  private someNames(): string {
+    const others = this.others().sort((a, b) => a.length - b.length || (a < b ? -1 : 1));
+    const names = others.slice(0, NAMED_MAX).map((user) => this.nameOf(user));
+    return [...names, ...(others.length > NAMED_MAX ? ["…"] : [])].join(", ");
+  }
+
+  private shownText(type: string, field: string, isDirect?: boolean): string | undefined {
+    const event = this.settings.value.get(`${type} `);
+    return event && this.screening.showsSetting(event, isDirect)
+      ? this.text(type, "", field)
+      : undefined;
   }
 
   private keepAbsent(stays: (event: RoomEvent) => boolean) {

@@ -7,16 +7,18 @@ import { historyToSave, type SavedHistory } from "../roaming/savedHistory";
 import type { SealedRooms } from "../sealing/opening";
 import { Readers } from "../sealing/Readers";
 import { unsealing } from "../sealing/unsealing";
+import { Absences } from "./Absences";
 import { BlockList } from "./BlockList";
 import { Deliveries } from "./Deliveries";
 import type { RoomEvent, Status, Sync } from "./events";
 import { joiningFirst } from "./following";
 import { Mentions } from "./Mentions";
-import { isMessage, isReadable, loneMessage, type Message } from "./messages";
+import { isMessage, isReadable, type Message } from "./messages";
 import { fileOf, type Kept, Outbox } from "./Outbox";
 import { pause, pauseAfter, type Request } from "./requests";
 import { Roll } from "./Roll";
 import { Room } from "./Room";
+import { Screening } from "./Screening";
 import { Shelf } from "./Shelf";
 import { type Line, SLOW_HEARTBEAT_MILLIS, streamPath, syncOf } from "./stream";
 import { StreamLease } from "./StreamLease";
@@ -49,6 +51,7 @@ export class Session {
   /** Its answers have plain text in place of what was sealed to this browser. */
   readonly request: Request;
   readonly blocked: BlockList;
+  readonly screening: Screening;
   /** The rooms of which the user is told nothing, but for urgent announcements. */
   readonly muted = signal<readonly string[]>([]);
   readonly deliveries: Deliveries;
@@ -60,6 +63,7 @@ export class Session {
   readonly lease: StreamLease;
   /** For whatever is to be kept for this user in this browser. */
   readonly shelf: Shelf;
+  private readonly absentRemovals: Absences;
   private readonly listeners = new Set<MessageListener>();
   private readonly readers = new Map<string, Readers>();
   private stopped = false;
@@ -91,6 +95,8 @@ export class Session {
     this.lease = new StreamLease(new Shelf(storage, "harbor."));
     this.blocked = new BlockList(user, request, this.shelf);
     this.muted.value = this.shelf.get("muted") ?? [];
+    this.screening = new Screening((user) => this.blocked.has(user), request, this.shelf);
+    this.absentRemovals = new Absences([this.screening]);
     this.urgent = new UrgentNews(this);
     this.files = new Files(request, tableOf<Unsent>(`harbor/${user}/files`, "hash"), (hash) =>
       this.outbox.mayHold((deed) => fileOf(deed)?.hash === hash),
@@ -156,6 +162,7 @@ export class Session {
   private follow(signal: AbortSignal, onSync: () => void): Promise<void> {
     // The first sync accounts for all that the node had taken before it was asked for.
     let [settleOutbox, accountedAt] = [this.outbox.accounted(), -Infinity];
+    this.screening.noteHosts({});
     const take = (line: Line) => {
       const sync = syncOf(line, {
         status: this.status.value,
@@ -163,6 +170,9 @@ export class Session {
           (this.room(id)?.state.roll.eventsOf([this.user]) ?? []) as RoomEvent[],
       });
       if (signal.aborted) return;
+      const removals = line["chat.harbor.removals"];
+      if (removals) this.screening.noteHosts(removals);
+      void this.absentRemovals.askWhatIsDue();
       const unblocked = sync && this.blocked.apply(sync);
       batch(() => {
         if (sync) this.apply(sync);
@@ -217,6 +227,7 @@ export class Session {
     if (this.keepsStream && !this.lease.hold()) this.reconnect();
     this.blocked.reload();
     this.muted.value = this.shelf.get("muted") ?? [];
+    this.screening.reload();
     this.urgent.reload();
     for (const readers of this.readers.values()) readers.reload();
     this.outbox.reload();
@@ -259,9 +270,8 @@ export class Session {
       for (const event of room.apply(part)) {
         if (event.redacts && this.files.unsent.value.size > 0)
           this.files.forget(event.redacts).catch(() => {});
-        if (!isMessage(event) || event.sender === this.user || this.blocked.has(event.sender))
-          continue;
-        const message = loneMessage(event);
+        if (!isMessage(event) || event.sender === this.user) continue;
+        const message = room.lone(event);
         if (
           isReadable(message) &&
           !message.isRestored &&

@@ -1,6 +1,7 @@
 import { batch, computed, signal } from "@preact/signals";
 import { copyAtHost, isAbsent, isHeldAtHost, isNotFound, type Keeper } from "./Absences";
 import {
+  asWithdrawn,
   firstFrom,
   isEdit,
   orderOf,
@@ -352,7 +353,7 @@ export class Timeline implements Keeper {
     const held = this.byId.get(event.event_id);
     const [act, verdict] = this.withdrawals.get(event.event_id) ?? [];
     if (this.actsElsewhere.has(act) && !event.unsigned["chat.harbor.restored"]) {
-      this.byId.set(event.event_id, held ?? marker(event, verdict!));
+      this.byId.set(event.event_id, held ?? asWithdrawn(event, verdict!));
       return void this.disputed.set(event.event_id, event);
     }
     if (!verdictOf(event)) this.withdrawals.delete(event.event_id);
@@ -368,7 +369,7 @@ export class Timeline implements Keeper {
     this.disputed.delete(id);
     if (this.lastAct && verdict !== UNEXPLAINED && !this.withdrawals.has(id))
       this.withdrawals.set(id, [this.lastAct, verdict]);
-    if (held) this.byId.set(id, marker(held, verdict));
+    if (held) this.byId.set(id, asWithdrawn(held, verdict));
   }
 
   /** The node counts just `events` between two keys, unless a later sync has said otherwise. */
@@ -434,9 +435,4 @@ const isAct = ({ state_key, sender }: RoomEvent) => state_key !== undefined && s
 const absent = (event: RoomEvent): RoomEvent => ({
   ...event,
   unsigned: { ...event.unsigned, "chat.harbor.withdrawn": undefined, "chat.harbor.absent": true },
-});
-
-const marker = (event: RoomEvent, verdict: string): RoomEvent => ({
-  ...event,
-  unsigned: { ...event.unsigned, "chat.harbor.withdrawn": verdict },
 });

@@ -33,6 +33,7 @@ export interface RoomEvent {
     "chat.harbor.previous"?: string;
     "chat.harbor.talk"?: boolean;
     "chat.harbor.restored"?: boolean;
+    "chat.harbor.unwitnessed"?: boolean;
     "chat.harbor.delivery"?: Delivery;
     "chat.harbor.withdrawn"?: string;
     "chat.harbor.withdrawn_text"?: string;
@@ -105,6 +106,11 @@ export const orderOf = (event: RoomEvent) => event.unsigned["chat.harbor.order"]
 
 /** Why the event does not count, if it does not. */
 export const verdictOf = (event: RoomEvent) => event.unsigned["chat.harbor.withdrawn"];
+
+export const asWithdrawn = (event: RoomEvent, verdict: string): RoomEvent => ({
+  ...event,
+  unsigned: { ...event.unsigned, "chat.harbor.withdrawn": verdict },
+});
 
 /** An event's id ends in the last two bytes of its author's number. */
 export const mayBeBy = (id: string, user: string) =>

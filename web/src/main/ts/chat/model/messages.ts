@@ -7,7 +7,7 @@ export interface Message {
   order: string;
   sender: string;
   time: number;
-  /** Empty if it is deleted or withdrawn. */
+  /** Empty unless it `isReadable`. */
   text: string;
   file?: Attachment;
   replyTo?: string;
@@ -19,12 +19,19 @@ export interface Message {
   deletion?: RoomEvent;
   /** The verdict, if it is withdrawn. */
   withdrawn?: string;
+  /**
+   * Its words, if it is unwitnessed: dated before its sender lost the right to post, with nobody to
+   * confirm that. They are kept apart so that only a screen that asks for them can show them.
+   */
+  folded?: Pick<Message, "text" | "file">;
   /** Whether it was read at another host, and this one lacks it. */
   isAbsent?: boolean;
   /** Whether it was withdrawn, and has been brought back. It then notifies nobody. */
   isRestored?: boolean;
   /** Whether its text only says why this device cannot decrypt it. */
   isLocked?: boolean;
+  /** Whether its sender is blocked. Only one that was read by itself can be. */
+  isBlocked?: boolean;
   reactions?: RoomEvent[];
 }
 
@@ -45,7 +52,8 @@ export function messagesIn(events: readonly RoomEvent[]): Message[] {
     messages.set(event.event_id, message);
     // The node names the latest edit, which may lie before all that is loaded.
     const edit = event.unsigned["m.relations"]?.["m.replace"];
-    if (edit && isReadable(message) && !others.has(edit.event_id) && !redactions.has(edit.event_id))
+    if (!edit || redactions.has(edit.event_id)) continue;
+    if (message.folded || (isReadable(message) && !others.has(edit.event_id)))
       revise(message, edit);
   }
   for (const event of others.values()) {
@@ -68,19 +76,21 @@ export function loneMessage(event: RoomEvent): Message {
 
 export const isMessage = (event: RoomEvent) => event.type === "m.room.message" && !isEdit(event);
 
-export const isReadable = (message: Message) => !message.deletion && !message.withdrawn;
+export const isReadable = (message: Message) =>
+  !message.deletion && !message.withdrawn && !message.isBlocked && !message.folded;
 
 function messageOf(event: RoomEvent, deletion: RoomEvent | undefined): Message {
   const withdrawn = verdictOf(event);
   const content = deletion || withdrawn ? {} : event.content;
   const { body = "", "m.relates_to": relation, "m.mentions": mentions } = content;
+  const words = { text: body, file: attachmentIn(content) };
+  const isFolded = event.unsigned["chat.harbor.unwitnessed"] && !deletion && !withdrawn;
   return {
     id: event.event_id,
     order: orderOf(event),
     sender: event.sender,
     time: event.origin_server_ts,
-    text: body,
-    file: attachmentIn(content),
+    ...(isFolded ? { text: "", folded: words } : words),
     replyTo: relation?.["m.in_reply_to"]?.event_id,
     mentioned: mentions && (mentions.user_ids ?? []),
     deletion,
@@ -92,7 +102,8 @@ function messageOf(event: RoomEvent, deletion: RoomEvent | undefined): Message {
 }
 
 function revise(message: Message, edit: RoomEvent) {
-  message.text = edit.content["m.new_content"]?.body ?? message.text;
+  const words = message.folded ?? message;
+  words.text = edit.content["m.new_content"]?.body ?? words.text;
   message.edit = edit;
   message.isLocked = UNREADABLE in edit.content;
 }

@@ -1,17 +1,27 @@
 /** Talk that was withdrawn although it was written before its author lost the right to post. */
 import { signal } from "@preact/signals";
 import { HARBOR } from "../../common/api";
+import { roomPath } from "./requests";
 import type { Room } from "./Room";
 import type { Session } from "./Session";
 
 /** No sync tells of talk that arrives withdrawn. */
 const ASK_EVERY_MILLIS = 15_000;
+const RESTORED_AT_ONCE_MAX = 256;
 
 /** By room, the ids of what the user may restore or has written. */
 export const restorable = signal<Record<string, string[]>>({});
 
 export const mayRestore = (room: Room) =>
   room.state.may(room.session.user, "ban") && room.mayPost.value;
+
+export async function restore(room: Room, ids: string[]) {
+  const path = HARBOR + roomPath(room.id, "restore");
+  for (let at = 0; at < ids.length; at += RESTORED_AT_ONCE_MAX)
+    await room.session.request("POST", path, {
+      event_ids: ids.slice(at, at + RESTORED_AT_ONCE_MAX),
+    });
+}
 
 export const hasOwnWithdrawn = ({ messages, session }: Room) =>
   messages.value.some((each) => each.withdrawn && each.sender === session.user);

@@ -1,6 +1,7 @@
 /** The node's stream of syncs, as docs/client-api.md describes it. */
 import { HARBOR } from "../../common/api";
 import type { RoomEvent, RoomSync, Status, Sync } from "./events";
+import type { Removals } from "./Screening";
 
 /** For a page that nobody looks at, or that has no other host to go to. It spares the battery. */
 export const SLOW_HEARTBEAT_MILLIS = 30_000;
@@ -8,6 +9,7 @@ export const SLOW_HEARTBEAT_MILLIS = 30_000;
 /** A sync without what is empty or unchanged. */
 export interface Line extends Partial<Omit<Sync, "rooms">> {
   rooms?: Partial<Sync["rooms"]>;
+  "chat.harbor.removals"?: Removals;
   "chat.harbor.host"?: { fitness?: number; users?: number; leaving?: boolean };
 }
 

@@ -65,5 +65,9 @@ export function usePeople(session: Session, term: string): Found | undefined {
       clearTimeout(timer);
     };
   }, [term]);
-  return found?.term === term ? found : undefined;
+  if (found?.term !== term) return undefined;
+  return {
+    ...found,
+    people: found.people.filter(({ user }) => !session.screening.removalOf(user)),
+  };
 }

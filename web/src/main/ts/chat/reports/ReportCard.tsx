@@ -14,6 +14,7 @@ import { copy, postIn } from "./filing";
 import { caseOf } from "./queue";
 import { type Status, textOfStatus } from "./report";
 import { Sanctions } from "./Sanctions";
+import { useName } from "../people/useName";
 
 interface Props {
   room: Room;
@@ -46,19 +47,13 @@ export function ReportCard({ room, venue, opensUnasked }: Props) {
 
   const { report: filed, status, by, isCopied } = caseOf(room);
   const { subject = "", room: scene, event } = filed ?? {};
-  const name =
-    useAnswer(
-      () =>
-        filed &&
-        session.request<{ displayname: string }>("GET", `/profile/${encodeURIComponent(subject)}`),
-      [subject],
-    )?.displayname ?? badgeOf(subject);
+  const name = useName(session, filed?.subject);
   const sceneName = useAnswer(
     () =>
       scene
         ? session.request<{ name: string }>("GET", roomPath(scene, "state", "m.room.name"))
         : undefined,
-    [scene],
+    [scene, session.screening.removalOf(subject)],
   )?.name;
   // A public message that was deleted before the report is given only to the staff.
   const lacksEvidence = scene && event && !filed?.evidence;
@@ -91,7 +86,7 @@ export function ReportCard({ room, venue, opensUnasked }: Props) {
         )}
       </h3>
       <p class="quiet">
-        Reported by <bdi>{state.nameOf(room.reporter.value!)}</bdi>
+        Reported by <bdi>{state.roll.nameOf(room.reporter.value!)}</bdi>
         {first && ` · ${briefTime(first.time)}`}
         {sceneName && (
           <>

@@ -12,7 +12,7 @@ interface Props {
 }
 
 export function ReportDialog({ room, user, event, onClose }: Props) {
-  const name = room.state.nameOf(user);
+  const name = room.state.roll.nameOf(user);
   const send = async ({ reason = "" }: Record<string, string>) => {
     const id = await file(room.session, {
       subject: user,

@@ -8,7 +8,7 @@ import { type Ask, asking, FREE_TIME_MAX, type Place, placeAt, timeAfter } from 
 import { Resender } from "./Resender";
 import { draftOf, type LogTables, type Need, type Signed, SignedLog } from "./SignedLog";
 import { type DeviceKey, fromBase64, publicKeyOf, signAs, toBase64 } from "./signing";
-import { Uploader } from "./Uploader";
+import { isTaken, Uploader } from "./Uploader";
 
 const FROM_OUTBOX = /^\/rooms\/[^/]+\/(?:send|redact)\/[^/]+\/([^/]+)$/;
 /** No event's clock and advance add up to this. A host could not even be asked to follow it. */
@@ -119,7 +119,7 @@ export class Signer {
       throw new Unconfirmed();
     });
     const verdict = verdicts.get(signed.name);
-    if (verdict === "accepted" || verdict === "waiting") return signed;
+    if (isTaken(verdict) || verdict === "waiting") return signed;
     throw new Rejected(verdict);
   }
 

@@ -146,7 +146,7 @@ export class Uploader {
         if (delivery) this.log.deliveries.note(eventId, delivery);
         if (isLacking(verdict) && isInOrder(event)) waiting.add(eventId);
         else waiting.delete(eventId);
-        if (verdict !== "accepted") {
+        if (!isTaken(verdict)) {
           if (!isLacking(verdict) && isInOrder(event)) this.rejected.set(eventId, event);
         } else if (!event.isConfirmed && event.host !== this.host) {
           confirmed.push({ ...event, isConfirmed: true });
@@ -206,3 +206,7 @@ function inBatches<T>(items: T[]): T[][] {
   }
   return batches;
 }
+
+/** What is unwitnessed is in the conversation too, though folded. */
+export const isTaken = (verdict: string | undefined) =>
+  verdict === "accepted" || verdict === "unwitnessed";

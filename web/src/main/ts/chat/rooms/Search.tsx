@@ -1,5 +1,6 @@
 import { effect, useSignal, useSignalEffect } from "@preact/signals";
 import { useLayoutEffect, useMemo, useRef } from "preact/hooks";
+import { isReadable } from "../model/messages";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { Bar, Blank } from "../ui/Pane";
@@ -104,7 +105,10 @@ function Results({ session, term, room }: { session: Session; term: string; room
   const leave = () => {
     trail.left = { visit: history.state?.visit, term, finder, scrollTop: scroller().scrollTop };
   };
-  const [hits, phase, failure] = [finder.hits.value, finder.phase.value, finder.failure.value];
+  const [phase, failure] = [finder.phase.value, finder.failure.value];
+  const hits = finder.hits.value.filter((hit) =>
+    isReadable(session.screening.message(hit.message)),
+  );
   const isWhole = phase === "done" && Object.keys(finder.gaps.value).length === 0;
   const tally = isWhole
     ? counted(hits.length, "result")

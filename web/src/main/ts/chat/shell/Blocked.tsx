@@ -1,8 +1,6 @@
-import { useSignal } from "@preact/signals";
-import { useEffect } from "preact/hooks";
-import { badgeOf } from "../model/Roll";
 import type { Session } from "../model/Session";
 import { Icon } from "../ui/Icon";
+import { useName } from "../people/useName";
 
 /** The people whom the user has blocked, and the way to undo that. */
 export function Blocked({ session }: { session: Session }) {
@@ -26,12 +24,5 @@ export function Blocked({ session }: { session: Session }) {
 
 /** The list keeps no names, since those may be erased. With no host it is the badge's number. */
 function Name({ session, user }: { session: Session; user: string }) {
-  const name = useSignal("");
-  useEffect(() => {
-    session.request<{ displayname: string }>("GET", `/profile/${encodeURIComponent(user)}`).then(
-      ({ displayname }) => (name.value = displayname),
-      () => {},
-    );
-  }, []);
-  return <bdi>{name.value || badgeOf(user)}</bdi>;
+  return <bdi>{useName(session, user)}</bdi>;
 }

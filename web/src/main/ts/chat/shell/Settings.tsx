@@ -15,6 +15,7 @@ import { interestOf, setInterest, systemPermission, type Interest } from "./noti
 import { Bar } from "../ui/Pane";
 import { canPush, pushState, renewPush } from "./webPush";
 import { StockPassword } from "./StockPassword";
+import { LinkWarning } from "../entry/LinkWarning";
 
 const INTERESTS: [Interest, string][] = [
   ["everything", "Every message"],
@@ -207,6 +208,7 @@ function SignOut({ session, signOut }: { session: Session; signOut(): void }) {
               browser sends again, but only while you are signed in.
             </p>
           )}
+          {session.hosted.value && <LinkWarning />}
         </FormDialog>
       )}
     </div>

@@ -54,6 +54,20 @@ class SignOutIT extends BrowserTest {
   }
 
   @Test
+  void bothWaysOfLeavingWarnThatHerLinkStaysInTheBrowsersHistory() throws Exception {
+    ana.page().evaluate("location.hash = '#/settings'");
+    ana.tab().button("Sign out").click();
+    assertThat(ana.page().locator("dialog")).containsText("still in the browser’s history");
+    ana.tab().audit("sign-out");
+
+    ana.page().navigate(linkOf(gateway, "u4"));
+
+    assertThat(ana.page().locator(".entry")).containsText("still in the browser’s history");
+    assertThat(ana.page().locator(".entry")).containsText("cannot read the encrypted messages");
+    ana.tab().audit("sign-out-by-another-badge");
+  }
+
+  @Test
   void anotherBadgeEndsHerSignIn() throws Exception {
     ana.send("A sent walrus");
     assertThat(ana.message("walrus")).isVisible();
