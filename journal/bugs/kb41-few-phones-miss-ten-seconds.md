@@ -21,10 +21,12 @@ Among a few who talk lightly, every broadcast frame goes twice (`SpareCopies`). 
 On real processes the first version's worst p90 in 30 runs was 2.1 s.
 
 **What failed.** The first versions also made copies during any catch-up, for talk from the internet, after talk that nobody heard, and between two phones. Three tests that count frames failed, and the rule was narrowed until the stories passed unchanged.
-The new draws of those versions failed three more tests. None was traced, and each may show a fault that today's draw hides:
+The new draws of those versions failed three more tests. Each was traced by running it on other draws at `7a7a5428`, without the patch.
 
-- `ErasurePropertyTest`, repetition 40: after meeting a holder, one text's erasure did not match its orders.
-- `BoundedWaitTest.aPromotionDoesNotWaitForTheCatchUpAfterARebootAsABanDoes`: the rebooted phone signed the ban.
-- `HostedTest.butNotBeyondTheBound`, which [is known to depend on the draw](k26-chain-comes-back-too-late.md). The bound is six neighbours and not eight so that no copy is made in that story.
+| Test | Fails on | Cause |
+| --- | --- | --- |
+| `BoundedWaitTest.aPromotionDoesNotWaitForTheCatchUpAfterARebootAsABanDoes` | 12 seeds of 40 | The test's. In all twelve the phone had all 300 messages when it signed the ban, 9.5 s into the request's wait. The last message is now withheld, and all 40 pass |
+| `ErasurePropertyTest`, repetition 40 | 8 draws of 41 | The product's. `MissingTexts` asks for a wrongly erased text once in ten minutes, whoever has come meanwhile, so one lost frame costs ten more. The text came back each time, after 20 to 30 minutes, and the test allows 15 |
+| `HostedTest.butNotBeyondTheBound` | Seeds 1, 2 and 3 | Probably the test's, which leaves 2 s beyond the bound of 150. On seed 1 the catch-up never paused, and the next request, a second later, was signed. The patch's bound is six neighbours and not eight so that no copy is made in that story |
 
-Nor was the failure of `RecoveryTest` under the older patch traced.
+The failure of `RecoveryTest` under the older patch was not traced.

@@ -133,7 +133,9 @@ class BoundedWaitTest {
   void aPromotionDoesNotWaitForTheCatchUpAfterARebootAsABanDoes() {
     Peer moderator = new Peer(venue, venue.organiser);
     venue.meet(moderator, ben);
-    for (int i = 0; i < 300; i++) ben.post("Missed " + i);
+    for (int i = 0; i < 299; i++) ben.post("Missed " + i);
+    // Or the catch-up could end while the ban waits for it, and the ban be rightly signed.
+    venue.air.withhold(ben.post("Missed 299"));
     venue.pass(60_000);
     venue.air.hall(moderator, ben);
     moderator.reboot();
