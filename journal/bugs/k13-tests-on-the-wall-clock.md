@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** the outside review that made the list of bugs
-- **Test:** `OtherHubTest`, `MirrorTest`, `ProcessesIT`, `FairStopwatchTest`; none that is expected to fail, since what is left fails only now and then
+- **Test:** `OtherHubTest`, `MirrorTest`, `ProcessesIT`; none that is expected to fail, since what is left fails only now and then
 - **Cost:** none measured
 - **Known issue:** `ProcessesIT` runs real links that lose a tenth of their frames, and should fail about one build in 30 by a run of losses. It and `FailoverIT` measure promises about real time. They come before all other tests for a core, but other programs that overload the machine could still make them fail. This concerns only those who build Harbor: read the failure before running it again.
 
@@ -17,7 +17,7 @@
 | `MirrorTest` gave two labs 2.2 s to meet | It waits until the clock that is behind has gained half of the other's lead |
 | Ports were drawn, and released before use | A TCP port stays bound, by a socket that does not listen. `MirrorTest` has an address of its own, and `DesugaredIT` takes a port that the system never hands out |
 | `RoundTripTest` drew a new seed in each build | Its seed is fixed |
-| `SummitIT` ran past its 600 s when the machine's load was near 90 | `FairStopwatch` leaves out the time for which other programs kept the simulator's threads from a core, by Linux's own count. Sleeping counts in full, and so does waiting behind its own threads |
+| `SummitIT` ran past its 600 s when the machine's load was near 90 | It has no limit on the clock any more. A stopwatch that left out the waits for a core came first, but it cannot see time that the host takes from a virtual machine |
 | Under a load of 100, `Shell` killed `BenchDaysIT`'s benchmark after 90 s, as if it hung | That guard is no promise, and is now ten minutes for a benchmark. Any other command, and a wait for a condition, still has 90 s |
 | Under that load, `KilledWriterTest`'s second opener called a store damaged that was only in use. The fault was the product's: it reads the log before it has the lock, and the owner overtook it | If the witness has moved on while the log was read, the store is in use (`LiveLogTest`) |
 | On two busy cores, `FailoverIT` found a stack trace in a log. That too was the product's: a home server that stepped down accepted a gateway's connection while its network thread was ending | The listening socket is closed first (`NetworkTest`) |
@@ -80,5 +80,7 @@ A server that has taken over an unbroken database now stops doubting once it is 
 - Seventeen runs, on one, two and four threads and with three of the JVM's ways to draw identity hashes, gave the same 258,716 lines. Each caught up in 6.6 s.
 - A JVM whose `HashMap` reported each walk over keys with identity hashes found none in this test. In the fuzzer's venues it found eight places, and the order seems to matter in none.
 - The static fields of `room`, `sync`, `node` and `lab` were read, with the stores that simulated nodes share. None that a simulation uses is written to.
+- `Set.of` and `Set.copyOf` are walked in an order that each JVM draws anew, which a watched `HashMap` does not show. Their uses in the simulated code were read, and none was found whose order matters in this test.
+- An event's id covers its signature, so the shared checks cannot give a damaged copy's answer for the true one. No simulated code has a soft or weak reference, or a thread-local.
 
-Left to try: run it many times beside the same 33 classes, and keep the record of a run that differs.
+So the cause is still not known. Each run of a `Plan` now prints a hash of its record, and the next difference will show in two logs.

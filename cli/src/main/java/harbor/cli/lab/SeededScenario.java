@@ -15,14 +15,8 @@ final class SeededScenario {
   @Option(names = "--seed", paramLabel = "N", description = "Instead of the scenario's own.")
   @Nullable Long seed;
 
-  @Option(
-      names = "--whole-set-up",
-      description = "Phones start with all rooms, and not only with their own.")
-  boolean wholeSetUp;
-
   Scenario read() throws IOException {
     Scenario written = Scenario.read(file);
-    if (wholeSetUp) written = written.withWholeSetUp();
     return seed == null ? written : written.withSeed(seed);
   }
 }

@@ -22,10 +22,12 @@ final class BroadcastRadio extends Radio {
     long now = agenda.nowMicros();
     long turnMicros = link.turnMicros(now);
     double kbit = Double.POSITIVE_INFINITY;
+    long gapMicros = 0;
     long lagMicros = 0;
     for (Seat seat : seats) {
       meter(seat.cell, load);
       kbit = Math.min(kbit, seat.cell.broadcastKbit());
+      gapMicros = Math.max(gapMicros, seat.cell.broadcastGapMicros());
       turnMicros = Math.max(turnMicros, seat.cell.clearMicros(seat));
       lagMicros = seat.cell.lagMicros();
     }
@@ -34,10 +36,10 @@ final class BroadcastRadio extends Radio {
     if (seats.isEmpty() || Lane.isTooLong(turnMicros - now)) return;
     long doneMicros = link.occupy(turnMicros, load.bytes(), kbit);
     for (Seat seat : seats) seat.cell.broadcast(seat, frame, load, turnMicros, doneMicros);
-    readyMicros = doneMicros - lagMicros;
+    readyMicros = link.holdUntil(turnMicros + gapMicros) - lagMicros;
   }
 
-  /** When the sender of the last frame is told that it has left, or was dropped. */
+  /** When the sender of the last frame is told that it may send the next. */
   long readyMicros() {
     return readyMicros;
   }

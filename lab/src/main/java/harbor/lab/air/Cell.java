@@ -101,6 +101,11 @@ sealed class Cell permits Floor {
     return conditions.linkKbit();
   }
 
+  /** The least time from one broadcast of a node to its next. */
+  long broadcastGapMicros() {
+    return 0;
+  }
+
   /** The earliest that a frame may have its turn on the sender's link. */
   long clearMicros(Seat sender) {
     return agenda.nowMicros();

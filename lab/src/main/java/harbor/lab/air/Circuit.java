@@ -27,7 +27,7 @@ public final class Circuit {
   }
 
   public void carry(int bytes, Runnable onArrival) {
-    out.carry(Load.of(TrafficClass.UNREADABLE, bytes), onArrival);
+    out.carry(Load.ofEncrypted(bytes), onArrival);
   }
 
   Pipe out() {

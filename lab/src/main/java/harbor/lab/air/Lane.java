@@ -27,4 +27,10 @@ final class Lane {
     freeMicros = turnMicros(nowMicros) + Math.round(bytes * 8.0 * Micros.MILLISECOND / kbit);
     return freeMicros;
   }
+
+  /** Gives nothing a turn before that time, and returns when it is free. */
+  long holdUntil(long micros) {
+    freeMicros = Math.max(freeMicros, micros);
+    return freeMicros;
+  }
 }

@@ -15,11 +15,20 @@ record Load(int bytes, long[] bytesByKind) {
     return new Load(bytes, bytesByKind);
   }
 
+  /** One write on a stream, of bytes that the air cannot read. */
+  static Load ofEncrypted(int bytes) {
+    int overhead = overheadOn(Link.Medium.INTERNET);
+    long[] bytesByKind = of(TrafficClass.UNREADABLE, bytes).bytesByKind;
+    bytesByKind[TrafficClass.HEADER.ordinal()] = overhead;
+    return new Load(bytes + overhead, bytesByKind);
+  }
+
+  /** What a frame, or a write on a stream, costs beyond its own bytes. */
   static int overheadOn(Link.Medium medium) {
     return switch (medium) {
       case BLUETOOTH -> 20;
       case WIFI -> 48;
-      case INTERNET -> 0;
+      case INTERNET -> 80;
     };
   }
 

@@ -36,8 +36,7 @@ public final class Demo {
     Scenario scenario = scenario();
     RealTime time = new RealTime(0);
     AtomicBoolean left = new AtomicBoolean();
-    try (Fleet fleet =
-        new Fleet(scenario.withWholeSetUp(), Share.whole(scenario), program, folder, time)) {
+    try (Fleet fleet = new Fleet(scenario, Share.whole(scenario), program, folder, time)) {
       List<CompletableFuture<Member>> starting =
           scenario.nodes().stream().map(node -> switchOn(fleet, node)).toList();
       fleet.aside(

@@ -41,7 +41,7 @@ enum Radio {
     cell.put("mtu", isWifi() ? 1_400 : 244);
     cell.put("channel_kbit", isWifi() ? 6_000 : 1_000);
     if (isFloor()) cell.put("range_m", 15).put("fringe_m", 20);
-    if (this == SLOW_FLOOR) cell.put("broadcast_kbit", 18);
+    if (this == SLOW_FLOOR) cell.put("broadcast_kbit", 14.6).put("broadcast_ms", 145);
     return cell;
   }
 }

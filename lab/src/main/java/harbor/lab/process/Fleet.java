@@ -76,7 +76,7 @@ public final class Fleet implements AutoCloseable {
     try (DataFolder data = new DataFolder(prepared);
         Store store = data.openStore(Sqlite.NO_QUOTA)) {
       this.setup = new Setup(scenario, share.zeroMillis(), store, Notary.PLAIN);
-      this.ownRooms = new OwnRooms(scenario, setup, store.events());
+      this.ownRooms = new OwnRooms(setup, store.events());
     }
     for (NodeSpec node : scenario.nodes()) {
       if (!share.has(node.id())) continue;

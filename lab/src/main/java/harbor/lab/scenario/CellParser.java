@@ -62,7 +62,7 @@ final class CellParser {
   /** A key that the lab would have to ignore is an error: the run would not be what was asked. */
   private static @Nullable FloorSpec floor(Fields fields, Link.Medium medium) {
     if (!fields.has("range_m")) {
-      for (String key : List.of("fringe_m", "broadcast_kbit")) {
+      for (String key : List.of("fringe_m", "broadcast_kbit", "broadcast_ms")) {
         if (fields.has(key)) throw fields.wrong(key, "only for a floor, which has a range_m");
       }
       if ("both".equals(fields.textOrNull("mode"))) {
@@ -79,7 +79,8 @@ final class CellParser {
         fields.choice("mode", FloorMode.values()) == FloorMode.BOTH,
         fields.has("broadcast_kbit")
             ? fields.atLeast("broadcast_kbit", KBIT_MIN)
-            : Double.POSITIVE_INFINITY);
+            : Double.POSITIVE_INFINITY,
+        fields.has("broadcast_ms") ? fields.atLeast("broadcast_ms", 0) : 0);
   }
 
   /** The cell that a step or an expectation names. */
@@ -89,7 +90,8 @@ final class CellParser {
 
   Step.Tune tune(double at, Fields fields) {
     String cell = named(fields);
-    for (String key : List.of("range_m", "fringe_m", "broadcast_kbit", "mode", "mtu")) {
+    for (String key :
+        List.of("range_m", "fringe_m", "broadcast_kbit", "broadcast_ms", "mode", "mtu")) {
       if (fields.has(key)) throw fields.wrong(key, "cannot be tuned");
     }
     Conditions tuned = changed(Objects.requireNonNull(latest.get(cell)), fields);

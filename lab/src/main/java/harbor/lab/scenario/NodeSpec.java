@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param offSince if given, a negative time: it is off from then until a start step
  * @param place where it stands at first, if it is ever on a floor
  * @param pocket its screen is off at first
+ * @param slowdown simulated, it takes so many times as long to start and to compute
  */
 public record NodeSpec(
     String id,
@@ -17,7 +18,8 @@ public record NodeSpec(
     boolean fresh,
     @Nullable Double offSince,
     @Nullable Point place,
-    boolean pocket) {
+    boolean pocket,
+    double slowdown) {
   public enum Role {
     PHONE,
     GATEWAY,
@@ -26,7 +28,7 @@ public record NodeSpec(
 
   /** One that is on no floor, with its screen on. */
   public NodeSpec(String id, Role role, double clockSkewSeconds, boolean fresh) {
-    this(id, role, clockSkewSeconds, fresh, null, null, false);
+    this(id, role, clockSkewSeconds, fresh, null, null, false, 1);
   }
 
   /** Whether it waits for a start step. */

@@ -10,7 +10,6 @@ import java.util.List;
  * Who is where, and who does what when: see docs/scenarios.md. Times are seconds on the scenario's
  * clock. In a scenario that was read from a file, every name refers to something.
  *
- * @param wholeSetUp phones start with all of the set-up, and not only with their own rooms
  * @param carryingBytes how much a simulated phone holds for others after an eviction
  */
 public record Scenario(
@@ -23,7 +22,6 @@ public record Scenario(
     List<RoomSpec> rooms,
     List<Step> steps,
     List<Expectation> expectations,
-    boolean wholeSetUp,
     long carryingBytes) {
 
   public Scenario {
@@ -55,7 +53,6 @@ public record Scenario(
         rooms,
         steps,
         expectations,
-        false,
         CarryingSpace.USUAL.bytes());
   }
 
@@ -84,22 +81,6 @@ public record Scenario(
         rooms,
         steps,
         expectations,
-        wholeSetUp,
-        carryingBytes);
-  }
-
-  public Scenario withWholeSetUp() {
-    return new Scenario(
-        name,
-        about,
-        seed,
-        durationSeconds,
-        nodes,
-        cells,
-        rooms,
-        steps,
-        expectations,
-        true,
         carryingBytes);
   }
 

@@ -18,6 +18,8 @@ import java.util.Map;
 
 /** Turns JSON into a {@link Scenario}, or says in one line what is wrong with it. */
 final class ScenarioParser {
+  private static final double SLOWDOWN_MIN = 0.1;
+  private static final double SLOWDOWN_MAX = 100;
   private static final double SHARE_DEFAULT = 0.9;
   private static final int RECENT_DEFAULT = 50;
   private static final int CARRYING_BYTES_MIN = 10_000;
@@ -56,6 +58,8 @@ final class ScenarioParser {
   }
 
   private Scenario scenario() {
+    if (root.flag("whole_set_up"))
+      throw root.wrong("whole_set_up", "phones always start with only their own rooms");
     return new Scenario(
         root.text("name"),
         root.has("about") ? root.text("about") : "",
@@ -66,7 +70,6 @@ final class ScenarioParser {
         root.objects("rooms", this::room),
         steps(),
         root.has("expect") ? root.objects("expect", this::expectation) : List.of(),
-        root.flag("whole_set_up"),
         root.has("carrying_bytes")
             ? root.whole("carrying_bytes", CARRYING_BYTES_MIN, Integer.MAX_VALUE)
             : CarryingSpace.USUAL.bytes());
@@ -89,7 +92,8 @@ final class ScenarioParser {
         fields.flag("fresh"),
         fields.has("off_since") ? offSince(id, fields) : null,
         fields.has("xy") ? roster.place(id, fields) : null,
-        fields.flag("pocket"));
+        fields.flag("pocket"),
+        fields.has("slowdown") ? fields.number("slowdown", SLOWDOWN_MIN, SLOWDOWN_MAX) : 1);
   }
 
   private double offSince(String node, Fields fields) {

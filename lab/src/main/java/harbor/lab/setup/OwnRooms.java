@@ -1,7 +1,6 @@
 package harbor.lab.setup;
 
 import harbor.lab.scenario.NodeSpec;
-import harbor.lab.scenario.Scenario;
 import harbor.node.HeldAtHome;
 import harbor.node.store.Store;
 import harbor.room.event.Enrolment;
@@ -19,7 +18,6 @@ import java.util.Set;
 /** The part of a set-up that an attendee's phone starts with. */
 public final class OwnRooms {
   private final Setup setup;
-  private final boolean wholeSetUp;
 
   /** The venue's own events that every node keeps. */
   private final List<Placed> common;
@@ -27,9 +25,8 @@ public final class OwnRooms {
   /**
    * @param all holds all of the set-up
    */
-  public OwnRooms(Scenario scenario, Setup setup, EventStore all) {
+  public OwnRooms(Setup setup, EventStore all) {
     this.setup = setup;
-    this.wholeSetUp = scenario.wholeSetUp();
     this.common =
         eventsOf(EventId.VENUE, all).stream()
             .filter(placed -> !NameTopics.isPersonal(placed.event()))
@@ -37,7 +34,7 @@ public final class OwnRooms {
   }
 
   public boolean areAllFor(NodeSpec node) {
-    return !wholeSetUp && NameTopics.isPersonal(setup.cast().device(node.id()).enrolment());
+    return NameTopics.isPersonal(setup.cast().device(node.id()).enrolment());
   }
 
   /**

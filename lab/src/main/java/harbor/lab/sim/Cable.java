@@ -30,6 +30,10 @@ final class Cable implements Receiver {
     cut = true;
   }
 
+  boolean isCut() {
+    return cut;
+  }
+
   void toWorld(Runnable effect) {
     berth.toWorld(unlessCut(effect));
   }

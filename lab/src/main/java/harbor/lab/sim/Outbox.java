@@ -5,14 +5,16 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 
 /**
- * All that a node does to the world goes through here. What it does after a commit waits for the
- * sync, as it would behind a blocking call. What it does before gets out at once, so a node that
- * speaks too early can be caught by a power cut.
+ * All that a node does to the world goes through here. What it does in a turn gets out once the
+ * turn's work is done. What it does after a commit waits for the sync too, as it would behind a
+ * blocking call. So a node that speaks too early can be caught by a power cut.
  */
 final class Outbox implements Executor {
   private final SlowDisk disk;
   private final Cable cable;
-  private final Queue<Runnable> held = new ArrayDeque<>();
+  private final Queue<Runnable> awaitingWork = new ArrayDeque<>();
+  private final Queue<Runnable> awaitingSync = new ArrayDeque<>();
+  private boolean holding;
   private boolean closed;
 
   Outbox(SlowDisk disk, Cable cable) {
@@ -22,25 +24,42 @@ final class Outbox implements Executor {
 
   @Override
   public void execute(Runnable effect) {
-    if (closed) return;
-    if (disk.isSyncing()) held.add(() -> cable.toWorld(effect));
-    else cable.toWorld(effect);
+    add(() -> cable.toWorld(effect));
   }
 
   /** See {@link Berth#toHall}. */
   void toHall(Runnable effect) {
-    if (closed) return;
-    if (disk.isSyncing()) held.add(() -> cable.toHall(effect));
-    else cable.toHall(effect);
+    add(() -> cable.toHall(effect));
   }
 
+  private void add(Runnable handOver) {
+    if (closed) return;
+    if (disk.isSyncing()) awaitingSync.add(handOver);
+    else if (holding) awaitingWork.add(handOver);
+    else handOver.run();
+  }
+
+  /** A turn begins. */
+  void hold() {
+    holding = true;
+  }
+
+  /** Whether something waits for nothing but the end of the turn's work. */
+  boolean awaitsWork() {
+    return !awaitingWork.isEmpty();
+  }
+
+  /** The turn's work is done. */
   void release() {
-    while (!held.isEmpty()) held.remove().run();
+    holding = false;
+    while (!awaitingWork.isEmpty()) awaitingWork.remove().run();
+    while (!disk.isSyncing() && !awaitingSync.isEmpty()) awaitingSync.remove().run();
   }
 
   /** Even in the midst of a release: an effect may be the one that destroys the node. */
   void close() {
     closed = true;
-    held.clear();
+    awaitingWork.clear();
+    awaitingSync.clear();
   }
 }

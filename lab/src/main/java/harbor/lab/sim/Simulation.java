@@ -124,7 +124,7 @@ public final class Simulation {
     disks.add(disk);
     long seed = random.nextLong();
     Audit audit = auditor == null ? Audit.NONE : auditor.watch(node.id(), disk);
-    return new SimulatedMachine(node.id(), world, air.station(node.id()), disk, audit, seed);
+    return new SimulatedMachine(node, world, air.station(node.id()), disk, audit, seed);
   }
 
   /** Memory and CPU are this whole process's. The disks count as the events that they hold. */

@@ -24,7 +24,7 @@ final class StartingDisks {
    * @param whole holds all of the set-up
    */
   StartingDisks(Scenario scenario, Setup setup, MemoryStore whole) {
-    ownRooms = new OwnRooms(scenario, setup, whole.events());
+    ownRooms = new OwnRooms(setup, whole.events());
     wholeUntil.put(0.0, whole);
     MemoryStore part = new MemoryStore();
     double from = Double.NEGATIVE_INFINITY;

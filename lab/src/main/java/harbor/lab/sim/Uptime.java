@@ -16,13 +16,20 @@ import java.util.Queue;
 import java.util.Set;
 
 /**
- * Runs a replica from one start to the next power cut, as {@code Node} does with a thread.
- * Computing takes no time. A sync does, and whatever piles up meanwhile goes into the next one.
+ * Runs a replica from one start to the next power cut, as {@code Node} does with a thread. A turn
+ * takes its {@link Processor}'s time and then its disk's, and whatever piles up meanwhile goes into
+ * the next.
  */
 final class Uptime implements Receiver {
 
   /** About what a socket's buffer holds while nobody reads it. Streams lose nothing. */
-  private static final int FRAMES_QUEUED_MAX = 256;
+  private static final int FRAMES_QUEUED_WHILE_PAUSED_MAX = 256;
+
+  /** What a node queues that is only busy. */
+  private static final int FRAMES_QUEUED_MAX = 4_096;
+
+  /** After so long over its inputs, a node turns to its timers and answers. */
+  private static final long SLICE_MICROS = 50 * Micros.MILLISECOND;
 
   /** A frame that was under way when its sender left still arrives, and is dropped unread. */
   private record Peer(Link link, long number) {}
@@ -32,6 +39,7 @@ final class Uptime implements Receiver {
   private final SlowDisk disk;
   private final Outbox outbox;
   private final VirtualClock clock;
+  private final Processor processor;
   private final Agenda agenda;
   private final Audit audit;
   private final boolean audited;
@@ -42,7 +50,8 @@ final class Uptime implements Receiver {
   private long deadlineMicros = Long.MIN_VALUE;
   private long alarmMicros = Micros.NEVER;
   private long landsAtMicros;
-  private boolean busy;
+  private boolean begun;
+  private boolean working;
   private boolean paused;
   private boolean over;
 
@@ -52,6 +61,7 @@ final class Uptime implements Receiver {
       SlowDisk disk,
       Outbox outbox,
       VirtualClock clock,
+      Agenda agenda,
       Audit audit,
       Runnable afterAdvance) {
     this.audit = audit;
@@ -61,13 +71,17 @@ final class Uptime implements Receiver {
     this.disk = disk;
     this.outbox = outbox;
     this.clock = clock;
-    this.agenda = clock.agenda();
+    this.processor = clock.processor();
+    this.agenda = agenda;
     this.afterAdvance = afterAdvance;
   }
 
+  /** The start is over. */
   void begin(List<Link> radios) {
     for (Link radio : radios) links.put(radio, new OutboxLink(radio, outbox, audit));
     links.values().forEach(replica::attach);
+    begun = true;
+    processor.spend(Processor.Work.FIRST_TURN);
     work();
   }
 
@@ -83,6 +97,12 @@ final class Uptime implements Receiver {
     work();
   }
 
+  /** For what the client learns without a turn. It does not overtake what the last turn did. */
+  void show(Runnable effect) {
+    outbox.execute(effect);
+    work();
+  }
+
   void tell(Runnable input) {
     inputs.add(input);
     work();
@@ -90,11 +110,13 @@ final class Uptime implements Receiver {
 
   @Override
   public void heard(Link link, long peer, byte[] frame) {
-    if (inputs.size() >= FRAMES_QUEUED_MAX && link.medium() != Link.Medium.INTERNET) return;
+    int room = paused ? FRAMES_QUEUED_WHILE_PAUSED_MAX : FRAMES_QUEUED_MAX;
+    if (inputs.size() >= room && link.medium() != Link.Medium.INTERNET) return;
     tell(
         () -> {
           if (audited && (peer == Link.EVERYONE || peers.contains(new Peer(link, peer))))
             audit.hears(frame);
+          processor.spend(Processor.Work.FRAME);
           replica.heard(attached(link), peer, frame);
         });
   }
@@ -132,17 +154,19 @@ final class Uptime implements Receiver {
   }
 
   private void work() {
-    if (busy || paused || over) return;
-    busy = true;
-    try {
-      outbox.release();
-      while (hasWork()) turn();
-    } catch (RuntimeException | AssertionError e) {
-      throw new IllegalStateException(node + " crashed at " + agenda.nowSeconds() + " s", e);
+    if (!begun || working || paused || over) return;
+    if (!processor.isBusy()) {
+      working = true;
+      try {
+        outbox.release();
+        if (hasWork()) turn();
+      } catch (RuntimeException | AssertionError e) {
+        throw new IllegalStateException(node + " crashed at " + agenda.nowSeconds() + " s", e);
+      }
+      working = false;
     }
-    busy = disk.isSyncing();
-    if (busy) awaitSync();
-    else if (deadlineMicros < alarmMicros) setAlarm(deadlineMicros);
+    long dueMicros = dueMicros();
+    if (dueMicros < alarmMicros) setAlarm(dueMicros);
   }
 
   private boolean hasWork() {
@@ -150,26 +174,39 @@ final class Uptime implements Receiver {
     return !inputs.isEmpty() || deadlineMicros <= agenda.nowMicros();
   }
 
+  /** When it must work again, unless an input or the end of a sync comes first. */
+  private long dueMicros() {
+    if (outbox.awaitsWork()) return processor.nowMicros();
+    if (disk.isSyncing()) return Micros.NEVER;
+    return inputs.isEmpty()
+        ? Math.max(deadlineMicros, processor.nowMicros())
+        : processor.nowMicros();
+  }
+
   private void turn() {
-    while (!inputs.isEmpty()) inputs.remove().run();
+    outbox.hold();
+    processor.spend(Processor.Work.TURN);
+    long sliceEndMicros = processor.nowMicros() + SLICE_MICROS;
+    while (!inputs.isEmpty() && processor.nowMicros() < sliceEndMicros) inputs.remove().run();
     deadlineMicros = clock.agendaMicros(replica.advance());
     // A real node survives such a fault, but in the lab it must not pass unnoticed.
     if (replica.readers().faultCount() > 0)
       throw new IllegalStateException("a reader of the node failed; the log has the cause");
     audit.advanced(replica);
     afterAdvance.run();
+    if (disk.isSyncing()) awaitSync();
   }
 
   /** The writes land half way: a later power cut keeps them, though the node never learns it. */
   private void awaitSync() {
-    landsAtMicros = agenda.nowMicros() + disk.syncMicros() / 2;
-    agenda.after(disk.syncMicros(), this::synced);
+    processor.spend(Processor.Work.COMMIT);
+    landsAtMicros = processor.nowMicros() + disk.syncMicros() / 2;
+    agenda.at(processor.nowMicros() + disk.syncMicros(), this::synced);
   }
 
   private void synced() {
     if (over) return;
     disk.finishSync();
-    busy = false;
     work();
   }
 

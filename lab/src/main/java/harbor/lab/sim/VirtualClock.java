@@ -1,12 +1,11 @@
 package harbor.lab.sim;
 
-import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
 import harbor.node.time.Clock;
 import java.util.function.LongSupplier;
 
-/** One node's view of the agenda's time: each of its two clocks has a zero of its own. */
-record VirtualClock(Agenda agenda, long steadyAtZeroMillis, LongSupplier wallAtZeroMillis)
+/** One node's view of its processor's time: each of its two clocks has a zero of its own. */
+record VirtualClock(Processor processor, long steadyAtZeroMillis, LongSupplier wallAtZeroMillis)
     implements Clock {
   private static final long FAR_MILLIS = 1L << 40;
 
@@ -29,6 +28,6 @@ record VirtualClock(Agenda agenda, long steadyAtZeroMillis, LongSupplier wallAtZ
   }
 
   private long elapsedMillis() {
-    return Math.floorDiv(agenda.nowMicros(), Micros.MILLISECOND);
+    return Math.floorDiv(processor.nowMicros(), Micros.MILLISECOND);
   }
 }

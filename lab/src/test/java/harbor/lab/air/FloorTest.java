@@ -102,6 +102,15 @@ class FloorTest {
   }
 
   @Test
+  void aBroadcastWaitsForTheLeastGapHoweverShortTheLastWas() {
+    FloorBench floor = new FloorBench(Map.of("link_kbit", 100, "broadcast_ms", 250), 0, 5);
+    floor.broadcastEvery(0, 30);
+    floor.pass(10);
+
+    assertThat(floor.node(1).times()).hasSize(9).startsWith(0.01, 0.26).endsWith(2.01);
+  }
+
+  @Test
   void aNodeWhoseOwnBacklogIsOverTwoSecondsMissesBroadcasts() {
     // Two senders that are hidden from each other put 4 s on the one between them.
     FloorBench floor = new FloorBench(Map.of("channel_kbit", 10), 0, 9, 18, -5);

@@ -10,6 +10,9 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class InternetTest {
+  /** What each write costs more. */
+  private static final int HEADERS = 80;
+
   private static final Conditions GOOD = conditions(1e9, 100, 0);
 
   private final Bench bench =
@@ -67,8 +70,8 @@ class InternetTest {
     bench.air.tune("net", conditions(8, 0, 0));
     bench.bytesSent();
 
-    for (int i = 0; i < 4; i++) ana.send(ana.onlyPeer(), i, 2_000);
-    home.send(home.onlyPeer(), 9, 2_000);
+    for (int i = 0; i < 4; i++) ana.send(ana.onlyPeer(), i, 2_000 - HEADERS);
+    home.send(home.onlyPeer(), 9, 2_000 - HEADERS);
     bench.pass(20);
 
     assertThat(home.times()).containsExactly(3.0, 5.0, 7.0, 9.0);
@@ -96,7 +99,7 @@ class InternetTest {
     bench.air.tune("net", conditions(1e9, 100, 0.1));
 
     for (int i = 0; i < 2_000; i++) {
-      ana.send(ana.onlyPeer(), i, 14_000);
+      ana.send(ana.onlyPeer(), i, 14_000 - HEADERS);
       bench.pass(1);
     }
 

@@ -84,6 +84,15 @@ class PhoneRadioTest {
   }
 
   @Test
+  void aShortBroadcastIsDoneOnlyAfterTheLeastGap() {
+    FloorBench floor = both(Map.of("broadcast_kbit", 10, "broadcast_ms", 145), 0, 5);
+    floor.node(0).radio().broadcast(FloorBench.frame(7));
+    floor.pass(2);
+
+    assertThat(floor.node(0).doneAt).containsExactly(0.145);
+  }
+
+  @Test
   void aDialTakesARoundTripAndOneToFourSecondsCountsAndFailsThreeTimesInTen() {
     FloorBench floor = both(Map.of("rtt_ms", 500), 0, 5);
     Probe caller = floor.node(0);

@@ -37,7 +37,7 @@ final class GrowingVenue {
   private static final String FLOOR =
       """
       , {'id': 'floor', 'kind': 'bluetooth', 'mode': 'both', 'nodes': [%s'p0', 'p1', 'p2'], 'channel_kbit': 1000,
-       'link_kbit': 100, 'rtt_ms': 300, 'loss': 0.1, 'mtu': 244, 'range_m': 15, 'fringe_m': 20, 'broadcast_kbit': 18}
+       'link_kbit': 100, 'rtt_ms': 300, 'loss': 0.1, 'mtu': 244, 'range_m': 15, 'fringe_m': 20, 'broadcast_kbit': 14.6, 'broadcast_ms': 145}
       """;
   private static final String WIFI =
       """

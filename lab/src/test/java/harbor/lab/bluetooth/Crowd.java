@@ -282,13 +282,13 @@ final class Crowd {
     List<Step> walks = new ArrayList<>();
     for (int i = 0; i < SIZE; i++) {
       Point place = layout.place(i, random);
-      nodes.add(new NodeSpec("p" + i, NodeSpec.Role.PHONE, 0, false, null, place, false));
+      nodes.add(new NodeSpec("p" + i, NodeSpec.Role.PHONE, 0, false, null, place, false, 1));
       walks.addAll(layout.walks("p" + i, i, place, random));
     }
     walks.sort(Comparator.comparingDouble(Step::at));
     List<String> names = nodes.stream().map(NodeSpec::id).toList();
     Conditions conditions = new Conditions(1_000, 100, 2.0 * DELAY_MILLIS, 0.1, 0);
-    FloorSpec floor = new FloorSpec(30, 30, true, 20);
+    FloorSpec floor = new FloorSpec(30, 30, true, 20, 0);
     CellSpec cell =
         new CellSpec(
             "floor",

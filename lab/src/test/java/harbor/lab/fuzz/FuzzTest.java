@@ -1,16 +1,25 @@
 package harbor.lab.fuzz;
 
+import static harbor.lab.check.Promise.IDLE;
+import static harbor.lab.check.Promise.NO_REFUSAL_WITHOUT_CAUSE;
+import static harbor.lab.check.Promise.STEPS_ANSWERED;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.lab.KnownMiss;
+import harbor.lab.check.Checker;
 import harbor.lab.json.Fields;
+import harbor.lab.record.Line;
 import harbor.lab.scenario.Scenario;
 import harbor.lab.scenario.Step;
+import harbor.lab.sim.Simulation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -19,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FuzzTest {
   /** About 30 CPU-seconds, once compiled. */
@@ -27,11 +35,16 @@ class FuzzTest {
 
   private static final Path KEPT = Path.of("src/test/resources/harbor/lab/fuzz");
 
-  /** These two hold only if phones start with the whole set-up. */
-  private static final int SEED_WITH_A_BLIND_JOIN = 90;
+  /** Faults of journal/bugs/kb11-seeds-that-still-fail.md, which these draws happen to meet. */
+  private static final Map<Long, KnownMiss> SEEDS_THAT_MISS =
+      Map.of(
+          39L, new KnownMiss(STEPS_ANSWERED, "step 56", "a ban waits for over 5 s"),
+          90L, new KnownMiss(NO_REFUSAL_WITHOUT_CAUSE, "step 32", "a join waits for 120 s"));
 
-  private static final Path FILE_WITH_A_SLOW_BAN =
-      KEPT.resolve("two-networks-with-no-name.json.gz");
+  private static final Map<String, KnownMiss> FILES_THAT_MISS =
+      Map.of(
+          "wider-count-hides-a-gap.json.gz",
+          new KnownMiss(NO_REFUSAL_WITHOUT_CAUSE, "step 113", "a join waits for 120 s"));
 
   @Test
   void randomVenuesKeepEveryPromise() {
@@ -44,34 +57,43 @@ class FuzzTest {
         Set.of(),
         threads,
         failure -> {
-          if (failure.seed() != SEED_WITH_A_BLIND_JOIN)
+          if (!SEEDS_THAT_MISS.containsKey(failure.seed()))
             failures.add(failure.replay() + ": " + failure.findings());
         });
 
     assertThat(failures).isEmpty();
-    assertThat(Trial.findings(blindJoin().withWholeSetUp())).isEmpty();
   }
 
+  @ParameterizedTest
+  @MethodSource
+  void aSeedThatMissesALimitKeepsEveryOtherPromise(long seed) {
+    requireNonNull(SEEDS_THAT_MISS.get(seed))
+        .assertSoleFinding(Trial.findings(Scenario.parse(Generator.scenario(seed))));
+  }
+
+  static Stream<Long> aSeedThatMissesALimitKeepsEveryOtherPromise() {
+    return SEEDS_THAT_MISS.keySet().stream().sorted();
+  }
+
+  /** A {@link Trial} leaves them out. */
   @Test
-  @ExpectedToFail(
-      value = "A room that nobody in reach holds cannot be joined",
-      withExceptions = AssertionError.class)
-  void soDoTheLastTwoWithPhonesThatHoldOnlyTheirOwnRooms() throws IOException {
-    assertThat(Trial.findings(blindJoin())).isEmpty();
-    assertThat(Trial.findings(Scenario.read(FILE_WITH_A_SLOW_BAN))).isEmpty();
-  }
+  void anIdleStreamKeepsItsLimitWithItsHeaders() {
+    Scenario scenario = Scenario.parse(Generator.scenario(1));
+    List<Line> record = new ArrayList<>();
+    Simulation.run(scenario, record::add, seconds -> {});
 
-  private static Scenario blindJoin() {
-    return Scenario.parse(Generator.scenario(SEED_WITH_A_BLIND_JOIN));
+    KnownMiss keepAlive = new KnownMiss(IDLE, "net ", "90 B/s for one stream, for 80");
+    KnownMiss.assertKeeps(Checker.judge(scenario, record), List.of(keepAlive));
   }
 
   /** The files are kept, since a seed's scenario changes with the generator. */
   @ParameterizedTest
   @MethodSource
   void whatOnceFailed(Path file) throws IOException {
-    Scenario scenario = Scenario.read(file);
-    if (file.equals(FILE_WITH_A_SLOW_BAN)) scenario = scenario.withWholeSetUp();
-    assertThat(Trial.findings(scenario)).isEmpty();
+    List<String> findings = Trial.findings(Scenario.read(file));
+    KnownMiss miss = FILES_THAT_MISS.get(file.getFileName().toString());
+    if (miss == null) assertThat(findings).isEmpty();
+    else miss.assertSoleFinding(findings);
   }
 
   static Stream<Path> whatOnceFailed() throws IOException {

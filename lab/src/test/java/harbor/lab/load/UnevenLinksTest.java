@@ -14,7 +14,7 @@ class UnevenLinksTest {
   private static final String QUICK_WIFI = GatewayHall.WIFI + ", 'mode': 'broadcast', 'rtt_ms': 20";
   private static final String ANDROID =
       GatewayHall.BLUETOOTH
-          + ", 'mode': 'both', 'range_m': 15, 'fringe_m': 20, 'broadcast_kbit': 18, 'rtt_ms': 300";
+          + ", 'mode': 'both', 'range_m': 15, 'fringe_m': 20, 'broadcast_kbit': 14.6, 'broadcast_ms': 145, 'rtt_ms': 300";
 
   @Test
   void aRowOfSlowRadiosKeepsUpWithLongMessages() {

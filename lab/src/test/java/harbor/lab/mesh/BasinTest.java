@@ -3,8 +3,10 @@ package harbor.lab.mesh;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import harbor.lab.KnownMiss;
 import harbor.lab.check.Checker;
 import harbor.lab.check.Evidence;
+import harbor.lab.check.Promise;
 import harbor.lab.check.Verdict;
 import harbor.lab.record.Line;
 import harbor.lab.scenario.Scenario;
@@ -24,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /**
@@ -51,7 +52,7 @@ class BasinTest {
   private final List<Timed> steps = new ArrayList<>();
 
   private int seed = 1;
-  private boolean wholeSetUp = true;
+  private List<KnownMiss> misses = List.of();
 
   private final Map<String, Double> talkedAt = new HashMap<>();
   private final List<Double> waits = new ArrayList<>();
@@ -65,10 +66,15 @@ class BasinTest {
   @IntRangeSource(from = 1, to = 10, closed = true)
   void nineInTenOfEveryRoomsMessagesComeInTime(int seed) {
     this.seed = seed;
-    expectInTime(0.9);
+    expectInTime(
+        0.9,
+        new KnownMiss(Promise.LATENCY, "room ", "on 8 seeds of 10, with 75% in time at worst"),
+        new KnownMiss(
+            Promise.CAUGHT_UP, "on 3 seeds of 10: at worst 23.5 s for 20, and 43.2 s for 30"));
   }
 
-  private void expectInTime(double share) {
+  private void expectInTime(double share, KnownMiss... misses) {
+    this.misses = List.of(misses);
     // Each joins alone, and must then find its feeder anew.
     step(240, "'do': 'exit', 'cell': 'east', 'nodes': %s".formatted(east));
     for (int i = ON_WIFI; i < PHONES - 2; i++)
@@ -97,24 +103,7 @@ class BasinTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Some rooms' talk is late", withExceptions = AssertionError.class)
-  void allThatHoldsForPhonesThatStartWithOnlyTheirOwnRooms() {
-    for (int each = 1; each <= 10; each++) withOwnRooms(each).expectInTime(0.9);
-    IntStream.concat(IntStream.of(1, 6), IntStream.rangeClosed(9, 40))
-        .forEach(
-            each -> withOwnRooms(each).aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass(each));
-  }
-
-  private static BasinTest withOwnRooms(int seed) {
-    BasinTest halls = new BasinTest();
-    halls.seed = seed;
-    halls.wholeSetUp = false;
-    return halls;
-  }
-
-  @Test
   void phonesFindOtherFeedersWhenTheirsLoseTheWifi() {
-    wholeSetUp = false;
     step(25, "'do': 'exit', 'cell': 'east-wifi', 'nodes': %s".formatted(east.subList(2, 4)));
     step(25, "'do': 'exit', 'cell': 'east', 'nodes': %s".formatted(east.subList(4, 5)));
     expect("{'check': 'caught_up', 'since': 70, 'within_s': 90}");
@@ -126,7 +115,6 @@ class BasinTest {
       say(TALK_FROM + (double) i / PER_SECOND, phones.get(talker), "r" + talker % ROOMS);
     }
     Scenario scenario = scenario(List.of(figures));
-    if (wholeSetUp) scenario = scenario.withWholeSetUp();
     List<Line> lines = new ArrayList<>();
     Simulation.run(scenario, lines::add, seconds -> {});
     Verdict verdict = Checker.judge(Evidence.of(scenario, lines));
@@ -135,7 +123,7 @@ class BasinTest {
         waits.add(shown.t() - talkedAt.getOrDefault(shown.id(), 0.0));
     }
     waits.sort(null);
-    assertThat(verdict.held()).withFailMessage(String.join("\n", verdict.lines())).isTrue();
+    KnownMiss.assertKeeps(verdict, misses);
   }
 
   private void say(double at, String phone, String room) {

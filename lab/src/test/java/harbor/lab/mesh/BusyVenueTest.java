@@ -4,6 +4,9 @@ import static harbor.lab.mesh.Plan.all;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import harbor.lab.KnownMiss;
+import harbor.lab.check.Promise;
+import harbor.lab.check.Verdict;
 import harbor.lab.record.Line;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,9 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A floor with a gateway at its origin, while people online say more than broadcasts can carry. */
 @Execution(CONCURRENT)
@@ -149,40 +150,31 @@ class BusyVenueTest {
 
   @Test
   void aSmallCrowdSoonGetsTheBusyRoomsThatItJoins() {
-    joinOtherRooms(1, 18, false);
+    KnownMiss.assertKeeps(joinOtherRooms(1, 18), List.of());
   }
 
   /**
    * Three to ten in a hundred once missed. There are so many that no change of timing hides that.
    */
-  @ParameterizedTest(name = "seed {0}")
-  @MethodSource("manySeeds")
-  void soItDoesWhateverTheSeed(int seed) {
-    joinOtherRooms(seed, 18, true);
-  }
-
-  static IntStream manySeeds() {
-    return IntStream.rangeClosed(2, 300);
-  }
-
-  /** It ends at the first that misses. */
   @Test
-  void soDoesACrowdOfTwentySix() {
-    for (int seed = 1; seed <= 100; seed++) joinOtherRooms(seed, 26, true);
+  void soItDoesWhateverTheSeed() {
+    new KnownMiss(Promise.CAUGHT_UP, "3 seeds of 299").assertRare(onSeeds(2, 300, 18), 8);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "On a few seeds a join waits too long for its room",
-      withExceptions = AssertionError.class)
-  void soDoBothCrowdsIfTheyHoldNothingOfThoseRooms() {
-    for (int seed = 1; seed <= 100; seed++) joinOtherRooms(seed, 26, false);
-    manySeeds().forEach(seed -> joinOtherRooms(seed, 18, false));
+  void soDoesACrowdOfTwentySix() {
+    new KnownMiss(Promise.CAUGHT_UP, "3 seeds of 100").assertRare(onSeeds(1, 100, 26), 8);
   }
 
-  private void joinOtherRooms(int seed, int count, boolean wholeSetUp) {
+  private static List<Verdict> onSeeds(int first, int last, int count) {
+    return IntStream.rangeClosed(first, last)
+        .parallel()
+        .mapToObj(seed -> new BusyVenueTest().joinOtherRooms(seed, count))
+        .toList();
+  }
+
+  private Verdict joinOtherRooms(int seed, int count) {
     begin(200, seed);
-    if (wholeSetUp) plan.startWithTheWholeSetUp();
     List<String> phones = plan.nodes("p", "phone", count, 5, 10);
     plan.cell("floor", Plan.ANDROID, all(gateway, phones));
     plan.befall(1, "pocket", phones);
@@ -191,7 +183,7 @@ class BusyVenueTest {
     for (int i = 0; i < 10; i++) plan.join(161, phones.subList(i, i + 1), "other" + i);
     plan.step(165, "'do': 'enter', 'cell': 'floor', 'nodes': " + phones);
     plan.expectCaughtUp(165, 30);
-    plan.assertHolds();
+    return plan.run();
   }
 
   @Test

@@ -61,7 +61,7 @@ class FailingNeighbourTest {
     String cells =
         """
         {'id': 'floor', 'kind': 'bluetooth', 'mode': 'both', 'nodes': ['g1', 'g2', 'between', %s],
-         'channel_kbit': 1000, 'link_kbit': 100, 'broadcast_kbit': 18, 'rtt_ms': 300, 'loss': 0.1,
+         'channel_kbit': 1000, 'link_kbit': 100, 'broadcast_kbit': 14.6, 'broadcast_ms': 145, 'rtt_ms': 300, 'loss': 0.1,
          'mtu': 244, 'range_m': 15, 'fringe_m': 20},
         {'id': 'net', 'kind': 'internet', 'nodes': ['g1', 'g2'], 'link_kbit': 10000, 'rtt_ms': 80,
          'loss': 0.01}

@@ -29,7 +29,7 @@ class OverloadedConnectionsTest {
     LOSSY_LINKS("'kind': 'bluetooth', 'mode': 'unicast', 'rtt_ms': 2000, 'mtu': 244"),
     POCKETS(
         "'kind': 'bluetooth', 'mode': 'both', 'rtt_ms': 300, 'mtu': 244, 'range_m': 15,"
-            + " 'broadcast_kbit': 18"),
+            + " 'broadcast_kbit': 14.6, 'broadcast_ms': 145"),
     GUEST_WIFI("'kind': 'wifi', 'mode': 'unicast', 'rtt_ms': 20, 'mtu': 1400");
 
     final String keys;

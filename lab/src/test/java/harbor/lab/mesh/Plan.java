@@ -1,7 +1,7 @@
 package harbor.lab.mesh;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
+import harbor.lab.KnownMiss;
+import harbor.lab.RecordHash;
 import harbor.lab.check.Checker;
 import harbor.lab.check.Evidence;
 import harbor.lab.check.Verdict;
@@ -25,7 +25,8 @@ public final class Plan {
   public static final String BROADCASTS = RADIO + ", 'mode': 'broadcast', 'rtt_ms': 2000";
   public static final String CONNECTIONS = RADIO + ", 'mode': 'unicast', 'rtt_ms': 2000";
   public static final String QUICK_BROADCASTER = FLOOR + ", 'rtt_ms': 2000";
-  public static final String ANDROID = FLOOR + ", 'rtt_ms': 300, 'broadcast_kbit': 18";
+  public static final String ANDROID =
+      FLOOR + ", 'rtt_ms': 300, 'broadcast_kbit': 14.6, 'broadcast_ms': 145";
   public static final String GUEST_WIFI =
       "'kind': 'wifi', 'mode': 'unicast', 'channel_kbit': 20000, 'link_kbit': 1000, 'rtt_ms': 20,"
           + " 'loss': 0.1, 'mtu': 1400";
@@ -43,7 +44,6 @@ public final class Plan {
   private final List<Timed> steps = new ArrayList<>();
   private final List<String> figures = new ArrayList<>();
   private final List<Line> lines = new ArrayList<>();
-  private boolean wholeSetUp;
 
   public Plan(int seconds) {
     this(seconds, 1);
@@ -138,11 +138,6 @@ public final class Plan {
     }
   }
 
-  /** Phones then start with all rooms, and not only with their own. */
-  public void startWithTheWholeSetUp() {
-    wholeSetUp = true;
-  }
-
   public void expect(String keys) {
     figures.add("{" + keys + "}");
   }
@@ -151,7 +146,12 @@ public final class Plan {
     expect("'check': 'caught_up', 'since': %d, 'within_s': %d".formatted(since, withinSeconds));
   }
 
-  public void assertHolds() {
+  public void assertHolds(KnownMiss... misses) {
+    KnownMiss.assertKeeps(run(), List.of(misses));
+  }
+
+  /** It prints a hash of the record, so that two logs show a run that did not repeat. */
+  public Verdict run() {
     steps.sort(Comparator.comparingDouble(Timed::at));
     String json =
         """
@@ -168,10 +168,11 @@ public final class Plan {
                     .toList(),
                 figures);
     Scenario scenario = Scenario.parse(json.replace('\'', '"'));
-    if (wholeSetUp) scenario = scenario.withWholeSetUp();
     Simulation.run(scenario, lines::add, time -> {});
-    Verdict verdict = Checker.judge(Evidence.of(scenario, lines));
-    assertThat(verdict.held()).withFailMessage("%s", String.join("\n", verdict.lines())).isTrue();
+    System.out.printf(
+        "%d nodes, %d steps, seed %d: record %s%n",
+        nodes.size(), steps.size(), seed, RecordHash.of(lines));
+    return Checker.judge(Evidence.of(scenario, lines));
   }
 
   /** After the run. */

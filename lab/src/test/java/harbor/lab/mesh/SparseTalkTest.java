@@ -32,7 +32,7 @@ class SparseTalkTest {
     String cell =
         """
         'kind': 'bluetooth', 'mode': 'both', 'nodes': %s, 'channel_kbit': 1000, 'link_kbit': 100,
-        'broadcast_kbit': 18, 'rtt_ms': 300, 'mtu': 244, 'range_m': 15, 'fringe_m': 20
+        'broadcast_kbit': 14.6, 'broadcast_ms': 145, 'rtt_ms': 300, 'mtu': 244, 'range_m': 15, 'fringe_m': 20
         """;
 
     expect(

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StrangersBetweenTest {
   private static final String FLOOR =
       "'id': 'hall', 'kind': 'bluetooth', 'mode': 'both', 'channel_kbit': 1000, 'link_kbit': 100,"
-          + " 'broadcast_kbit': 18, 'rtt_ms': 300, 'loss': 0, 'mtu': 244, 'range_m': 15";
+          + " 'broadcast_kbit': 14.6, 'broadcast_ms': 145, 'rtt_ms': 300, 'loss': 0, 'mtu': 244, 'range_m': 15";
   private static final String WIFI =
       "'id': 'hall', 'kind': 'wifi', 'mode': 'broadcast', 'channel_kbit': 6000, 'link_kbit': 1000,"
           + " 'rtt_ms': 20, 'loss': 0, 'mtu': 1400";

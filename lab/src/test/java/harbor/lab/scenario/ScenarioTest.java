@@ -40,7 +40,7 @@ class ScenarioTest {
        "nodes": [{"id": "p1", "role": "phone", "xy": [1, 2], "pocket": true}, {"id": "p2", "role": "phone"}],
        "cells": [{"id": "a", "kind": "bluetooth", "mode": "both", "nodes": ["p1"], "range_m": 15, "fringe_m": 20,
                   "channel_kbit": 1000, "link_kbit": 100, "rtt_ms": 2000, "loss": 0.1, "mtu": 100},
-                 {"id": "b", "kind": "bluetooth", "nodes": [], "mode":"both", "range_m": 9, "broadcast_kbit": 18,
+                 {"id": "b", "kind": "bluetooth", "nodes": [], "mode":"both", "range_m": 9, "broadcast_kbit": 18, "broadcast_ms": 145,
                   "channel_kbit": 1000, "link_kbit": 100, "rtt_ms": 2000, "loss": 0.1, "mtu": 100}],
        "steps": [{"at": 1, "do": "walk", "node": "p1", "to": [5, 6], "for_s": 4},
                  {"at": 2, "do": "unpocket", "nodes": ["p1"]},
@@ -54,7 +54,8 @@ class ScenarioTest {
 
     assertThat(scenario.cells().stream().map(CellSpec::floor))
         .containsExactly(
-            new FloorSpec(15, 20, true, Double.POSITIVE_INFINITY), new FloorSpec(9, 9, true, 18));
+            new FloorSpec(15, 20, true, Double.POSITIVE_INFINITY, 0),
+            new FloorSpec(9, 9, true, 18, 145));
     assertThat(scenario.nodes().get(0).pocket()).isTrue();
     assertThat(scenario.steps()).contains(new Step.Pocket(2, List.of("p1"), false));
     assertThat(new Places(scenario).of("p1", 3.9)).isEqualTo(new Point(3, 4));

@@ -6,9 +6,9 @@ import static harbor.lab.Scenarios.send;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import harbor.lab.check.Checker;
 import harbor.lab.fuzz.Extra;
 import harbor.lab.fuzz.Generator;
+import harbor.lab.fuzz.Trial;
 import harbor.lab.record.Line;
 import harbor.lab.scenario.Scenario;
 import harbor.lab.time.Agenda;
@@ -43,7 +43,7 @@ class ParallelEngineTest {
     List<Line> alone = record(scenario, onThreads(1));
     List<Line> shared = record(scenario, onThreads(4));
 
-    assertThat(Checker.judge(scenario, shared).brokenLines()).isEmpty();
+    assertThat(Trial.judge(scenario, shared).brokenLines()).isEmpty();
     assertThat(shared.subList(0, shared.size() - 1)).isEqualTo(alone.subList(0, alone.size() - 1));
   }
 

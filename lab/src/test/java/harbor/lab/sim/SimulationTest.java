@@ -41,8 +41,9 @@ class SimulationTest {
   void aMessageIsConfirmedAfterTheSyncAndShownAfterTheAir() {
     run(send(1, "ana", "m1"));
 
-    assertThat(all(Line.Sent.class)).extracting(Line.Sent::t).containsExactly(1.003);
-    assertThat(shownAt("ana")).containsExactly(1.003);
+    // A turn, a commit and a sync of 3 ms.
+    assertThat(confirmedAt()).isBetween(1.005, 1.01);
+    assertThat(shownAt("ana")).containsExactly(confirmedAt());
     assertThat(shownAt("ben")).singleElement().matches(t -> t > 1.9);
     assertThat(all(Line.Left.class)).singleElement().matches(left -> left.t() > 2.8);
     assertThat(views("ben", 200)).containsExactly(List.of("m1"));
@@ -52,15 +53,53 @@ class SimulationTest {
   @Test
   void aPowerCutDuringTheSyncLosesTheMessageAndKeepsEarlierOnes() {
     run(
+        tuned(0, "ana", "'sync_ms': 400"),
         send(1, "ana", "kept"),
-        send(2, "ana", "lost"),
-        befalls(2.001, "ana", "kill"),
+        send(5, "ana", "lost"),
+        befalls(5.1, "ana", "kill"),
         befalls(10, "ana", "start"));
 
     assertThat(all(Line.Sent.class)).extracting(Line.Sent::id).containsExactly("kept");
     assertThat(all(Line.Shown.class)).extracting(Line.Shown::id).doesNotContain("lost");
     assertThat(views("ana", 10)).containsExactly(List.of("kept"));
     assertThat(views("ana", 200)).containsExactly(List.of("kept"));
+  }
+
+  @Test
+  void aPowerCutWhileTheNodeIsStillComputingLosesTheMessage() {
+    run(send(2, "ana", "lost"), befalls(2.001, "ana", "kill"), befalls(10, "ana", "start"));
+
+    assertThat(all(Line.Sent.class)).isEmpty();
+    assertThat(views("ben", 200)).containsExactly(List.of());
+  }
+
+  @Test
+  void aStartingNodeSendsNothingAndAnswersNoStep() {
+    run(
+        befalls(1, "ben", "destroy"),
+        befalls(1, "ana", "kill"),
+        befalls(10.5, "ana", "start"),
+        send(10.5, "ana", "m1"));
+
+    assertThat(confirmedAt()).isGreaterThan(11);
+    assertThat(all(Line.Air.class)).noneMatch(air -> air.t() > 1 && air.t() <= 11);
+  }
+
+  @Test
+  void aStartThatIsCutShortOrPausedStillHasItsView() {
+    run(
+        send(1, "ana", "m1"),
+        befalls(10, "ana", "kill"),
+        befalls(20, "ana", "start"),
+        befalls(20.1, "ana", "kill"),
+        befalls(30, "ana", "start"),
+        befalls(30.1, "ana", "pause"),
+        send(31, "ben", "m2"),
+        befalls(90, "ana", "resume"));
+
+    assertThat(views("ana", 20)).containsExactly(List.of("m1"));
+    assertThat(views("ana", 30)).containsExactly(List.of("m1"));
+    assertThat(shownAt("ana")).hasSize(2).last().matches(t -> t >= 90);
   }
 
   @Test
@@ -106,8 +145,10 @@ class SimulationTest {
   void aFreshNodeCarriesARoomButShowsItOnlyOnceItHasJoined() {
     run(send(-9, "ana", "old"), befalls(5, "cy", "start"), chat(70, "cy", "join"));
 
-    assertThat(all(Line.Shown.class)).containsExactly(new Line.Shown(70.003, "cy", "old"));
-    assertThat(all(Line.Done.class)).containsExactly(new Line.Done(70.003, "cy", 2));
+    double joinedAt = all(Line.Done.class).get(0).t();
+    assertThat(joinedAt).isBetween(70.005, 70.01);
+    assertThat(all(Line.Shown.class)).containsExactly(new Line.Shown(joinedAt, "cy", "old"));
+    assertThat(all(Line.Done.class)).containsExactly(new Line.Done(joinedAt, "cy", 2));
   }
 
   @Test
@@ -209,6 +250,11 @@ class SimulationTest {
     List<Line> record = new ArrayList<>();
     Simulation.run(scenario, record::add, seconds -> {});
     return record.subList(0, record.size() - 1);
+  }
+
+  private double confirmedAt() {
+    assertThat(all(Line.Sent.class)).hasSize(1);
+    return all(Line.Sent.class).get(0).t();
   }
 
   private List<Double> shownAt(String node) {

@@ -1,0 +1,65 @@
+# An honest lab
+
+## The problem
+
+With 16 phone processes on an idle, perfect Wi-Fi, the p99 of talk was 72 to 81 s, and every simulated Wi-Fi was quick. The lab was kinder than the world in four ways.
+
+| The lab | The world |
+| --- | --- |
+| A node started and answered in no time | A phone that has just started answers its first ping late, and the gateway took that for a queue |
+| A broadcast was charged by the byte, at 18 kbit/s | The Android app shows each frame for 145 ms, whatever its size |
+| A stream carried only the frames' bytes | Each frame is one write, with about 80 bytes of TLS, TCP and IP |
+| The summits, and several tests that missed otherwise, started phones with the whole set-up | A phone holds only its own rooms |
+
+## What real processes take
+
+[A patch](an-honest-lab-turns.patch) logs each turn of a node's thread: its frames, its signatures, its processor time and its time on the clock. The costs are least-squares fits to those lines, at `7a7a5428`.
+The machine was a shared AMD EPYC at a load of 13 to 25, so the costs come from processor time.
+
+The first run had ten phones, a gateway and a home server in the processes mode, with late starts and a backlog of 2,100 messages. The phones' processor time, in microseconds:
+
+| Seconds since the first turn | Turns | A turn | A frame | A signature |
+| --- | --- | --- | --- | --- |
+| 0 to 1 | 202 | 1,795 | 4,904 | 198 |
+| 1 to 3 | 968 | 855 | 574 | 230 |
+| 3 to 10 | 1,757 | 585 | 914 | 223 |
+| 10 to 30 | 2,797 | 454 | 928 | 1,348 |
+| Over 30 | 9,919 | 325 | 344 | 2,172 |
+
+In the last two rows most events came alone, so the last column is a commit and not a signature. A phone that started by itself took 0.5 to 0.7 s to its first turn, and a gateway 0.94 s.
+A phone's first turn took 46 ms, and a gateway's 73. A warm gateway took about 500 µs for a turn, and 100 to 250 for a frame.
+
+The second run had 16 phones that started together on four cores, beside two gateways with 750 browsers. It showed the fault: the p99 of talk to phones was 74 s.
+Those phones took 3.5 to 5.7 s to start, and their first turns about seven times their processor time. Each one's worst answer in its first three seconds took 1.0 to 1.5 s, against 23 to 136 ms in the first run.
+
+## The model
+
+| Option | |
+| --- | --- |
+| A fixed delay on each frame | It is a longer round trip and nothing else. A first pong is no later than the rest, and a backlog delays nobody. Not built |
+| Charging the simulator's own processor time | No run would repeat. Not built |
+| A cost for each turn, frame, signature and commit | Kept. [The table](../docs/scenarios.md#the-simulated-mode) has the figures |
+
+- **The node's clock runs ahead within a turn.** If the whole cost came after the turn, each frame's time stamp would be early by that cost, which is a false queue of the lab's own making.
+- **Cold code goes by use, not by age.** The nth time costs 1 + 50/n as much. That gives 18 ms for the first frame, as was seen, and about 0.35 s in all, against 0.3 s measured.
+- **The views of a start are read at once.** Otherwise a node that is killed or paused within its start has no view, and the check of restarts fails for the lab's sake.
+- **A phone has a core to itself unless its scenario says otherwise.** No real phone was measured, so a slower default would be a guess. `slowdown` is for those who want to try one.
+
+It costs the simulator nothing that could be measured: `forty` took 10.0 s of processor time before, and 9.9 s after.
+
+**What is left out:** the cost of sending a frame, the clients' reads, a start that grows with the store, the link code's own threads, and the fair queueing between a node's peers.
+
+## It shows the fault
+
+In `cold-start`, 16 phones with a slowdown of 8 start together, and join a room of ten messages a second. Their first pongs take 0.3 to 0.8 s. The gateway then sees a standing queue of about 240 ms that does not exist,
+cuts its backfill from 50 to 0.3 kB/s, and gives the delay up for the path's after about 50 s. Real processes did the same: 380 ms, 0.1 kB/s, and 50 s.
+
+**A wrong guess.** The first scenario had phones that were members already, and five messages a second. The false queue stood there too, but the p99 was 0.2 s, since the rate is cut only while the sender presses. The joins' backlog is what makes it press.
+
+## Gates that miss
+
+`@ExpectedToFail` on a whole gate would hide a loss behind a late figure, and fails the build when a figure near its limit happens to pass. So a `KnownMiss` names one promise, and is content if that is kept.
+The price is that nothing forces a mended miss's mark to be deleted, and that a miss can grow unseen.
+
+**The headers broke the fuzzer.** An idle stream's keep-alive is 90 bytes a second with them, and the limit is 40 for each node and 40 more. So most seeds with a home server failed.
+To raise the limit would be a weaker promise, and to excuse the cell would hide a stream that is never quiet. The fuzzer counts streams without their headers, which is exactly its earlier check, and one test shows the miss with them.
