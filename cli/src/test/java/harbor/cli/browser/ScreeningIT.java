@@ -39,7 +39,7 @@ class ScreeningIT extends BrowserTest {
   private Host organisers;
   private Chat ana;
   private Tab olga;
-  private String hall;
+  private String main;
   private String left;
   private String club;
   private String direct;
@@ -52,7 +52,7 @@ class ScreeningIT extends BrowserTest {
     Host gateway = startRoamingHosts(SmallVenue.GATEWAY).get(0);
     organisers = start(organiser);
     his = start("phone --data his --badge v/badges/u7.badge");
-    hall = RunningNode.id(venue.room);
+    main = RunningNode.id(venue.room);
     his.call("PUT", "profile/" + ZEBEDEE + "/displayname", Map.of("displayname", "Zebedee"));
     his.node().join(venue.room);
     olga = enter(organisers, venue.room).tab();
@@ -86,7 +86,7 @@ class ScreeningIT extends BrowserTest {
 
   @Test
   void whoeverIsBlockedIsNamedOnlyInListsOfPeopleAndNothingOfHisShows() throws Exception {
-    go(ana.tab(), "room/" + hall);
+    go(ana.tab(), "room/" + main);
     ana.choose(ana.message("walrus").first(), "About the sender");
     ana.tab().button("^Block").click();
     ana.tab().button("^Block$").click();
@@ -170,7 +170,7 @@ class ScreeningIT extends BrowserTest {
           String all = String.valueOf(tab.page().evaluate(ALL_ON_THE_PAGE));
           if (List.of(words).stream().anyMatch(all::contains)) found.add(screen);
         };
-    for (String room : List.of(hall, left, club, direct)) {
+    for (String room : List.of(main, left, club, direct)) {
       go(tab, "room/" + room);
       look.at("conversation", "[role=log]");
       if (room.equals(left)) continue;
@@ -186,7 +186,7 @@ class ScreeningIT extends BrowserTest {
     look.at("invite", ".candidates li");
     assertThat(tab.find(DIALOG, "Invite")).isVisible();
     tab.page().keyboard().press("Escape");
-    go(tab, "room/" + hall);
+    go(tab, "room/" + main);
     tab.page().locator(".pin-bar, [role=log]").first().waitFor();
     look.at("pins", "[role=log] .quote");
     go(tab, "search");
