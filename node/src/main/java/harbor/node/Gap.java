@@ -26,8 +26,7 @@ public record Gap(OrderKey end, int missing, int missingAtFirst) {
       List<Entry> page = room.acceptedPage(false, from, STEP_EVENTS);
       if (page.isEmpty()) return null;
       for (Entry each : page) {
-        if (each.placed().kind() == Kind.MESSAGE && each.verdict().isAccepted())
-          return each.placed();
+        if (each.placed().kind() == Kind.MESSAGE && each.isShown()) return each.placed();
         from = each.placed().key();
       }
     }

@@ -22,13 +22,14 @@ final class Amendments {
   private static final int FEW = 16;
 
   /**
-   * Of the accepted ones: all edits and their clocks, the last that is not redacted, and the first
-   * redaction.
+   * Of the accepted edits, all with their clocks, and the last that is not redacted. An unwitnessed
+   * message goes by its unwitnessed edits too. And the first redaction that counts.
    */
   private record Outcome(
       List<EventId> edits,
       List<Long> clocks,
       @Nullable EventId edit,
+      @Nullable EventId editIfUnwitnessed,
       @Nullable EventId redaction,
       boolean hasRedactionOfVersion2) {}
 
@@ -51,8 +52,8 @@ final class Amendments {
     if (redaction == null && placed.kind() == Kind.EDIT) {
       redaction = outcomeOf(requireNonNull(placed.target())).redaction();
     }
-    return new Entry(
-        placed, verdict, redaction == null ? load(outcome.edit()) : null, load(redaction));
+    EventId edit = verdict == Verdict.UNWITNESSED ? outcome.editIfUnwitnessed() : outcome.edit();
+    return new Entry(placed, verdict, redaction == null ? load(edit) : null, load(redaction));
   }
 
   /** No state depends on talk, so a redaction that is talk only hides a setting's line. */
@@ -85,34 +86,44 @@ final class Amendments {
     if (known != null) return known;
     List<EventId> edits = new ArrayList<>();
     List<Long> clocks = new ArrayList<>();
-    EventId edit = null;
+    List<EventId> editsIfUnwitnessed = new ArrayList<>();
     EventId redaction = null;
     boolean hasOld = false;
     int count = 0;
     for (Placed each : Pages.related(store, Relation.AMENDMENT, target)) {
       count++;
       // One from another room is never accepted, and this room could not judge it.
-      if (!each.room().equals(room) || !verdicts.apply(each).isAccepted()) continue;
-      if (each.kind() == Kind.EDIT) {
+      if (!each.room().equals(room)) continue;
+      Verdict verdict = verdicts.apply(each);
+      if (!verdict.amends()) continue;
+      if (each.kind() == Kind.EDIT) editsIfUnwitnessed.add(each.id());
+      if (each.kind() == Kind.EDIT && verdict.isAccepted()) {
         edits.add(each.id());
         clocks.add(each.event().clock());
       }
       if (each.kind() == Kind.REDACTION && redaction == null) redaction = each.id();
       hasOld |= each.kind() == Kind.REDACTION && !each.event().isTalk();
     }
-    for (int i = edits.size() - 1; i >= 0 && edit == null; i--) {
-      if (outcomeOf(edits.get(i)).redaction() == null) edit = edits.get(i);
-    }
-    Outcome outcome = new Outcome(List.copyOf(edits), clocks, edit, redaction, hasOld);
+    EventId edit = lastStanding(edits);
+    EventId ifUnwitnessed =
+        editsIfUnwitnessed.size() == edits.size() ? edit : lastStanding(editsIfUnwitnessed);
+    Outcome outcome =
+        new Outcome(List.copyOf(edits), clocks, edit, ifUnwitnessed, redaction, hasOld);
     if (count > FEW) remembered.put(target, outcome);
     return outcome;
+  }
+
+  private @Nullable EventId lastStanding(List<EventId> edits) {
+    for (int i = edits.size() - 1; i >= 0; i--)
+      if (outcomeOf(edits.get(i)).redaction() == null) return edits.get(i);
+    return null;
   }
 
   /** Must hear of every change in the room, or else be told to {@link #forget}. */
   void note(Change change) {
     Placed placed = change.placed();
     if (remembered.isEmpty() || !placed.kind().amends()) return;
-    if (!change.shows() && !change.withdraws()) return;
+    if (!change.shows() && !change.withdraws() && !change.foldsOrUnfolds()) return;
     remembered.remove(placed.target());
     // A redaction of an edit changes how the edited message reads.
     Placed target = load(placed.target());

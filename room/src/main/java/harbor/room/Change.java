@@ -13,4 +13,9 @@ public record Change(Placed placed, @Nullable Verdict before, Verdict now) {
   public boolean withdraws() {
     return before == Verdict.ACCEPTED;
   }
+
+  /** Whether the event is unwitnessed now, or was. */
+  public boolean foldsOrUnfolds() {
+    return before == Verdict.UNWITNESSED || now == Verdict.UNWITNESSED;
+  }
 }

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One line of a timeline.
  *
- * @param edit the latest accepted edit that is not itself redacted; none once the event is
- * @param redaction the earliest accepted redaction of it, or else of the message that it edits; the
- *     content is then not to be shown
+ * @param edit the latest edit that applies and is not itself redacted; none once the event is
+ * @param redaction the earliest redaction of it that counts, or else of the message that it edits;
+ *     the content is then not to be shown
  */
 public record Entry(
     Placed placed, Verdict verdict, @Nullable Placed edit, @Nullable Placed redaction) {
@@ -21,6 +21,6 @@ public record Entry(
 
   /** Whether it is a line of its room's timeline, folded or not. */
   public boolean isShown() {
-    return verdict.isAccepted() || isUnwitnessed();
+    return verdict.shows(placed.kind());
   }
 }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An <em>order</em> is a redaction by the text's author or by an organiser, or a revocation or
  * retirement that says {@code ERASED}. To be held is enough for it to warrant a stub, since it
- * cannot be placed before that stub is. Only an accepted one erases anything.
+ * cannot be placed before that stub is. Only one that counts erases anything.
  */
 public final class Erasures {
   /** Whoever sends a stub must not make a node read thousands of edits. */
@@ -218,7 +218,7 @@ public final class Erasures {
   /** A phone that only carries a message can judge neither it nor its deletion. */
   private boolean isInForce(Event order, Predicate<EventId> isFetched) {
     Placed placed = store.placed(order.id());
-    if (placed != null) return rooms.verdict(placed).isAccepted() || outlastsVenueBan(placed);
+    if (placed != null) return rooms.verdict(placed).amends() || outlastsVenueBan(placed);
     if (!(order instanceof RoomEvent redaction) || order.kind() != Kind.REDACTION) return false;
     EventId target = requireNonNull(redaction.target());
     Placed shown = store.placed(target);

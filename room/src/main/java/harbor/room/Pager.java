@@ -130,7 +130,7 @@ final class Pager {
     return last.key();
   }
 
-  /** The next accepted event backwards. Null at the floor, or when enough has been read. */
+  /** The next shown event backwards. Null at the floor, or when enough has been read. */
   private @Nullable Placed next() {
     if (hasReachedFloor || scanned >= SCANNED_MAX) return null;
     if (unread.isEmpty()) unread.addAll(room.timeline().page(true, cursor, STEP_EVENTS));
@@ -140,7 +140,7 @@ final class Pager {
       return null;
     }
     // The timeline ends a page with a rejected event only when it has read all that it may.
-    scanned += unread.isEmpty() && !room.state().verdict(next).isAccepted() ? SCANNED_MAX : 1;
+    scanned += unread.isEmpty() && !room.state().verdict(next).shows(next.kind()) ? SCANNED_MAX : 1;
     cursor = next.key();
     return next;
   }

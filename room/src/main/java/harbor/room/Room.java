@@ -74,9 +74,10 @@ public interface Room {
   long rankedClockOf(Placed edit);
 
   /**
-   * Accepted events beyond a key (null: from the start or the end), in the direction of reading.
-   * The page is short only where the room ends, with one exception. If there are more rejected
-   * events than one call may read, it ends with the last one that was read: go on from that.
+   * Accepted events and unwitnessed messages beyond a key (null: from the start or the end), in the
+   * direction of reading. The page is short only where the room ends, with one exception. If there
+   * are more rejected events than one call may read, it ends with the last one that was read: go on
+   * from that.
    */
   List<Entry> acceptedPage(boolean backwards, @Nullable OrderKey from, int limit);
 

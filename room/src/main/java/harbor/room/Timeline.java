@@ -21,9 +21,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a room's accepted events. Verdicts are not stored, and anyone with a badge can put tens of
- * thousands of rejected events anywhere in a room. So this remembers each long run of them, and
- * later reads jump over it. Runs are found as they arrive, or by the first read after a start.
+ * Reads a room's accepted events and unwitnessed messages. Verdicts are not stored, and anyone with
+ * a badge can put tens of thousands of rejected events anywhere in a room. So this remembers each
+ * long run of them, and later reads jump over it. Runs are found as they arrive, or by the first
+ * read after a start.
  */
 final class Timeline {
   private static final int RUN_MIN = 16;
@@ -39,7 +40,7 @@ final class Timeline {
   private final EventId room;
   private final Function<Placed, Verdict> verdicts;
 
-  /** From the first key of each run to its last. No event from the one to the other is accepted. */
+  /** From the first key of each run to its last. No event from the one to the other is shown. */
   private final NavigableMap<OrderKey, OrderKey> runs = new TreeMap<>();
 
   private final Branches branches = new Branches();
@@ -65,7 +66,7 @@ final class Timeline {
     for (int rejected = 0; page.size() < limit; ) {
       Placed next = scan.next();
       if (next == null) break;
-      if (verdicts.apply(next).isAccepted()) {
+      if (isShown(next)) {
         scan.endRun();
         page.add(next);
       } else {
@@ -81,11 +82,22 @@ final class Timeline {
 
   /** The last accepted event, if there is one. Null if the search must go on another time. */
   @Nullable List<Placed> tail() {
-    if (tail == null) {
-      List<Placed> page = page(true, null, 1);
-      if (page.stream().allMatch(each -> verdicts.apply(each).isAccepted())) tail = page;
+    OrderKey from = null;
+    for (int step = 1; tail == null; step = 4 * STEP_EVENTS) {
+      List<Placed> page = page(true, from, step);
+      if (page.isEmpty()) tail = page;
+      for (int i = 0; i < page.size() && tail == null; i++) {
+        Placed each = page.get(i);
+        if (!isShown(each)) return null;
+        if (verdicts.apply(each).isAccepted()) tail = List.of(each);
+        from = each.key();
+      }
     }
     return tail;
+  }
+
+  private boolean isShown(Placed placed) {
+    return verdicts.apply(placed).shows(placed.kind());
   }
 
   /**
@@ -134,8 +146,8 @@ final class Timeline {
     } else if (recentTalk != null && recentTalk.contains(placed)) {
       recentTalk = null;
     }
+    if (change.now().shows(placed.kind())) splitRunAt(placed.key());
     if (change.shows()) {
-      splitRunAt(placed.key());
       if (tail != null && (tail.isEmpty() || tail.get(0).key().compareTo(placed.key()) < 0))
         tail = List.of(placed);
     } else if (tail != null && tail.contains(placed)) {

@@ -56,7 +56,7 @@ final class Client implements Listener {
   public void changed(Change change) {
     Placed placed = change.placed();
     if (placed.kind() != Kind.MESSAGE) stale = true;
-    else if (joined.contains(placed.room())) display(placed, change.shows());
+    else if (joined.contains(placed.room())) display(placed, change.now().shows(placed.kind()));
   }
 
   @Override
@@ -114,15 +114,15 @@ final class Client implements Listener {
   }
 
   private void display(Entry entry) {
-    display(entry.placed(), entry.verdict().isAccepted());
+    display(entry.placed(), entry.isShown());
     OwnEvent own = replica.own(entry.placed().id());
     if (own != null) display(entry.placed(), own.delivery());
   }
 
-  private void display(Placed message, boolean accepted) {
+  private void display(Placed message, boolean isShown) {
     outbox.execute(() -> audit.tellsOf(message.id()));
     String text = textOf(message);
-    if (accepted) outbox.execute(() -> screen.shows(text, message.id()));
+    if (isShown) outbox.execute(() -> screen.shows(text, message.id()));
     else outbox.execute(() -> screen.withdraws(text));
   }
 
@@ -137,7 +137,7 @@ final class Client implements Listener {
     return new RoomSight(
         room.id(),
         messagesOf(room).stream()
-            .filter(entry -> entry.verdict().isAccepted())
+            .filter(Entry::isShown)
             .map(entry -> textOf(entry.placed()))
             .toList(),
         room.joinedCount(),

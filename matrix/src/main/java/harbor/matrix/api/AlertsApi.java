@@ -123,6 +123,7 @@ final class AlertsApi {
     Placed placed = entry.placed();
     if (placed.kind() != Kind.MESSAGE || entry.redaction() != null) return false;
     return !placed.roomEvent().sender().equals(user)
+        && !entry.isUnwitnessed()
         && ((line.isSealed() && reader.keyInBrowser())
             || Mentions.areForUser(placed, user)
             || Mentions.mayBeInText(entry));

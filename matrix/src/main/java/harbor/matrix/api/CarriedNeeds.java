@@ -155,7 +155,7 @@ record CarriedNeeds(List<Event> events, List<EventId> more) {
    */
   private static boolean isHidden(History history, Placed placed) {
     if (!placed.kind().isPost()) return false;
-    if (!history.verdict(placed).isAccepted()) return true;
+    if (!history.verdict(placed).shows(placed.kind())) return true;
     EventId message = placed.kind() == Kind.EDIT ? placed.target() : placed.id();
     if (message == null) return true;
     int read = 0;

@@ -51,7 +51,7 @@ record Evidence(UserId author, List<String> versions) {
           || each.event().isStub()
           || !view.mayRead(each)) continue;
       Entry entry = room.entry(each);
-      if (getsHidden || (entry.verdict().isAccepted() && entry.redaction() == null))
+      if (getsHidden || (entry.isShown() && entry.redaction() == null))
         versions.add(encode(each.roomEvent(), view, session, history));
     }
     return new Evidence(named.id().author(), versions);

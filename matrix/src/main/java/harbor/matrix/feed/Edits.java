@@ -83,7 +83,7 @@ final class Edits {
     if (room == null || !sync.isJoined(room)) return;
     RoomView view = sync.view(room);
     Entry entry = view.entry(id);
-    if (entry.verdict().isAccepted() && entry.redaction() == null && view.shows(message))
+    if (entry.isShown() && entry.redaction() == null && view.shows(message))
       sync.synthetics.add(new SyntheticEvent.CurrentText(view.line(entry)));
   }
 }

@@ -222,7 +222,7 @@ final class Gaps {
   /** What is not shown still has to be read. */
   private static int weightBytes(RoomView view, EventId id) {
     Entry entry = view.entry(id);
-    return entry.verdict().isAccepted() && view.shows(entry.placed())
+    return entry.isShown() && view.shows(entry.placed())
         ? view.line(entry).weightBytes()
         : ClientEvent.weightBytes(entry);
   }
@@ -256,9 +256,9 @@ final class Gaps {
           Placed placed = sync.placed(page.get(count++));
           Verdict verdict = sync.history.verdict(placed);
           withdrawals.addWithdrawal(placed, verdict);
-          if (verdict.isAccepted() && marks.isOwnMessage(placed)) own.add(placed);
-          if (!verdict.isAccepted() || !(wasMissed.test(placed) || wasLockedAtAGap(placed)))
-            continue;
+          boolean isShown = verdict.shows(placed.kind());
+          if (isShown && marks.isOwnMessage(placed)) own.add(placed);
+          if (!isShown || !(wasMissed.test(placed) || wasLockedAtAGap(placed))) continue;
           returned.add(placed.id());
           bytesLeft -= weightBytes(sync.view(room), placed.id());
         }

@@ -177,6 +177,7 @@ final class PlainTalk {
                     line ->
                         line.thread() != null
                             || line.isRestored()
+                            || line.entry().isUnwitnessed()
                             || line.entry().redaction() != null);
     return isPlain && areTheLast(lines, view) ? news : null;
   }

@@ -89,9 +89,13 @@ final class RoomReader {
       StateKey emptied = StateKey.of(view.entry(requireNonNull(placed.target())).placed());
       if (emptied != null && view.mayRead()) slots.add(emptied);
     }
-    boolean wasShown = news.before() == Verdict.ACCEPTED;
-    if (!verdict.isAccepted()) {
+    Verdict before = news.before();
+    boolean wasShown = before != null && before.shows(placed.kind());
+    // A stock client keeps the first copy of an event, and a bot would hear it twice.
+    if (query.isStock() && wasShown && isLine(entry) && isUnwitnessedIn(before, verdict)) return;
+    if (!isLine(entry)) {
       if (wasShown) withdrawn.put(placed.id(), verdict);
+      if (!query.isStock() && isUnwitnessedAndDecides(entry)) noteTargetOf(placed);
     } else if (!view.shows(placed)) {
       // A change of state that the filter keeps out of the timeline is still a change of state.
       StateKey slot = view.mayRead(placed) ? StateKey.of(placed) : null;
@@ -99,8 +103,37 @@ final class RoomReader {
     } else {
       // One event past the limit is enough to know that the timeline is limited.
       if (shown.size() <= query.changesMax()) shown.put(placed.id(), entry);
-      if (news.before() != null && !wasShown) returned.add(placed.id());
+      if (before != null && !wasShown) returned.add(placed.id());
     }
+  }
+
+  private static boolean isUnwitnessedIn(@Nullable Verdict before, Verdict now) {
+    return before == Verdict.UNWITNESSED || now == Verdict.UNWITNESSED;
+  }
+
+  /**
+   * An unwitnessed edit or deletion is in no page, so its target is given again. Only an event can
+   * make a stock client delete a message.
+   */
+  private boolean isLine(Entry entry) {
+    return entry.isShown()
+        || (query.isStock()
+            && entry.placed().kind() == Kind.REDACTION
+            && isUnwitnessedAndDecides(entry));
+  }
+
+  private boolean isUnwitnessedAndDecides(Entry amendment) {
+    Placed placed = amendment.placed();
+    if (amendment.verdict() != Verdict.UNWITNESSED || !placed.kind().amends()) return false;
+    Entry target = view.entry(requireNonNull(placed.target()));
+    return target.verdict().amends()
+        && (placed.equals(target.edit()) || placed.equals(target.redaction()));
+  }
+
+  private void noteTargetOf(Placed amendment) {
+    Placed target = view.entry(requireNonNull(amendment.target())).placed();
+    note(new FeedItem.Touched(target.room(), target.id(), null, false));
+    if (target.kind() == Kind.EDIT) noteTargetOf(target);
   }
 
   private boolean isNewcomerToCrowd(FeedItem.Touched news, Entry entry) {
@@ -178,7 +211,7 @@ final class RoomReader {
     for (ClientEvent line : others) lines.put(line.placed().key(), line);
     for (EventId id : ids) {
       Entry entry = view.entry(id);
-      if (entry.verdict().isAccepted() && view.shows(entry.placed()) && !fillsGap(entry.placed()))
+      if (isLine(entry) && view.shows(entry.placed()) && !fillsGap(entry.placed()))
         lines.computeIfAbsent(entry.placed().key(), key -> view.line(entry));
     }
     return new ArrayList<>(lines.values());

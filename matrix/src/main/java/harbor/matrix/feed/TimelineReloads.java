@@ -164,7 +164,7 @@ final class TimelineReloads {
   }
 
   private static boolean isShownLine(Entry entry, RoomView view) {
-    return entry.verdict().isAccepted() && isLine(entry.placed()) && view.shows(entry.placed());
+    return entry.isShown() && isLine(entry.placed()) && view.shows(entry.placed());
   }
 
   /** The rest only change other lines, so their own place does not show. */

@@ -206,7 +206,8 @@ final class UnsentMarks {
 
   /** A client is told of withdrawals only in the rooms that its user is in. */
   private boolean mayBeShown(Placed message) {
-    return sync.history.verdict(message).isAccepted() || !sync.isJoined(sync.room(message.room()));
+    return sync.history.verdict(message).shows(message.kind())
+        || !sync.isJoined(sync.room(message.room()));
   }
 
   boolean isOwnMessage(Placed placed) {

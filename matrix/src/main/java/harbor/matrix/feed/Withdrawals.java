@@ -33,7 +33,7 @@ final class Withdrawals {
   }
 
   void addWithdrawal(Placed placed, Verdict verdict) {
-    if (verdict.isAccepted() || !withdrawn.add(placed.id())) return;
+    if (verdict.shows(placed.kind()) || !withdrawn.add(placed.id())) return;
     StateKey slot = StateKey.of(placed);
     if (isRedactable(placed)) sync.synthetics.add(new SyntheticEvent.Withdrawn(placed, verdict));
     else if (slot != null && sync.view(placed.room()).current(slot) == null)

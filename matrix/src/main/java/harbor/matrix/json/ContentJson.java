@@ -36,11 +36,12 @@ public final class ContentJson {
 
   public static ObjectNode of(ClientEvent line) {
     Entry entry = line.entry();
-    if (entry.redaction() != null || !entry.verdict().isAccepted()) return Json.object();
+    if (entry.redaction() != null || line.isWithdrawn()) return Json.object();
     if (line.slot() != null) return ofState(line, line.slot());
     ObjectNode content = ofTalk(line.placed(), line.messageType());
-    // A deletion is restored whenever it was made, and must not give its author a voice.
-    if (line.isRestored()) content.remove("reason");
+    // A deletion counts whenever it was made, and must not give its author a voice.
+    if (line.isRestored() || !entry.verdict().isAccepted()) content.remove("reason");
+    if (entry.isUnwitnessed()) Spoiler.fold(content);
     return content;
   }
 

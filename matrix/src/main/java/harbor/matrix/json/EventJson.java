@@ -53,11 +53,12 @@ public final class EventJson {
     if (previous != null) unsigned.put("chat.harbor.previous", Ids.event(previous));
     if (line.placed().event().isTalk()) unsigned.put("chat.harbor.talk", true);
     if (line.isRestored()) unsigned.put("chat.harbor.restored", true);
+    if (entry.isUnwitnessed()) unsigned.put("chat.harbor.unwitnessed", true);
     // Without its content, an edit could not be told from a message.
     if (line.placed().kind() == Kind.EDIT) {
       unsigned.put("chat.harbor.edits", ContentJson.target(line.placed()));
     }
-    if (!entry.verdict().isAccepted()) {
+    if (line.isWithdrawn()) {
       unsigned.put("chat.harbor.withdrawn", Ids.word(entry.verdict()));
       event.remove("redacts");
       // Its author may have written it in good faith, and must be able to say it again.
@@ -76,11 +77,12 @@ public final class EventJson {
       if (entry.edit() != null) {
         // matrix-js-sdk ignores every edit whose time is before this copy's.
         ObjectNode edit = bundled(entry.edit(), line).put("origin_server_ts", line.editMillis());
+        if (entry.isUnwitnessed()) Spoiler.fold(edit.withObjectProperty("content"));
         if (reader.keyInBrowser())
           ContentJson.leaveSealed(edit.withObjectProperty("content"), entry.edit());
         unsigned.withObjectProperty("m.relations").set("m.replace", edit);
       }
-      if (line.answered() != null && !line.answered().isAccepted()) {
+      if (line.answered() != null && !line.answered().shows(Kind.MESSAGE)) {
         unsigned.put("chat.harbor.reply_to_withdrawn", Ids.word(line.answered()));
       }
     }

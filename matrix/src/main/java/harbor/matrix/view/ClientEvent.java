@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param thread set if it is the root of a thread
  * @param editMillis the {@linkplain harbor.room.Room#rankedClockOf ranked clock} of its edit, or 0
  * @param hidesRedactionReason it was redacted after the reader lost the right to read on
- * @param isRestored a cut withdrew it, and it counts only because a {@code KEEP} lists it
+ * @param isRestored a cut withdrew it, and it counts because a {@code KEEP} lists it, or that was
+ *     lifted
  */
 public record ClientEvent(
     Entry entry,
@@ -47,6 +48,9 @@ public record ClientEvent(
     boolean hidesRedactionReason,
     boolean isRestored) {
   static final int ENVELOPE_BYTES = 400;
+
+  /** A folded text comes once more as HTML, in which it can be five times as long. */
+  private static final int SPOILER_GROWTH = 6;
 
   /**
    * @param direct it is an invitation to a direct chat
@@ -72,6 +76,11 @@ public record ClientEvent(
 
   public Placed placed() {
     return entry.placed();
+  }
+
+  /** Whether clients are given only a marker in its place. A deletion needs no witness. */
+  public boolean isWithdrawn() {
+    return !entry.isShown() && !(placed().kind() == Kind.REDACTION && entry.verdict().amends());
   }
 
   /** Whether it is a post of a sealed room, which may read differently for each reader. */
@@ -118,7 +127,7 @@ public record ClientEvent(
 
   /** Roughly its size as JSON. */
   public int weightBytes() {
-    return weightBytes(entry)
+    return weightBytes(entry) * (entry.isUnwitnessed() ? SPOILER_GROWTH : 1)
         + escapeBytes(placed())
         + (entry.edit() == null ? 0 : escapeBytes(entry.edit()))
         + (placed().kind() == Kind.EDIT ? placed().event().bytes().length : 0)

@@ -28,8 +28,10 @@ final class LastSanction {
     Set<UserId> authors = new HashSet<>();
     for (EventId each : withdrawn.keySet()) authors.add(each.author());
     List<Placed> acts = new ArrayList<>(replica.history().stateEvents(room.id()));
-    if (withdrawn.containsValue(Verdict.REVOKED)) acts.addAll(replica.history().venueSanctions());
-    boolean isByLevels = withdrawn.containsValue(Verdict.DEMOTED);
+    boolean isByAnyCut = withdrawn.containsValue(Verdict.UNWITNESSED);
+    if (isByAnyCut || withdrawn.containsValue(Verdict.REVOKED))
+      acts.addAll(replica.history().venueSanctions());
+    boolean isByLevels = isByAnyCut || withdrawn.containsValue(Verdict.DEMOTED);
     return acts.stream()
         .filter(act -> act.kind() == Kind.SET_POWER ? isByLevels : removesAny(act, authors))
         .map(Placed::id)

@@ -77,7 +77,7 @@ public record Page(List<ClientEvent> lines, @Nullable String next) {
         if (full && scanned > 0) return new Page(lines, query.tokenPast(requireNonNull(at)));
         at = key;
         scanned++;
-        if (!entry.verdict().isAccepted()) return new Page(lines, query.tokenPast(at));
+        if (!entry.isShown()) return new Page(lines, query.tokenPast(at));
         if (!view.shows(entry.placed())) continue;
         ClientEvent line = view.line(entry);
         lines.add(line);

@@ -135,7 +135,7 @@ public final class Relations {
       if (placed == null || !placed.room().equals(view.room().id()) || !view.shows(placed))
         continue;
       Entry entry = view.entry(placed.id());
-      if (!entry.verdict().isAccepted() || !wanted.test(entry)) continue;
+      if (!entry.isShown() || !wanted.test(entry)) continue;
       ClientEvent line = view.line(entry);
       lines.add(line);
       bytes += line.weightBytes();

@@ -31,7 +31,7 @@ final class ThreadIndex {
 
   ThreadIndex(History history, EventId room) {
     for (Placed reply : history.related(Relation.THREAD_REPLY, room)) {
-      if (history.verdict(reply).isAccepted()) unsure.add(reply.id());
+      if (history.verdict(reply).shows(reply.kind())) unsure.add(reply.id());
     }
   }
 
@@ -51,7 +51,7 @@ final class ThreadIndex {
       NavigableMap<OrderKey, UserId> replies =
           threads.computeIfAbsent(root, same -> new TreeMap<>());
       Entry entry = room.entry(reply);
-      if (entry.verdict().isAccepted() && entry.redaction() == null)
+      if (entry.isShown() && entry.redaction() == null)
         replies.put(reply.key(), reply.roomEvent().sender());
       else replies.remove(reply.key());
       if (replies.isEmpty()) threads.remove(root);

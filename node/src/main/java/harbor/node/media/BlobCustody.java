@@ -137,7 +137,7 @@ final class BlobCustody {
     Placed placed = replica.history().placed(message);
     BlobId blob = placed == null ? null : BlobId.in(placed.event());
     boolean isPinned = store.pinOf(message) != null;
-    if (blob == null || (!isPinned && !isAccepted(message))) return;
+    if (blob == null || (!isPinned && !isShown(message))) return;
     messages.add(message, blob);
     handover.receipts.owe(message, from);
     if (!isPinned && !store.hasRoomFor(message.author(), blob)) {
@@ -180,12 +180,12 @@ final class BlobCustody {
   }
 
   private boolean mayKeep(EventId message, BlobId blob) {
-    return store.hasRoomFor(message.author(), blob) && isAccepted(message);
+    return store.hasRoomFor(message.author(), blob) && isShown(message);
   }
 
-  private boolean isAccepted(EventId message) {
+  private boolean isShown(EventId message) {
     Placed placed = replica.history().placed(message);
-    return placed != null && replica.history().verdict(placed).isAccepted();
+    return placed != null && replica.history().verdict(placed).shows(placed.kind());
   }
 
   private boolean isWanted(EventId message) {

@@ -96,6 +96,7 @@ final class BlobStandings {
     Placed placed = history.placed(message);
     return isErased(history, message)
         || (placed != null
-            && (!history.verdict(placed).isAccepted() || history.erasures().isDeleted(message)));
+            && (!history.verdict(placed).shows(placed.kind())
+                || history.erasures().isDeleted(message)));
   }
 }

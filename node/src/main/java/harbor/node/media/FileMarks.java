@@ -81,7 +81,8 @@ final class FileMarks implements MarkLimit {
       if (own == null || own.delivery() != Delivery.ONLY_ON_THIS_DEVICE) continue;
       Placed message = replica.history().placed(pin.message());
       // No server takes a withdrawn message's file, so that would count for ever.
-      if (message != null && replica.history().verdict(message).isAccepted()) messages.add(message);
+      if (message != null && replica.history().verdict(message).shows(message.kind()))
+        messages.add(message);
     }
     return messages;
   }

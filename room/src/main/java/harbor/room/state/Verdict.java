@@ -1,5 +1,7 @@
 package harbor.room.state;
 
+import harbor.room.event.Kind;
+
 /** Whether a placed event counts, and if not, why. It can change as other events arrive. */
 public enum Verdict {
   ACCEPTED,
@@ -38,5 +40,15 @@ public enum Verdict {
 
   public boolean isAccepted() {
     return this == ACCEPTED;
+  }
+
+  /** Whether an event of that kind is a line of its room's timeline, folded or not. */
+  public boolean shows(Kind kind) {
+    return this == ACCEPTED || (this == UNWITNESSED && kind == Kind.MESSAGE);
+  }
+
+  /** Whether an edit or a redaction with this verdict can change how its target reads. */
+  public boolean amends() {
+    return this == ACCEPTED || this == UNWITNESSED;
   }
 }
