@@ -108,7 +108,7 @@ async def stolen_organiser(venue: Terms, stage: Stage) -> None:
     await stage.moderate(thief, "ban", bob)
     await stage.comes("a ban binds", stage.standing_of(bob), "ban", ana, *venue.servers)
     await stage.comes("a moderator's deletion hides", stage.talk, [], ana, *venue.servers)
-    await venue.command("revocations go through", "venue", "revoke", venue.rig.venue, thief.user[1:].removesuffix(":harbor"), "--keep-nothing")
+    await venue.command("revocations go through", "venue", "revoke", venue.rig.venue, thief.user[1:].removesuffix(":harbor"), "--keep-nothing", "--uphold", "none")
     for probe, wanted in (stage.standing_of(bob), "join"), (stage.talk, ["notes"]), (stage.file(address), json.dumps(data)):
         await stage.comes("a thief's acts are undone", probe, wanted, ana, bob, *venue.servers)
 

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
@@ -65,7 +66,7 @@ final class LabRun {
   }
 
   Launched start() throws IOException {
-    return new Launched("lab", "run", "" + scenario, "--mode=processes", "--out=" + out);
+    return lab(List.of("lab", "run", "" + scenario, "--mode=processes", "--out=" + out));
   }
 
   /**
@@ -105,14 +106,21 @@ final class LabRun {
   }
 
   Launched startShare(int index) throws IOException {
+    return lab(
+        List.of(
+            "lab",
+            "share",
+            "" + scenario,
+            "--index=" + index,
+            "--hosts=" + String.join(",", hosts),
+            "--start=" + zeroSeconds,
+            "--out=" + folder.resolve("" + index)));
+  }
+
+  /** The optimising compiler would take more of the cores than these small labs do. */
+  private static Launched lab(List<String> words) throws IOException {
     return new Launched(
-        "lab",
-        "share",
-        "" + scenario,
-        "--index=" + index,
-        "--hosts=" + String.join(",", hosts),
-        "--start=" + zeroSeconds,
-        "--out=" + folder.resolve("" + index));
+        Map.of("HARBOR_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC"), words);
   }
 
   /** By the clock that the shares have agreed. */
@@ -124,7 +132,7 @@ final class LabRun {
     List<String> words = new ArrayList<>(List.of("lab", "merge", "" + scenario, "--out=" + out));
     words.addAll(options);
     for (int index : shares) words.add("" + folder.resolve("" + index));
-    return new Launched(words.toArray(String[]::new));
+    return lab(words);
   }
 
   <L extends Line> List<L> all(Class<L> type) throws IOException {

@@ -6,6 +6,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** ./harbor, run as a user would. */
 public final class Launched implements AutoCloseable {
@@ -14,9 +15,15 @@ public final class Launched implements AutoCloseable {
   private final StringBuilder transcript = new StringBuilder();
 
   public Launched(String... arguments) throws IOException {
+    this(Map.of(), List.of(arguments));
+  }
+
+  Launched(Map<String, String> environment, List<String> arguments) throws IOException {
     List<String> command = new ArrayList<>(List.of("../harbor"));
-    command.addAll(List.of(arguments));
-    process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    command.addAll(arguments);
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().putAll(environment);
+    process = builder.start();
     output = process.inputReader(UTF_8);
   }
 

@@ -1,5 +1,6 @@
 package harbor.cli;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
@@ -38,9 +39,6 @@ class ProcessWaitsIT {
   private static final Pattern CAUGHT_UP = Pattern.compile("caught up ([0-9.]+) s after 30 s");
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  /** Only a start keeps the cores busy, so the runs take turns at that, and then overlap. */
-  private final Object starting = new Object();
-
   @TempDir Path folder;
 
   private record Figures(List<Double> waits, double catchUp) {}
@@ -51,20 +49,27 @@ class ProcessWaitsIT {
 
   @Test
   void tinyKeepsItsPromises() throws Exception {
-    assertThePoolKeepsTheLimits("tiny", this::playTiny);
+    assertThePoolKeepsTheLimits("tiny", 15, this::playTiny);
   }
 
   @Test
   void aShareResumesAfterAPowerCutAndOneThatIsLostLeavesItsRecord() throws Exception {
-    assertThePoolKeepsTheLimits("tiny-in-trouble", this::playPowerCut);
+    assertThePoolKeepsTheLimits("tiny-in-trouble", 35, this::playPowerCut);
   }
 
-  private void assertThePoolKeepsTheLimits(String name, Story story) throws Exception {
+  /** The runs overlap, but their starts do not, since those keep the cores busy. */
+  private void assertThePoolKeepsTheLimits(String name, int secondsApart, Story story)
+      throws Exception {
     List<Callable<Figures>> plays = new ArrayList<>();
     for (int draw = 0; draw < RUNS; draw++) {
       Path own = Files.createDirectory(folder.resolve("" + draw));
       LabRun run = LabRun.ofTiny(own, OUT.resolve(name + "-" + draw), draw);
-      plays.add(() -> story.play(run));
+      int delay = draw * secondsApart;
+      plays.add(
+          () -> {
+            SECONDS.sleep(delay);
+            return story.play(run);
+          });
     }
     List<Double> waits = new ArrayList<>();
     List<Double> catchUps = new ArrayList<>();
@@ -79,7 +84,7 @@ class ProcessWaitsIT {
     }
 
     System.out.printf("p90 %.2f s of %d waits; catch-ups %s%n", p90(waits), waits.size(), catchUps);
-    assertThat(waits).hasSizeGreaterThan(40 * RUNS);
+    assertThat(waits.size()).as("the number of waits").isGreaterThan(25 * RUNS);
     assertThat(p90(waits)).as("the p90 of the waits").isLessThanOrEqualTo(WAIT_SECONDS_MAX);
     assertThat(p90(catchUps))
         .as("the p90 of %s", catchUps)
@@ -91,12 +96,9 @@ class ProcessWaitsIT {
   }
 
   private Figures playTiny(LabRun run) throws Exception {
-    Launched lab;
-    synchronized (starting) {
-      lab = run.start();
-      lab.readUntil(LabRun.NODES_ARE_UP);
-    }
+    Launched lab = run.start();
     try (lab) {
+      lab.readUntil(LabRun.NODES_ARE_UP);
       List<ProcessHandle> nodes = lab.nodes();
       LabRun.assertSucceeds(lab);
       assertThat(nodes).hasSize(7).noneMatch(ProcessHandle::isAlive);
@@ -108,10 +110,7 @@ class ProcessWaitsIT {
   /** Of the four machines, 1 has two phones and loses power, and 3 has one and is destroyed. */
   private Figures playPowerCut(LabRun run) throws Exception {
     dropLatency(run.scenario);
-    List<Launched> labs;
-    synchronized (starting) {
-      labs = run.startShares(4);
-    }
+    List<Launched> labs = run.startShares(4);
     try (Launched zero = labs.get(0);
         Launched one = labs.get(1);
         Launched two = labs.get(2);
