@@ -32,7 +32,7 @@ record HistoryReader(Guest guest) {
     return readBack(room, "", new ArrayList<>())
         .thenCompose(
             ids ->
-                get(Guest.HARBOR + "/rooms/" + room + "/summary")
+                summary(room)
                     .thenApply(
                         summary ->
                             new RoomHistory(
@@ -41,6 +41,14 @@ record HistoryReader(Guest guest) {
                                     .toString(),
                                 summary.required("joined").asInt(),
                                 summary.required("state_digest").asText())));
+  }
+
+  CompletableFuture<Integer> members(String room) {
+    return summary(room).thenApply(summary -> summary.required("joined").asInt());
+  }
+
+  private CompletableFuture<JsonNode> summary(String room) {
+    return get(Guest.HARBOR + "/rooms/" + room + "/summary");
   }
 
   private CompletableFuture<List<String>> readBack(String room, String from, List<String> ids) {

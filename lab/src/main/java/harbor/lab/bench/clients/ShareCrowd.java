@@ -36,6 +36,7 @@ final class ShareCrowd implements AutoCloseable {
 
   private static final int PATIENCE_SECONDS = 180;
   private static final int DRAIN_SECONDS = 60;
+  private static final int MEMBERS_SECONDS = 300;
 
   /** A stage's figures, with its talk apart by where that came from. */
   private record Stage(Tally tally, Map<String, Latencies> times) {
@@ -136,6 +137,7 @@ final class ShareCrowd implements AutoCloseable {
     for (int i = 0; i < DRAIN_SECONDS && isWaiting(answers); i++) SECONDS.sleep(1);
     answers.removeIf(each -> each.isDone() && !each.isCompletedExceptionally());
     ledger.fault("never answered", answers.size());
+    if (place == Place.PHONE) awaitMembers(startNanos + timetable.endNanos);
     return new ShareRecord(
         index,
         stages.stream().map(Stage::figures).toList(),
@@ -148,6 +150,22 @@ final class ShareCrowd implements AutoCloseable {
     if (!answers.stream().allMatch(CompletableFuture::isDone)) return true;
     Map<String, BitSet> owed = ledger.owed();
     return guests.values().stream().anyMatch(guest -> guest.countMissing(owed) > 0);
+  }
+
+  /** A crowd's joins go last, and may need minutes of a narrow Wi-Fi. */
+  private void awaitMembers(long endNanos) throws InterruptedException {
+    Latencies waits = stages.get(stages.size() - 1).timesOf("a phone's members, from the end");
+    List<Guest> lacking = new ArrayList<>(guests.values());
+    while (!lacking.isEmpty() && System.nanoTime() - endNanos < SECONDS.toNanos(MEMBERS_SECONDS)) {
+      for (Guest guest : List.copyOf(lacking)) {
+        CompletableFuture<Integer> members =
+            new HistoryReader(guest).members(venue.premises.keynote);
+        if (members.exceptionally(unanswered -> 0).join() < venue.plan.keynoteMembers()) continue;
+        waits.addSince(endNanos);
+        lacking.remove(guest);
+      }
+      SECONDS.sleep(1);
+    }
   }
 
   private Ledger.Message enter(Timetable.Step step, long startNanos) {

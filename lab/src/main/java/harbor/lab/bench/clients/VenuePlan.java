@@ -143,6 +143,11 @@ record VenuePlan(
     return shares.subList(0, share).stream().mapToInt(Share::people).sum();
   }
 
+  /** In the end: those who join it, the phones and the organiser. */
+  int keynoteMembers() {
+    return joins() + peopleAt(Place.PHONE) + 1;
+  }
+
   int joins() {
     return stages.stream().mapToInt(Stage::joins).sum();
   }

@@ -90,9 +90,7 @@ final class VenueVerdict {
                   fault("rooms that differ at " + node, history.equals(usual) ? 0 : 1));
       kept += usual.messages();
       if (room.getKey().equals(keynote))
-        fault(
-            "joins that are missing",
-            plan.joins() + plan.peopleAt(Place.PHONE) + 1 - usual.members());
+        fault("joins that are missing", plan.keynoteMembers() - usual.members());
     }
     fault("missing in the history", owed - kept);
     fault("in the history twice, or unread", kept - owed);
