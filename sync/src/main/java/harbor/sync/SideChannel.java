@@ -17,6 +17,8 @@ public final class SideChannel {
   public enum Topic {
     /** These go behind all talk. */
     FILES(64, Priority.BULK),
+    /** What each person has read, blocked and muted. */
+    ACCOUNTS(70, Priority.BULK),
     /** What the servers hold that a cut must keep. */
     TIPS(65, Priority.CONTROL),
     /** Whether a home server is level itself. */

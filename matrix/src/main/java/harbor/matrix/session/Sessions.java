@@ -85,6 +85,7 @@ public final class Sessions {
   private final StaleSecrets stale = new StaleSecrets();
   private final Map<UserId, Set<String>> hashesByUser = new HashMap<>();
   private Consumer<UserId> onDoubt = user -> {};
+  private volatile Consumer<UserId> onCall = user -> {};
 
   public Sessions(Node node, String password, DeviceLedger ledger, Clock clock) {
     if (password.length() < PASSWORD_LENGTH_MIN) {
@@ -212,6 +213,11 @@ public final class Sessions {
     noteCall(session);
   }
 
+  /** The watcher is told of each call with a token, on any thread. */
+  public void watchCalls(Consumer<UserId> watcher) {
+    onCall = watcher;
+  }
+
   /** About how many have called lately. */
   public int userCount() {
     return activeUsers.roughCount();
@@ -250,6 +256,7 @@ public final class Sessions {
   }
 
   private Session noteCall(Session session) {
+    onCall.accept(session.user());
     if (!session.keyInBrowser()) reuse.noteCall(session.device().id());
     return activeUsers.note(session);
   }

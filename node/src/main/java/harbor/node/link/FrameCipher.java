@@ -29,9 +29,13 @@ public final class FrameCipher {
   private final StreamCipher counter = SICBlockCipher.newInstance(AESEngine.newInstance());
 
   public FrameCipher(FrameKey key) {
+    this(key.secret());
+  }
+
+  public FrameCipher(byte[] secret) {
     byte[] keys = new byte[2 * BLOCK_BYTES];
     HKDFBytesGenerator hkdf = new HKDFBytesGenerator(new SHA256Digest());
-    hkdf.init(new HKDFParameters(key.secret(), null, "harbor/3/frames".getBytes(US_ASCII)));
+    hkdf.init(new HKDFParameters(secret, null, "harbor/3/frames".getBytes(US_ASCII)));
     hkdf.generateBytes(keys, 0, keys.length);
     mac.init(new KeyParameter(keys, 0, BLOCK_BYTES));
     counter.init(
@@ -40,7 +44,7 @@ public final class FrameCipher {
             new KeyParameter(keys, BLOCK_BYTES, BLOCK_BYTES), new byte[TAG_BYTES]));
   }
 
-  synchronized byte[] seal(byte[] frame) {
+  public synchronized byte[] seal(byte[] frame) {
     byte[] tag = tagOf(frame);
     byte[] sealed = Arrays.copyOf(tag, TAG_BYTES + frame.length);
     counter.init(true, new ParametersWithIV(null, tag));

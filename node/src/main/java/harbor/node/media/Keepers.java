@@ -17,9 +17,10 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /**
- * The neighbours to which files are handed, and from which they are got back. None is on Bluetooth.
+ * The neighbours to which files and account records are handed, and from which they are got back.
+ * None is on Bluetooth.
  */
-final class Keepers {
+public final class Keepers {
   private static final long FRESH_MILLIS = 500;
   private static final int PER_BROADCAST_MAX = 8;
 
@@ -30,28 +31,28 @@ final class Keepers {
   private long listedAt = Timers.LONG_AGO;
   private int meetings;
 
-  Keepers(SideChannel channel, Supplier<History> history) {
+  public Keepers(SideChannel channel, Supplier<History> history) {
     this.channel = channel;
     this.history = history;
   }
 
-  static boolean isServer(Role role) {
+  public static boolean isServer(Role role) {
     return role == Role.HOME || role == Role.GATEWAY;
   }
 
   /** In an order that lasts. */
-  List<Neighbour> servers() {
+  public List<Neighbour> servers() {
     refresh();
     return new ArrayList<>(servers);
   }
 
-  List<Neighbour> homes() {
+  public List<Neighbour> homes() {
     List<Neighbour> homes = servers();
     homes.removeIf(each -> !hasRole(each, Role.HOME));
     return homes;
   }
 
-  List<Neighbour> devicesOf(UserId user) {
+  public List<Neighbour> devicesOf(UserId user) {
     refresh();
     List<Neighbour> devices = new ArrayList<>(neighbours.values());
     devices.removeIf(each -> !each.device.user().equals(user));
@@ -73,7 +74,7 @@ final class Keepers {
   }
 
   /** None if it is revoked. */
-  List<Enrolment> enrolmentsOf(DeviceId id) {
+  public List<Enrolment> enrolmentsOf(DeviceId id) {
     return history.get().isRevoked(id) ? List.of() : history.get().keysOf(id);
   }
 

@@ -70,7 +70,21 @@ public final class PairwiseMac {
     return seal(purpose, from.deviceKey(), from.device(), device.id(), message) == seal;
   }
 
+  /** A key for what this device sends to that one. The purpose must be that of no seal. */
+  public byte[] keyTo(String purpose, Enrolment to) {
+    return tag(purpose, to.deviceKey(), device.id(), to.device(), new byte[0]);
+  }
+
+  public byte[] keyFrom(String purpose, Enrolment from) {
+    return tag(purpose, from.deviceKey(), from.device(), device.id(), new byte[0]);
+  }
+
   private long seal(
+      String purpose, VerifyingKey other, DeviceId from, DeviceId to, byte[] message) {
+    return new WireReader(tag(purpose, other, from, to, message)).fixed(Item.Receipt.SEAL_BYTES);
+  }
+
+  private byte[] tag(
       String purpose, VerifyingKey other, DeviceId from, DeviceId to, byte[] message) {
     WireWriter content = new WireWriter();
     from.write(content);
@@ -81,7 +95,7 @@ public final class PairwiseMac {
     mac.update(statement, 0, statement.length);
     byte[] tag = new byte[mac.getMacSize()];
     mac.doFinal(tag, 0);
-    return new WireReader(tag).fixed(Item.Receipt.SEAL_BYTES);
+    return tag;
   }
 
   private byte[] agree(VerifyingKey other) {
