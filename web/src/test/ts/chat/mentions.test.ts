@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { completions } from "../../../main/ts/chat/conversation/useCompletion";
 import { Mentions } from "../../../main/ts/chat/model/Mentions";
@@ -7,10 +8,8 @@ import { Roll } from "../../../main/ts/chat/model/Roll";
 import { mentionBegun, type Named } from "../../../main/ts/chat/text/names";
 import { ANA, eventAt, memberAt, seeded } from "./fakes";
 
-const NAMES = [
-  ...["Ana", "Ana Lima", "林小雨", "佐藤花", "Niamh O'Dea", "Zoë", "민수", "(a+)+[", "محمد علي"],
-  ...["Sam (u10)", "Sam (u11)", "ΝΙΚΟΣ", "สมชาย"],
-];
+const vectors = JSON.parse(readFileSync("../docs/mention-vectors.json", "utf8"));
+const NAMES: string[] = vectors.members;
 const userOf = (name: string) => `@u${NAMES.indexOf(name) + 1}:harbor`;
 const pick = (name: string): Named => ({ user: userOf(name), name });
 
@@ -26,21 +25,8 @@ const listed = async (text: string, ...picked: Named[]) =>
   (await open().mentions.listFor(text, picked)).map((user) => NAMES[parseInt(user.slice(2)) - 1]);
 
 test("a message lists those whom it names, however their script and keyboard write it", async () => {
-  const cases: [string, ...string[]][] = [
-    ["@ana, @Anabel, x@Ana", "Ana"],
-    ["@Ana Lima your turn", "Ana Lima"],
-    ["@Ana Limassol is nice", "Ana"],
-    ["请问@林小雨你在哪里", "林小雨"],
-    ["＠佐藤花さん、@Anaさん", "佐藤花", "Ana"],
-    ["@Niamh O’Dea @Zoe\u0308 @νικος", "Niamh O'Dea", "Zoë", "ΝΙΚΟΣ"],
-    ["@민수님 @민숙", "민수"],
-    ["@(a+)+[ @aaa", "(a+)+["],
-    ["@Sam (u11)", "Sam (u11)"],
-    ["@Sam", "Sam (u10)", "Sam (u11)"],
-    [`**${ANA}**`, "Ana"],
-    ["`@Ana` https://a.test/@Ana ana@Ana.example"],
-  ];
-  for (const [text, ...names] of cases) assert.deepEqual(await listed(text), names, text);
+  for (const { text, named } of vectors.cases)
+    assert.deepEqual(new Set(await listed(text)), new Set(named), text);
 });
 
 test("whoever was picked from the list is the one who is mentioned", async () => {

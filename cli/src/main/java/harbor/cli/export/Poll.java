@@ -12,11 +12,15 @@ record Poll(int choices) {
 
   /** Any other message has no choices. */
   static Poll in(Entry entry) {
-    if (!(entry.placed().roomEvent().body() instanceof Body.Message message)
-        || !message.text().startsWith("📊 ")
-        || message.options().attachment() != null
-        || entry.edit() != null) return NONE;
-    String[] lines = message.text().split("\n", -1);
+    return entry.placed().roomEvent().body() instanceof Body.Message message
+            && message.options().attachment() == null
+        ? of(message.text(), entry.edit() != null)
+        : NONE;
+  }
+
+  static Poll of(String text, boolean isEdited) {
+    if (isEdited || !text.startsWith("📊 ")) return NONE;
+    String[] lines = text.split("\n", -1);
     int choices = lines.length - 1;
     for (int i = 1; i <= choices; i++) if (!lines[i].startsWith(voteFor(i) + " ")) return NONE;
     return choices >= 2 && choices <= CHOICES_MAX ? new Poll(choices) : NONE;

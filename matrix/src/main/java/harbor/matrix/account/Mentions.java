@@ -119,8 +119,15 @@ public final class Mentions {
   }
 
   private static boolean isOutdone(String form, Collection<String> rivals, String prose, int at) {
-    return rivals.stream()
-        .anyMatch(rival -> rival.length() >= form.length() && isAt(rival, prose, at));
+    for (String rival : rivals) {
+      if (rival.length() >= form.length() && isAt(rival, prose, at)) return true;
+      // The sign may be a part of another's name.
+      for (int sign = rival.indexOf('@'); sign >= 0; sign = rival.indexOf('@', sign + 1)) {
+        int from = at - 1 - sign;
+        if (prose.startsWith("@", from) && isAt(rival, prose, from)) return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isAt(String form, String prose, int at) {

@@ -2,40 +2,39 @@ package harbor.matrix.account;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import harbor.room.identity.UserId;
+import java.io.File;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class MentionsTest {
-  private static final List<String> NAMES =
-      List.of(
-          "Ana", "Ana Lima", "林小雨", "Niamh O'Dea", "Zoë", "민수", "(a+)+[", "Sam (u7)", "Sam (u8)");
+  private final JsonNode vectors;
+  private final List<String> names = new ArrayList<>();
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '"',
-      textBlock =
-          """
-          @ana, @Anabel, x@Ana                         | Ana
-          @Ana Lima your turn                          | Ana Lima
-          @Ana Limassol is nice                        | Ana
-          请问＠林小雨你在哪里、@Anaさん                  | Ana,林小雨
-          @Niamh O’Dea @Zoe\u0308                      | Niamh O'Dea,Zoë
-          @민수님                                       | 민수
-          @Sam (u8)                                    | Sam (u8)
-          @Sam                                         | Sam (u7),Sam (u8)
-          @u0:harbor                                   | Ana
-          `@Ana` https://a.test/@Ana ana@Ana.test @민숙 | ""
-          """)
-  void findsNamesHoweverAScriptAndAKeyboardWriteThem(String text, String names) {
-    assertThat(String.join(",", named(text))).isEqualTo(names);
+  MentionsTest() throws IOException {
+    vectors = new ObjectMapper().readTree(new File("../docs/mention-vectors.json"));
+    vectors.path("members").forEach(name -> names.add(name.asText()));
+  }
+
+  @Test
+  void passesTheVectorsThatTheAppDoes() {
+    assertThat(vectors.path("cases")).isNotEmpty();
+    SoftAssertions.assertSoftly(
+        softly -> {
+          for (JsonNode each : vectors.path("cases")) {
+            List<String> expected = new ArrayList<>();
+            each.path("named").forEach(name -> expected.add(name.asText()));
+            softly.assertThat(named(each.path("text").asText())).as("%s", each).isEqualTo(expected);
+          }
+        });
   }
 
   @Test
@@ -46,7 +45,7 @@ class MentionsTest {
       Set<String> meant = new HashSet<>();
       StringBuilder text = new StringBuilder();
       for (int left = random.nextInt(5); left >= 0; left--) {
-        String name = NAMES.get(random.nextInt(NAMES.size()));
+        String name = names.get(random.nextInt(names.size()));
         meant.add(name);
         text.append('@').append(name).append(between.get(random.nextInt(between.size())));
       }
@@ -54,11 +53,11 @@ class MentionsTest {
     }
   }
 
-  private static List<String> named(String text) {
+  private List<String> named(String text) {
     List<String> named = new ArrayList<>();
-    for (String name : NAMES) {
-      List<String> others = NAMES.stream().filter(each -> !each.equals(name)).toList();
-      if (Mentions.areInText(text, new UserId(NAMES.indexOf(name)), name, () -> others))
+    for (String name : names) {
+      List<String> others = names.stream().filter(each -> !each.equals(name)).toList();
+      if (Mentions.areInText(text, new UserId(names.indexOf(name) + 1), name, () -> others))
         named.add(name);
     }
     return named;
