@@ -58,6 +58,7 @@ public final class MatrixServer implements AutoCloseable {
       throws IOException {
     Sessions sessions = new Sessions(node, password, ledger, clock);
     AccountData accountData = new AccountData(node, clock);
+    sessions.watchCalls(accountData::noteGuest);
     Routes routes =
         Api.routes(
             node,

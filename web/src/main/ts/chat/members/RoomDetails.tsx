@@ -1,7 +1,6 @@
 import { useSignal } from "@preact/signals";
 import { roomPath, Unconfirmed } from "../model/requests";
 import { isAnnouncements, type Room } from "../model/Room";
-import { setMuted } from "../roaming/sharedSettings";
 import { audienceOf } from "../rooms/audience";
 import { DoorSign, linkTo } from "../rooms/DoorSign";
 import { RoomAvatar } from "../rooms/RoomAvatar";
@@ -63,7 +62,7 @@ export function RoomDetails({ room }: { room: Room }) {
               offer(Edit, "edit", "Edit room")}
             {linkTo(room) && offer(DoorSign, "code", "QR code")}
             {room.readers.isSealed.value && offer(WhoCanRead, "lock", "Devices")}
-            <button type="button" onClick={() => setMuted(session, room.id, !isMuted)}>
+            <button type="button" onClick={() => session.setMuted(room.id, !isMuted)}>
               <Icon name={isMuted ? "bell" : "muted"} /> {isMuted ? "Unmute" : "Mute"}
             </button>
             {offer(Leave, "leave", "Leave")}

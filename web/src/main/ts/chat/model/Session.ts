@@ -4,6 +4,7 @@ import { Refusal, StreamEnded } from "../../common/api";
 import { ENDED } from "../roaming/ending";
 import type { Hosts } from "../roaming/Hosts";
 import { historyToSave, type SavedHistory } from "../roaming/savedHistory";
+import { setMuted } from "../roaming/sharedSettings";
 import type { SealedRooms } from "../sealing/opening";
 import { Readers } from "../sealing/Readers";
 import { unsealing } from "../sealing/unsealing";
@@ -120,6 +121,10 @@ export class Session {
     if (!this.readers.has(room))
       this.readers.set(room, new Readers(room, this, this.shelf.within(room)));
     return this.readers.get(room)!;
+  }
+
+  setMuted(room: string, isMuted: boolean) {
+    setMuted(this, room, isMuted);
   }
 
   get isStopped(): boolean {

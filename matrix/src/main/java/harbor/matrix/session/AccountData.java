@@ -13,6 +13,7 @@ import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
@@ -42,6 +43,7 @@ public final class AccountData {
 
   private final Node node;
   private final Clock clock;
+  private final Set<UserId> guests = ConcurrentHashMap.newKeySet();
   // Each write starts from what the one before it made durable.
   private final Map<UserId, CompletableFuture<List<Item>>> lastWrites = new ConcurrentHashMap<>();
 
@@ -51,6 +53,11 @@ public final class AccountData {
   public AccountData(Node node, Clock clock) {
     this.node = node;
     this.clock = clock;
+  }
+
+  /** The user has a client here. Returns whether that is news. */
+  public boolean noteGuest(UserId user) {
+    return guests.add(user);
   }
 
   /** The watcher is told of each write once that is durable, and the write waits for it. */
@@ -104,7 +111,7 @@ public final class AccountData {
         (replica, note) -> {
           List<Item> taken = new ArrayList<>();
           if (!isKeptFor(replica, user)) return taken;
-          for (String line : Sessions.lines(saved)) {
+          for (String line : saved.split("\n", -1)) {
             AccountNote version = new AccountNote(line);
             for (Item item : version.items()) {
               if (version.timeOf(item) <= note.timeOf(item)) continue;
