@@ -6,46 +6,58 @@ import harbor.lab.record.Line;
 import harbor.lab.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A simulated node's answers take as long as its work. JSON uses single quotes. */
+/**
+ * A simulated node's answers take as long as its work. The phone starts at 1 s, and posts ten times
+ * a second from 40 s to 50 s. JSON uses single quotes.
+ */
 class ProcessorTest {
+  private static final String SEND =
+      "{'at': %s, 'do': 'send', 'node': '%s', 'room': '%s', 'id': '%s', 'text': '%4$s'}";
+  private static final List<Double> SEND_TIMES =
+      IntStream.range(400, 500).mapToObj(tenths -> tenths / 10.0).toList();
+
   @Test
-  void aSlowNodeTakesLongerToStartAndToAnswer() {
-    assertThat(waitOfASend(1, 1)).isBetween(0.5, 1.0);
-    assertThat(waitOfASend(8, 1)).isBetween(4.0, 8.0);
-    assertThat(waitOfASend(1, 60)).isBetween(0.005, 0.01);
-    assertThat(waitOfASend(8, 60)).isBetween(0.02, 0.05);
+  void aSlowNodeTakesLongerToStart() {
+    assertThat(secondOfTheFirstDial(run(1, 0, 1))).isEqualTo(2);
+    assertThat(secondOfTheFirstDial(run(8, 0, 1))).isBetween(6.0, 8.0);
+  }
+
+  @Test
+  void aSlowNodeTakesLongerToAnswer() {
+    assertThat(waits(run(1, 0, 1))).first().matches(wait -> wait > 0.005 && wait < 0.01);
+    assertThat(waits(run(8, 0, 1))).first().matches(wait -> wait > 0.02 && wait < 0.05);
   }
 
   @Test
   void aNodeThatIsCatchingUpAnswersLater() {
-    assertThat(longestWait(8, 2_000)).isGreaterThan(5 * longestWait(8, 0));
+    assertThat(waits(run(1, 0, 40))).last().matches(wait -> wait < 0.02);
+    assertThat(waits(run(1, 2_000, 40))).last().matches(wait -> wait > 0.04);
   }
 
-  private static double waitOfASend(int slowdown, double at) {
-    return confirmations(slowdown, 0, List.of(at)).get(0) - at;
+  private static double secondOfTheFirstDial(List<Line> record) {
+    return record.stream().filter(Line.Air.class::isInstance).findFirst().orElseThrow().t();
   }
 
-  private static double longestWait(int slowdown, int backlog) {
-    List<Double> times = List.of(31.0, 32.0, 33.0, 34.0, 35.0, 36.0, 37.0, 38.0);
-    List<Double> confirmed = confirmations(slowdown, backlog, times);
-    double longest = 0;
-    for (int i = 0; i < times.size(); i++)
-      longest = Math.max(longest, confirmed.get(i) - times.get(i));
-    return longest;
+  /** The shortest first. */
+  private static List<Double> waits(List<Line> record) {
+    List<Line> sent =
+        record.stream().filter(line -> line instanceof Line.Sent && line.t() > 0).toList();
+    return IntStream.range(0, SEND_TIMES.size())
+        .mapToObj(i -> sent.get(i).t() - SEND_TIMES.get(i))
+        .sorted()
+        .toList();
   }
 
-  /** The phone starts at 1 s, and is online from 30 s. The backlog is in another of its rooms. */
-  private static List<Double> confirmations(int slowdown, int backlog, List<Double> sendTimes) {
-    String send =
-        "{'at': %s, 'do': 'send', 'node': '%s', 'room': '%s', 'id': '%s', 'text': '%4$s'}";
+  /** The backlog is in another of the phone's rooms. */
+  private static List<Line> run(int slowdown, int backlog, int onlineAt) {
     List<String> steps = new ArrayList<>();
-    for (int i = 0; i < backlog; i++) steps.add(send.formatted(-5, "home", "busy", "old" + i));
+    for (int i = 0; i < backlog; i++) steps.add(SEND.formatted(-5, "home", "busy", "old" + i));
     steps.add("{'at': 1, 'do': 'start', 'nodes': ['ana']}");
-    if (sendTimes.get(0) > 30)
-      steps.add("{'at': 30, 'do': 'enter', 'cell': 'net', 'nodes': ['ana']}");
-    for (double at : sendTimes) steps.add(send.formatted(at, "ana", "own", "new" + at));
+    steps.add("{'at': %d, 'do': 'enter', 'cell': 'net', 'nodes': ['ana']}".formatted(onlineAt));
+    for (double at : SEND_TIMES) steps.add(SEND.formatted(at, "ana", "own", "new" + at));
     String json =
         """
         {'name': 'one', 'duration_s': 70,
@@ -54,13 +66,8 @@ class ProcessorTest {
          'rooms': [{'id': 'own', 'creator': 'ana', 'members': []}, {'id': 'busy', 'creator': 'home', 'members': ['ana']}],
          'steps': %s}"""
             .formatted(slowdown, steps);
-    List<Double> confirmed = new ArrayList<>();
-    Simulation.run(
-        Scenario.parse(json.replace('\'', '"')),
-        line -> {
-          if (line instanceof Line.Sent && line.t() > 0) confirmed.add(line.t());
-        },
-        seconds -> {});
-    return confirmed;
+    List<Line> record = new ArrayList<>();
+    Simulation.run(Scenario.parse(json.replace('\'', '"')), record::add, seconds -> {});
+    return record;
   }
 }

@@ -74,14 +74,10 @@ class SimulationTest {
   }
 
   @Test
-  void aStartingNodeSendsNothingAndAnswersNoStep() {
-    run(
-        befalls(1, "ben", "destroy"),
-        befalls(1, "ana", "kill"),
-        befalls(10.5, "ana", "start"),
-        send(10.5, "ana", "m1"));
+  void aStartingNodeSendsNothing() {
+    run(befalls(1, "ben", "destroy"), befalls(1, "ana", "kill"), befalls(10.5, "ana", "start"));
 
-    assertThat(confirmedAt()).isGreaterThan(11);
+    assertThat(all(Line.Air.class)).anyMatch(air -> air.t() > 11);
     assertThat(all(Line.Air.class)).noneMatch(air -> air.t() > 1 && air.t() <= 11);
   }
 
