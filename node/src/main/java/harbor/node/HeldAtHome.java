@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which of a store's events a home server holds with all their needs, whoever wrote them. A gateway
@@ -81,10 +82,18 @@ public final class HeldAtHome implements BackgroundWriter {
     store.putNote(NOTE, Long.toString(store.events().latestArrival()));
   }
 
+  /** The arrival number up to which a home server is noted to hold everything. */
+  public static long notedBy(Replica replica) {
+    return parse(replica.note(NOTE), replica.arrivals());
+  }
+
   private static long notedIn(Store store) {
-    String note = store.note(NOTE);
+    return parse(store.note(NOTE), store.events());
+  }
+
+  private static long parse(@Nullable String note, ArrivalOrder arrivals) {
     long number = note == null ? ArrivalOrder.START : Long.parseLong(note);
-    return store.events().hasArrival(number) ? number : ArrivalOrder.START;
+    return arrivals.hasArrival(number) ? number : ArrivalOrder.START;
   }
 
   private static boolean hasArrivedBy(long number, Event event, Store store) {

@@ -108,6 +108,29 @@ class StatusIT extends BrowserTest {
   }
 
   @Test
+  void aGatewayCountsOnlyThePagesThatAreThereAndWhatItKeepsEvenAfterARestart() throws Exception {
+    Host home = startHome();
+    Cable internet = internetTo(home);
+    internet.cut();
+    Host gateway = start(GATEWAY + " --home 127.0.0.1:" + internet.port());
+    Chat ana = arrive(gateway, "u3");
+    Chat ben = arrive(gateway, "u4");
+    ana.send("One");
+    ben.send("Two");
+    for (String text : List.of("One", "Two")) gateway.awaitText(venue.room, text);
+    Tab status = openStatus(gateway);
+    assertThat(status.page().locator(".figures")).containsText("Hosted here2");
+
+    ben.page().navigate("about:blank");
+    assertThat(status.page().locator(".figures")).containsText("Hosted here1");
+
+    gateway.crash();
+    gateway.restart();
+    assertThat(openStatus(gateway).page().locator(".figures"))
+        .containsText("Since the cut2messages kept");
+  }
+
+  @Test
   void anAttendeeIsKeptOutAndAnOrganiserIsLetIn() throws Exception {
     String organiser = venue.shell.runHarbor("venue badge v --role organiser Olga");
     Host gateway = start(GATEWAY);

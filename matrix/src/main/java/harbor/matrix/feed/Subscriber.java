@@ -3,6 +3,7 @@ package harbor.matrix.feed;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import harbor.matrix.http.ResponseStream;
+import harbor.matrix.session.ActiveUsers;
 import harbor.matrix.session.Session;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,7 +56,7 @@ final class Subscriber {
   void start() {
     writtenAt = fanout.nowMillis() - fanout.writeGapMillis();
     responseStream.onReady(this::writeSoon);
-    fanout.loop().schedule(this::beat, heartbeatMillis, MILLISECONDS);
+    beatWithin(heartbeatMillis);
   }
 
   // Any thread may call these four.
@@ -147,7 +148,13 @@ final class Subscriber {
       writeSoon();
     }
     fanout.notePresence(session);
-    fanout.loop().schedule(this::beat, waitMillis, MILLISECONDS);
+    beatWithin(waitMillis);
+  }
+
+  private void beatWithin(long millis) {
+    fanout
+        .loop()
+        .schedule(this::beat, Math.min(millis, ActiveUsers.STREAM_GAP_MILLIS), MILLISECONDS);
   }
 
   /** What is unwritten is dropped. The client asks again, and is then told why, or goes on. */

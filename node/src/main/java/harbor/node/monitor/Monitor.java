@@ -153,6 +153,7 @@ public final class Monitor {
     serverRoster.load(replica);
     isServer = ServerRoster.isServers(replica.device().enrolment());
     if (!isServer) return;
+    streams.resume(replica);
     for (UserId user : replica.history().users())
       if (!serverRoster.has(user) && !user.equals(replica.device().user())) attendance.enter(user);
     attendance.resume(replica.history(), replica.arrivals());
@@ -170,6 +171,7 @@ public final class Monitor {
     streams.setAtSiblings(replica.siblings().gateways());
     Status status = replica.status();
     lastStatus = status;
+    if (!status.online()) streams.countEarlier(replica.arrivals());
     if (status.role() == Role.GATEWAY)
       serverRoster.markOnly(replica.gatewaysNear(), replica.device().user());
     Reading reading =

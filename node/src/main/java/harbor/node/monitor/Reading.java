@@ -15,7 +15,8 @@ import java.util.Map;
  *
  * @param onlineChangedAt since when {@link Status#online} has been as it is: Unix time
  * @param gateways none on a phone. To a gateway, those that it hears are connected
- * @param messagesSinceCut anyone's, stored here since the node was last online, or else its start
+ * @param messagesSinceCut anyone's, stored here since the node was last online. A phone counts from
+ *     its start
  * @param unknownItems items of frames that were skipped, being of a later version
  * @param people none on a phone
  * @param outdated the names of the nodes that were lately refused, being of an old release

@@ -1,22 +1,35 @@
 package harbor.node.monitor;
 
+import harbor.node.HeldAtHome;
+import harbor.node.Replica;
 import harbor.node.time.Clock;
 import harbor.room.History;
 import harbor.room.event.Enrolment;
+import harbor.room.event.Kind;
+import harbor.room.graph.ArrivalOrder;
+import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** Who is at the other end of the node's one internet link. On the node's thread. */
 final class Streams {
+  private static final int EVENTS_PER_READING = 2_048;
+
   private final Clock clock;
   private final ServerRoster serverRoster;
   private final Map<Long, UserId> open = new HashMap<>();
   private Set<UserId> atSiblings = Set.of();
   private long changedAt;
   private int messagesSinceCut;
+
+  // The arrivals from before the start that no home server had confirmed, and are yet to be
+  // counted.
+  private long uncountedFrom;
+  private long uncountedTo;
 
   Streams(Clock clock, ServerRoster serverRoster) {
     this.clock = clock;
@@ -34,6 +47,22 @@ final class Streams {
     return messagesSinceCut;
   }
 
+  void resume(Replica replica) {
+    uncountedFrom = HeldAtHome.notedBy(replica);
+    uncountedTo = replica.arrivals().latestArrival();
+  }
+
+  /** Counts some more of the messages that were kept for the home server at the start. */
+  void countEarlier(ArrivalOrder arrivals) {
+    if (uncountedFrom >= uncountedTo) return;
+    List<Placed> page = arrivals.placedAfter(uncountedFrom, EVENTS_PER_READING);
+    for (Placed each : page)
+      if (each.kind() == Kind.MESSAGE && arrivals.arrivalOf(each.id()) <= uncountedTo)
+        messagesSinceCut++;
+    uncountedFrom =
+        page.isEmpty() ? uncountedTo : arrivals.arrivalOf(page.get(page.size() - 1).id());
+  }
+
   void messageStored() {
     if (open.isEmpty()) messagesSinceCut++;
   }
@@ -44,6 +73,7 @@ final class Streams {
     if (open.isEmpty()) changedAt = clock.wallMillis();
     open.put(peer, device.user());
     messagesSinceCut = 0;
+    uncountedFrom = uncountedTo;
     history.enrolments(device).forEach(this::enrolled);
   }
 
