@@ -12,7 +12,9 @@ import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.view.Ids;
+import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.RoomView;
+import harbor.matrix.view.Schedule;
 import harbor.node.Replica;
 import harbor.node.Searches;
 import harbor.room.Directory;
@@ -24,6 +26,7 @@ import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -68,9 +71,21 @@ final class DirectoryApi {
         replica -> {
           List<EventId> rooms = replica.followers().followedByAll();
           if (rooms.isEmpty()) throw Refusals.unknownRoom();
-          return rooms.get(0);
+          return announcementsIn(requireNonNull(replica.room(rooms.get(0))));
         },
-        id -> Json.object().put("room_id", Ids.room(id)));
+        json -> json);
+  }
+
+  /** With the programme's pointer, of which no sync tells someone who is out of the room. */
+  private static JsonNode announcementsIn(Room room) {
+    ObjectNode json = Json.object().put("room_id", Ids.room(room.id()));
+    Placed pointer = room.settings().get(Schedule.POINTER);
+    if (pointer == null) return json;
+    json.putObject("programme")
+        .put("value", Objects.requireNonNullElse(room.setting(Schedule.POINTER), ""))
+        .put("event_id", Ids.event(pointer.id()))
+        .put("order", PageTokens.orderKey(pointer.key()));
+    return json;
   }
 
   private CompletableFuture<JsonNode> list(Exchange exchange) {

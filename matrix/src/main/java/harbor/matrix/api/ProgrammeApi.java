@@ -48,6 +48,7 @@ final class ProgrammeApi {
     if (edition == null || !edition.version().equals(version)) {
       ArrayNode talks = json.putArray("talks");
       for (String each : schedule.talks().values()) talks.add(each);
+      schedule.talks().keySet().forEach(json.putArray("keys")::add);
       edition = new Edition(version, Json.written(Json.bytes(json)));
       latest = edition;
     }

@@ -95,6 +95,19 @@ final class MembershipTracker {
     return rooms;
   }
 
+  /** Has the next sync list a room again if the user is out of it, and returns whether it will. */
+  boolean repeatDeparture(UserId user, EventId room) {
+    Map<EventId, Tracked> memberships = byUser.getOrDefault(user, Map.of());
+    Tracked known = memberships.get(room);
+    if (known == null
+        || known.membership() == Membership.JOINED
+        || known.membership() == Membership.INVITED) return false;
+    memberships = new TreeMap<>(memberships);
+    memberships.put(room, new Tracked(known.membership(), known.cause(), feed.mark()));
+    byUser.put(user, memberships);
+    return true;
+  }
+
   void doubt(UserId user) {
     doubtedUsers.add(user);
   }

@@ -8,6 +8,7 @@ import harbor.matrix.view.Ids;
 import harbor.matrix.view.ReadCache;
 import harbor.matrix.view.Removal;
 import harbor.matrix.view.RoomView;
+import harbor.matrix.view.StateKey;
 import harbor.node.Replica;
 import harbor.node.Status;
 import harbor.room.event.EventId;
@@ -143,14 +144,20 @@ final class Publisher {
     }
     for (FeedItem item : feed.about(FeedItem.PEOPLE, published.position()))
       reader.note((FeedItem.Personal) item);
-    RoomBatch part = reader.changes();
+    // Anyone is taken to follow the announcements, and so would be listed among their members.
+    RoomBatch part = reader.changes().without(StateKey.member(ANY_MEMBER.user()));
     return part.timeline().stream().anyMatch(line -> line.thread() != null) ? null : part;
   }
 
-  /** Its sender is told more of it than others are, and whoever ignores the sender is told less. */
+  /**
+   * Its sender is told more of it than others are, and whoever ignores the sender is told less. A
+   * follower who is invited stays a member in her own eyes.
+   */
   private void dismissThoseConcerned(ClientEvent line) {
     UserId sender = line.placed().roomEvent().sender();
     dismiss(sender);
+    UserId subject = line.placed().subject();
+    if (subject != null) dismiss(subject);
     String id = Ids.user(sender);
     List<Subscriber> deaf = new ArrayList<>(ignorers.in(line.placed().room()));
     deaf.removeIf(each -> !cache.ignoredBy(replica, each.session().user()).contains(id));

@@ -51,6 +51,26 @@ public record RoomBatch(
       @Nullable Integer invitedCount,
       List<UserId> heroes) {}
 
+  RoomBatch without(StateKey slot) {
+    if (!wholeState) return this;
+    List<ClientEvent> rest = new ArrayList<>(state);
+    rest.removeIf(line -> slot.equals(line.slot()));
+    return new RoomBatch(
+        id,
+        membership,
+        rest,
+        true,
+        timeline,
+        limited,
+        earlier,
+        superseded,
+        withdrawn,
+        withdrawnBy,
+        returned,
+        summary,
+        missing);
+  }
+
   static RoomBatch empty(EventId id, Membership membership) {
     return new RoomBatch(
         id,

@@ -49,7 +49,7 @@ final class SyncNotifier implements Listener {
   // The news since the waiters were last looked at.
   private final Set<EventId> roomsTouched = new HashSet<>();
   private final Set<UserId> usersChanged = new HashSet<>();
-  private final Set<UserId> sendersDelivered = new HashSet<>();
+  private final Set<UserId> sendersWithNews = new HashSet<>();
   private boolean haveSanctionsChanged;
 
   private Set<UserId> banned;
@@ -238,6 +238,10 @@ final class SyncNotifier implements Listener {
     }
     feed.add(new FeedItem.Touched(placed.room(), placed.id(), change.before(), unsettles));
     roomsTouched.add(placed.room());
+    if (change.before() != null && change.shows()) {
+      UserId author = placed.roomEvent().sender();
+      if (memberships.repeatDeparture(author, placed.room())) sendersWithNews.add(author);
+    }
     if (change.withdraws() && (placed.kind() == Kind.EDIT || placed.kind() == Kind.REDACTION)) {
       // What it had changed reads differently now, and the client may never have seen that text.
       EventId target = requireNonNull(placed.target());
@@ -285,7 +289,7 @@ final class SyncNotifier implements Listener {
     if (placed == null || placed.room().equals(EventId.VENUE)) return;
     UserId sender = placed.roomEvent().sender();
     feed.add(new FeedItem.Delivered(sender, id, delivery));
-    sendersDelivered.add(sender);
+    sendersWithNews.add(sender);
   }
 
   @Override
@@ -306,7 +310,7 @@ final class SyncNotifier implements Listener {
                 plainTalk.bookmarkOf(user) != null
                     || longPolls.has(user)
                     || publisher.serves(user));
-    users.addAll(sendersDelivered);
+    users.addAll(sendersWithNews);
     // Only she is shown herself in a room that she follows.
     users.addAll(usersChanged);
     if (isHeard())
@@ -321,7 +325,7 @@ final class SyncNotifier implements Listener {
     publisher.publish(roomsTouched);
     roomsTouched.clear();
     usersChanged.clear();
-    sendersDelivered.clear();
+    sendersWithNews.clear();
   }
 
   private void noteAnnouncements() {
