@@ -1,5 +1,6 @@
 package harbor.lab.fuzz;
 
+import static harbor.lab.check.Promise.AIRTIME;
 import static harbor.lab.check.Promise.IDLE;
 import static harbor.lab.check.Promise.NO_REFUSAL_WITHOUT_CAUSE;
 import static harbor.lab.check.Promise.STEPS_ANSWERED;
@@ -43,6 +44,8 @@ class FuzzTest {
 
   private static final Map<String, KnownMiss> FILES_THAT_MISS =
       Map.of(
+          "wide-hall-taken-for-a-row.json.gz",
+          new KnownMiss(AIRTIME, "hall ", "5.27 times, for 5, and under that on other draws"),
           "wider-count-hides-a-gap.json.gz",
           new KnownMiss(NO_REFUSAL_WITHOUT_CAUSE, "step 113", "a join waits for 120 s"));
 
