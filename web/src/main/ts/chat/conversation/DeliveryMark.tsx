@@ -24,15 +24,10 @@ export function whereItIs(delivery: Delivery, session: Session): string {
 }
 
 /** The good news is only an icon, unless `spelt`. The warning is always in words. */
-export function DeliveryMark(props: {
-  delivery: Delivery;
-  session: Session;
-  room?: Room;
-  spelt: boolean;
-}) {
-  const { session, room } = props;
+export function DeliveryMark(props: { delivery: Delivery; room: Room; spelt: boolean }) {
+  const { session, readers } = props.room;
   // A host holds the mark back for as long as the message's key is only in this browser.
-  const isKeyHere = session.hosts && room?.readers.awaited.value.length;
+  const isKeyHere = session.hosts && readers.awaited.value.length > 0;
   const words =
     isKeyHere && props.delivery === "only_on_this_device"
       ? "Only in this browser"

@@ -113,7 +113,7 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
               {message.isRestored && <span class="late">Restored</span>}
               {edit && <span>edited</span>}
               <time>{clockOf(message.time)}</time>
-              {delivery && <DeliveryMark delivery={delivery} session={session} spelt={last} />}
+              {delivery && <DeliveryMark delivery={delivery} room={room} spelt={last} />}
             </span>
           </div>
         </div>

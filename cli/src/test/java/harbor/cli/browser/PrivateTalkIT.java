@@ -246,7 +246,7 @@ class PrivateTalkIT extends BrowserTest {
     Shell.await("West has it", () -> eventsAt(west) == eventsAt(east));
     ana.page().reload();
 
-    assertThat(ana.row("Lone walrus")).hasAttribute("data-delivery", "only_on_this_device");
+    ana.awaitDelivery("Lone walrus", "only_on_this_device", "Only in this browser");
     ana.tab().audit("private-lone-key");
     Chat cy = arrive(west, "u5");
     ana.awaitDelivery("Lone walrus", "left_this_device", "Left this gateway");
