@@ -18,7 +18,8 @@ import {
   offsetMinutesAt,
   type Talk,
 } from "./talks";
-import { announced, useProgramme } from "./useProgramme";
+import { announced } from "./pointer";
+import { useProgramme } from "./useProgramme";
 
 const PAGE = 60;
 const TICK_MILLIS = 15_000;
@@ -145,7 +146,7 @@ function Talks({ session, talks }: { session: Session; talks: Talk[] }) {
         </p>
       )}
       <p class="footnote" role="status">
-        {isWhole && `${counted(found.length, "talk")}. `}
+        {isWhole && `${counted(found.filter((each) => !each.isCancelled).length, "talk")}. `}
         {first &&
           offsetMinutesAt(first) !== -new Date(first.start).getTimezoneOffset() &&
           "Times are the venue’s, and not this device’s."}
@@ -192,11 +193,13 @@ function Row({ session, talk }: { session: Session; talk: Talk }) {
         <strong>{clockOf(talk.start)}</strong> {clockOf(talk.end)}
       </span>
       <span class="lines">
-        <bdi class="name">{talk.title}</bdi>
+        <bdi class="name">{talk.isCancelled ? <s>{talk.title}</s> : talk.title}</bdi>
         <span class="preview">{[talk.hall, talk.track].filter(Boolean).join(" · ")}</span>
         <bdi class="preview">{talk.people}</bdi>
       </span>
-      {session.room(talk.room)?.membership.value === "join" ? (
+      {talk.isCancelled ? (
+        <span class="tag">Cancelled</span>
+      ) : session.room(talk.room)?.membership.value === "join" ? (
         <a class="pill" href={href} aria-label={`Open the room of ${talk.title}`}>
           Open
         </a>

@@ -9,12 +9,17 @@ export interface Talk {
   track: string;
   people: string;
   room: string;
+  /** Whether this browser has shown it, and the programme has it no more. */
+  isCancelled?: boolean;
 }
 
 export interface Group {
   heading: string;
   talks: Talk[];
 }
+
+/** A night's talks belong together, on whichever side of midnight. */
+const SOON_MILLIS = 3 * 3_600_000;
 
 export const alphabetically = new Intl.Collator([], { numeric: true }).compare;
 
@@ -53,9 +58,13 @@ export function nowAndNext(talks: Talk[], now: number): Group[] {
     const halls = new Set<string>();
     groups.push({
       heading: today.startsWith(dateOf(first)) ? "Next" : `Next, on ${dayOf(first)}`,
-      talks: coming.filter(
-        (talk) => dateOf(talk) === dateOf(first) && !halls.has(talk.hall) && halls.add(talk.hall),
-      ),
+      talks: coming
+        .filter(
+          (talk) =>
+            dateOf(talk) === dateOf(first) ||
+            Date.parse(talk.start) - Date.parse(first.start) <= SOON_MILLIS,
+        )
+        .filter((talk) => !halls.has(talk.hall) && (talk.isCancelled || halls.add(talk.hall))),
     });
   }
   return groups.filter((group) => group.talks.length > 0);

@@ -3,19 +3,26 @@ import { HARBOR } from "../../common/api";
 import { isAnnouncements } from "../model/Room";
 import { keepTrying, roomPath } from "../model/requests";
 import type { Session } from "../model/Session";
-import { venueSetting } from "../rooms/order";
 import { hrefOf, openRoomId, route } from "../ui/route";
+import { announced } from "./pointer";
 import { inOrder, type Talk } from "./talks";
 
 interface Copy {
   version: string;
   talks: string[];
+  /** One for each talk. An earlier release kept none. */
+  keys?: string[];
+  /** By key, the talks that an earlier copy had and this one lacks. */
+  cancelled?: Record<string, string>;
 }
 
-/** The room that holds the programme, and its latest version, as the announcements give them. */
-export function announced(session: Session) {
-  const [room, version] = venueSetting(session, "programme")?.split(" ") ?? [];
-  return room && version ? { room, version } : undefined;
+function withCancelled(next: Copy, before: Copy | undefined): Copy {
+  const keys = new Set(next.keys);
+  const had = (before?.keys ?? []).map((key, i) => [key, before!.talks[i]!] as const);
+  const gone = [...Object.entries(before?.cancelled ?? {}), ...had].filter(
+    ([key]) => !keys.has(key),
+  );
+  return { ...next, cancelled: Object.fromEntries(gone) };
 }
 
 /** The browser's copy of the programme, which is renewed only while it is on the screen. */
@@ -28,18 +35,32 @@ export function useProgramme(session: Session) {
     let seen = copy?.version ?? "";
     return keepTrying(async () => {
       const path = `${HARBOR}${roomPath(wanted.room, "programme")}?unless=${seen}`;
-      const { version, talks } = await session.request<Partial<Copy> & { version: string }>(
-        "GET",
-        path,
-      );
+      const {
+        version,
+        talks = [],
+        keys,
+      } = await session.request<Partial<Copy> & { version: string }>("GET", path);
       seen = version;
-      if (talks?.length) setCopy({ version, talks });
-      if (version !== wanted.version) throw new Error("The node has another version.");
-      session.shelf.put("programme", { version, talks });
+      const whole = session.shelf.get<Copy>("programme");
+      if (version !== wanted.version) {
+        // It may be older than the page's own, and is better only than none.
+        if (talks.length > 0 && !whole) setCopy({ version, talks });
+        throw new Error("The node has another version.");
+      }
+      const next = withCancelled({ version, talks, keys }, whole);
+      setCopy(next);
+      session.shelf.put("programme", next);
     });
   }, [wanted?.version]);
   const talks = useMemo(
-    () => inOrder(copy?.talks.map((each): Talk => JSON.parse(each)) ?? []),
+    () =>
+      inOrder([
+        ...(copy?.talks ?? []).map((each): Talk => JSON.parse(each)),
+        ...Object.values(copy?.cancelled ?? {}).map((each): Talk => ({
+          ...JSON.parse(each),
+          isCancelled: true,
+        })),
+      ]),
     [copy],
   );
   return { talks, isCurrent };

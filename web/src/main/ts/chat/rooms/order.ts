@@ -2,8 +2,8 @@ import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { isQueued } from "../reports/queue";
 
-/** What `venue make` has written into the announcements: the event's name, the app's address or the programme. */
-export const venueSetting = (session: Session, key: "event" | "address" | "programme") =>
+/** What `venue make` has written into the announcements: the event's name or the app's address. */
+export const venueSetting = (session: Session, key: "event" | "address") =>
   session.rooms.value.find(isAnnouncements)?.state.setting(key) || undefined;
 
 /** Invitations, the announcements, and then the other rooms by their latest message. */

@@ -1,5 +1,6 @@
 import { useEffect, useLayoutEffect } from "preact/hooks";
 import type { Session } from "../model/Session";
+import { followPointer } from "../programme/pointer";
 import { Programme } from "../programme/Programme";
 import { useOpeningOnProgramme } from "../programme/useProgramme";
 import { loadWhatCountsNeed } from "../rooms/counts";
@@ -31,6 +32,7 @@ export function Shell({ session, signOut }: Props) {
   useEffect(() => followKeys(session), [session]);
   useEffect(() => notify(session), [session]);
   useEffect(() => loadWhatCountsNeed(session), [session]);
+  useEffect(() => followPointer(session), [session]);
   useOpeningOnProgramme(session);
   const leave = () => {
     replaceRoute(hrefOf());

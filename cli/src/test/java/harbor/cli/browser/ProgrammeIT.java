@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.regex.Pattern;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +53,54 @@ class ProgrammeIT extends BrowserTest {
     tab.button("^Join the room of <i>Knitting").click();
     assertThat(tab.find(AriaRole.HEADING, "^Workshops$")).isVisible();
     assertThat(new Chat(tab).composer()).isVisible();
+  }
+
+  @Test
+  void whoeverHasLeftTheAnnouncementsSeesATalkMoveAndAnotherCancelled() throws Exception {
+    String schedule = Files.readString(Path.of("../examples/schedule.xml"));
+    Organiser organiser = make("tracks", schedule);
+    Tab tab = arriveAt(organiser);
+    assertThat(tab.find(REGION, "^Next$")).containsText("Networks");
+    String news = requireNonNull(organiser.rooms().get("Announcements")).id().toString();
+    tab.page().evaluate("id => { location.hash = `#/room/!${id}:harbor/members` }", news);
+    tab.button("Leave").click();
+    tab.button("^Leave$").last().click();
+    assertThat(tab.page().getByText("Past rooms")).isVisible();
+    tab.find(LINK, "Now and next").click();
+
+    String without = schedule.replaceFirst("(?s)<event(?:(?!<event).)*?Networks.*?</event>", "");
+    make("tracks", without.replace("T10:30", "T14:15"));
+
+    assertThat(tab.find(REGION, "^Next$")).containsText("14:15 15:45Soldering café");
+    assertThat(tab.find(REGION, "^Next$")).containsText(Pattern.compile("Networks.*Cancelled"));
+    tab.audit("programme-cancelled");
+    tab.page().reload();
+    assertThat(tab.find(REGION, "^Next$")).containsText("14:15 15:45Soldering café");
+  }
+
+  @Test
+  void aHostThatIsBehindDoesNotBringAnOldTimeBack() throws Exception {
+    String schedule = Files.readString(Path.of("../examples/schedule.xml"));
+    Organiser organiser = make("tracks", schedule);
+    Files.copy(organiser.fest().resolve("venue.events"), folder.resolve("old.events"));
+    Host east = startKnowingNothing(GATEWAY);
+    Host west =
+        startKnowingNothing(
+            "gateway --data west --import old.events --badge "
+                + organiser.venue(0, "badge", "--role=gateway", "West"));
+    west.leaveHall();
+    Tab tab = arriveAt(east, organiser);
+    assertThat(tab.find(REGION, "^Now$")).containsText("Soldering café");
+    make("tracks", schedule.replace("T10:30", "T14:15"));
+    assertThat(tab.find(REGION, "^Next$")).containsText("14:15 15:45Soldering café");
+
+    east.toBrowsers().leadTo(west.apiPort());
+    east.crash();
+    tab.page().reload();
+
+    assertThat(tab.find(AriaRole.COMPLEMENTARY, "In reach")).containsText("Nobody nearby");
+    assertThat(tab.find(REGION, "^Next$")).containsText("14:15 15:45Soldering café");
+    assertThat(tab.page().getByText("on its way")).hasCount(0);
   }
 
   @Test
@@ -150,7 +199,10 @@ class ProgrammeIT extends BrowserTest {
 
   /** At 10:40 in the venue, with a browser in another time zone. */
   private Tab arriveAt(Organiser organiser) throws Exception {
-    Host gateway = startKnowingNothing(GATEWAY);
+    return arriveAt(startKnowingNothing(GATEWAY), organiser);
+  }
+
+  private Tab arriveAt(Host gateway, Organiser organiser) throws Exception {
     Tab tab =
         browsers.open(gateway.publicAddress() + "/#badge=" + organiser.badges().get(0).code());
     tab.page().clock().setSystemTime("2027-05-08T08:40:00Z");
