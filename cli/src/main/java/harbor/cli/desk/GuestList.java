@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Everyone whom a desk knows, by name, email and badge. */
 final class GuestList {
-  private static final Pattern APOSTROPHES = Pattern.compile("[‘’ʼ`´]");
+  private static final Pattern APOSTROPHES = Pattern.compile("['‘’ʼ`´]");
 
   private record Entry(Person person, String folded, String letters) {}
 
@@ -28,9 +28,9 @@ final class GuestList {
             Spelling.lettersOf(person.name())));
   }
 
-  /** Keyboards and ticket shops write an apostrophe in several ways. */
+  /** Keyboards and ticket shops write an apostrophe in several ways, and people leave it out. */
   private static String fold(String text) {
-    return APOSTROPHES.matcher(TextFolding.plain(text)).replaceAll("'");
+    return APOSTROPHES.matcher(TextFolding.plain(text)).replaceAll("");
   }
 
   /** Those whom neither their name nor their email tells from this person. */

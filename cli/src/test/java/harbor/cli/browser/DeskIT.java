@@ -136,6 +136,7 @@ class DeskIT extends BrowserTest {
     UserId wanda = take(tab).badge().user();
     assertThat(tab.page().getByText("999 badges left")).isVisible();
     assertThat(find(tab, "O’Brien")).containsText(wanda.toString());
+    assertThat(find(tab, "obrien")).containsText(wanda.toString());
 
     find(tab, "zoe astrom");
     tab.button("New badge").click();
