@@ -78,7 +78,7 @@ test("a room that has lost its name with its maker is called after its members",
 
   await sync(undefined, removing(BAN));
 
-  assert.equal(room.state.name.value, "Cy, Di");
+  assert.equal(room.state.name.value, "Room with Cy, Di");
   session.stop();
 });
 

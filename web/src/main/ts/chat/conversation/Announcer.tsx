@@ -30,12 +30,31 @@ export function Announcer({ room }: { room: Room }) {
       stop();
     };
   }, []);
-  const own = [...room.messages.value].reverse().find((m) => m.sender === session.user);
-  const delivery = own && isReadable(own) && session.deliveries.of(own.id);
   return (
     <div class="unseen" aria-live="polite">
       <p>{news}</p>
-      <p>{delivery && `Your last message: ${whereItIs(delivery, session).toLowerCase()}`}</p>
+      <p>{progressIn(room)}</p>
     </div>
   );
+}
+
+function progressIn(room: Room): string {
+  const { session } = room;
+  const unsent = room.outgoing.value.filter(
+    ({ deed, eventId }) => deed.kind === "post" && !eventId,
+  );
+  if (unsent.length > 0) {
+    // Each message is unsent for a moment, which is not worth a word.
+    const { delayed } = session.outbox;
+    const isHeldUp =
+      session.connection.value !== "live" ||
+      room.outgoing.value.some((it) => it.refusal || delayed.value.has(session.outbox.queueOf(it)));
+    if (!isHeldUp) return "";
+    return unsent.length === 1
+      ? "Your last message is not sent yet"
+      : `${unsent.length} messages of yours are not sent yet`;
+  }
+  const own = [...room.messages.value].reverse().find(({ sender }) => sender === session.user);
+  const delivery = own && isReadable(own) && session.deliveries.of(own.id);
+  return delivery ? `Your last message: ${whereItIs(delivery, session).toLowerCase()}` : "";
 }

@@ -3,6 +3,7 @@ import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { lettersTooMany } from "../model/Draft";
 import { whyNotStored } from "../model/requests";
 import type { Room } from "../model/Room";
+import { showsNothing } from "../text/scripts";
 import { Icon, IconButton } from "../ui/Icon";
 import { isEditable } from "./MessageMenu";
 import { Quote } from "./Quote";
@@ -47,7 +48,9 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
     else setProblem(outcome === "not stored" ? whyNotStored() : undefined);
     if (outcome === "sent" && !editing) onSent();
   };
-  const editLast = () => {
+  const editLast = (event: Event) => {
+    // The key would go on to move the caret up, in the text that has just come.
+    event.preventDefault();
     const own = room.messages.value.filter((m) => m.sender === room.session.user && isEditable(m));
     if (own.length > 0 && room.outgoing.value.length === 0) draft.edit(own.pop()!);
   };
@@ -59,7 +62,7 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
       event.stopPropagation();
     } else if (event.key === "Enter" && !event.shiftKey && !isPhone()) submit(event);
     else if (event.key === "Escape") draft.cancel();
-    else if (event.key === "ArrowUp" && !text) editLast();
+    else if (event.key === "ArrowUp" && !text) editLast(event);
   };
 
   const form = (
@@ -117,7 +120,7 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
         <button
           class="primary"
           aria-label={editing ? "Save" : "Send"}
-          disabled={!text.trim()}
+          disabled={showsNothing(text)}
           onMouseDown={keepFocus}
         >
           <Icon name={editing ? "check" : "send"} />

@@ -1,6 +1,8 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import { keepTrying } from "../model/requests";
 import type { Room } from "../model/Room";
+import { MODERATOR } from "../model/RoomState";
+import { hrefOf, replaceRoute } from "../ui/route";
 import { Announcer } from "./Announcer";
 import { Composer } from "./Composer";
 import { History } from "./History";
@@ -21,7 +23,10 @@ export function Conversation({ room, focus }: { room: Room; focus?: string }) {
   const list = useRef<RowWindow<Row>>(null);
   const { opened, hasGap } = useLoading(room);
   useEffect(() => {
-    if (focus) room.jumpTo(focus);
+    if (!focus) return;
+    room.jumpTo(focus);
+    // Or a reload would come back here, however far the user has read since.
+    replaceRoute(hrefOf("room", room.id));
   }, [focus]);
   const obstacle = obstacleIn(room);
   return (
@@ -51,7 +56,12 @@ function obstacleIn(room: Room): string | undefined {
   if (membership.value !== "join") return `Only members can post here${why}.`;
   if (state.archived.value) return "This room is archived.";
   if (room.partnersRemoval.value) return WHY_UNREAD[room.partnersRemoval.value];
-  return mayPost.value ? undefined : "Only moderators can post here.";
+  if (mayPost.value) return undefined;
+  if (state.levelOf(room.session.user) < 0) return "You may not post here.";
+  const isForModerators = (state.levels.value?.events_default ?? 0) <= MODERATOR;
+  return isForModerators
+    ? "Only moderators can post here."
+    : "Only organisers and admins can post here.";
 }
 
 /** Keeps what is shown true while the room is open. Not `opened` while it seeks the first unread. */

@@ -33,11 +33,11 @@ export function EmojiPicker({ onPick, onClose }: { onPick(key: string): void; on
         Any emoji
         <input name="emoji" autocomplete="off" />
       </label>
-      <div class="emoji-grid" role="group" aria-label="Emoji" tabIndex={0}>
-        {emoji.map((key) => (
+      <div class="emoji-grid" role="group" aria-label="Emoji" onKeyDown={moveInGrid}>
+        {emoji.map((key, i) => (
           <button
             type="button"
-            tabIndex={-1}
+            tabIndex={i === 0 ? 0 : -1}
             onClick={() => {
               onPick(key);
               onClose();
@@ -49,4 +49,19 @@ export function EmojiPicker({ onPick, onClose }: { onPick(key: string): void; on
       </div>
     </FormDialog>
   );
+}
+
+/** The arrow keys move among the buttons, and only the one that was left last is a stop for Tab. */
+function moveInGrid(event: KeyboardEvent) {
+  const grid = event.currentTarget as HTMLElement;
+  const columns = getComputedStyle(grid).gridTemplateColumns.split(" ").length;
+  const step = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -columns, ArrowDown: columns }[event.key];
+  if (!step) return;
+  event.preventDefault();
+  const buttons = [...grid.children] as HTMLElement[];
+  const from = event.target as HTMLElement;
+  const to = buttons[buttons.indexOf(from) + step];
+  if (!to) return;
+  [from.tabIndex, to.tabIndex] = [-1, 0];
+  to.focus();
 }

@@ -1,3 +1,4 @@
+import { ownVoteOn } from "../stage/ownVote";
 import { choiceOf, pollIn } from "../stage/polls";
 import type { RoomEvent } from "../model/events";
 import type { Message } from "../model/messages";
@@ -15,12 +16,17 @@ export function attempt(room: Room, deed: Deed) {
 
 const keyOf = (reaction: RoomEvent) => reaction.content["m.relates_to"]?.key ?? "";
 
-export function toggleReaction(room: Room, message: Message, key: string) {
-  const own = (message.reactions ?? []).filter(
-    (reaction) => reaction.sender === room.session.user && keyOf(reaction) === key,
-  );
-  if (own.length === 0) attempt(room, { kind: "react", key, target: message.id });
-  for (const { event_id } of own) attempt(room, { kind: "redact", target: event_id });
+export async function toggleReaction(room: Room, message: Message, key: string) {
+  const { sent, unsent, takingBack } = ownVoteOn(room, message, (each) => each === key);
+  const react = () => attempt(room, { kind: "react", key, target: message.id });
+  // The outbox takes a second tap on what it has not sent for a change of mind.
+  if (unsent.length > 0 || sent.length === 0) return react();
+  if (takingBack.length === 0) {
+    for (const target of sent) attempt(room, { kind: "redact", target });
+    return;
+  }
+  const stopped = await Promise.all(takingBack.map((id) => room.session.outbox.cancel(id)));
+  if (!stopped.includes(true)) react();
 }
 
 export function Reactions({ room, message }: { room: Room; message: Message }) {

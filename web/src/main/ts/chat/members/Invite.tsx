@@ -1,8 +1,8 @@
 import { useSignal, useSignalEffect } from "@preact/signals";
-import { Refusal } from "../../common/api";
 import { roomPath } from "../model/requests";
 import type { Room } from "../model/Room";
 import { badgeOf, isVenueItself } from "../model/Roll";
+import { holderOf, userNumbered } from "../people/badges";
 import { type Person, usePeople } from "../people/usePeople";
 import { ActionButton } from "../ui/ActionButton";
 import { Avatar } from "../ui/Avatar";
@@ -18,9 +18,19 @@ export function Invite({ room, onClose }: { room: Room; onClose(): void }) {
   const term = useSignal("");
   // Said here, since a toast would lie behind the dialog.
   const problem = useSignal("");
+  /** An unknown badge may be a mistyped number, so it takes a second tap. */
+  const doubted = useSignal("");
   const invite = (user: string) =>
     onceCaughtUp(async () => {
-      await requirePerson(room, user);
+      const [holder, badge] = [await holderOf(room.session, user), badgeOf(user)];
+      if (holder === "server")
+        throw new Mistake(`Badge ${badge} is one of the venue’s servers, and not a person.`);
+      if (holder === "unknown" && doubted.value !== user) {
+        doubted.value = user;
+        throw new Mistake(
+          `Nobody is known to have signed in with badge ${badge} yet. Check the number. If it is right, invite them anyway.`,
+        );
+      }
       await room.session.request("POST", roomPath(room.id, "invite"), { user_id: user });
     }).then(
       () => (problem.value = ""),
@@ -60,10 +70,14 @@ export function Invite({ room, onClose }: { room: Room; onClose(): void }) {
             ) : (
               <ActionButton
                 class="pill"
-                label={`Invite ${name}${staff ? ", staff" : ""}`}
+                label={
+                  doubted.value === user
+                    ? `Invite ${name} anyway`
+                    : `Invite ${name}${staff ? ", staff" : ""}`
+                }
                 act={() => invite(user)}
               >
-                Invite
+                {doubted.value === user ? "Invite anyway" : "Invite"}
               </ActionButton>
             )}
           </li>
@@ -73,25 +87,13 @@ export function Invite({ room, onClose }: { room: Room; onClose(): void }) {
   );
 }
 
-/** Matrix lets any id be invited. Here one that is no person's is a mistyped number. */
-async function requirePerson({ session }: Room, user: string) {
-  const [path, badge] = [`/profile/${encodeURIComponent(user)}`, badgeOf(user)];
-  const profile = await session.request<Record<string, unknown>>("GET", path).catch((failure) => {
-    if (!(failure instanceof Refusal && failure.status === 404)) throw failure;
-    throw new Mistake(`Nobody is known to have signed in with badge ${badge}. Check the number.`);
-  });
-  if (profile["chat.harbor.server"])
-    throw new Mistake(`Badge ${badge} is one of the venue’s servers, and not a person.`);
-}
-
 /** People from the user's other rooms come first. */
 function candidates(room: Room, term: string, inVenue: Person[]): Person[] {
   const { rooms, screening } = room.session;
   const members = rooms.value.flatMap(({ state }) => [...state.members.value]);
   const known = new Map(members.filter(([user]) => !screening.removalOf(user)));
-  const number = /^u?([1-9]\d{0,8})$/.exec(term.trim())?.[1];
-  const user = `@u${number}:harbor`;
-  const found: Person[] = number
+  const user = userNumbered(term);
+  const found: Person[] = user
     ? [known.get(user) ?? { user, name: `Badge ${badgeOf(user)}` }]
     : [...matching([...known.values()], term), ...inVenue.filter(({ user }) => !known.has(user))];
   const isOut = ({ user }: Person) =>

@@ -54,9 +54,7 @@ export function RoomDetails({ room }: { room: Room }) {
             </p>
           </div>
           <div class="offers">
-            {state.may(session.user, "invite") &&
-              !state.isFollowed.value &&
-              offer(Invite, "invite", "Invite")}
+            {takesInvitations(room) && offer(Invite, "invite", "Invite")}
             {state.may(session.user, "state_default") &&
               !room.reporter.value &&
               offer(Edit, "edit", "Edit room")}
@@ -72,6 +70,20 @@ export function RoomDetails({ room }: { room: Room }) {
       </div>
       {Open && <Open room={room} onClose={() => (open.value = undefined)} />}
     </section>
+  );
+}
+
+/** A direct conversation is for two, and a report for its writer and the staff. */
+function takesInvitations({ state, session, reporter }: Room): boolean {
+  const partner = state.partner.value;
+  const hasPartner = ["join", "invite"].includes(
+    state.members.value.get(partner ?? "")?.membership ?? "",
+  );
+  return (
+    state.may(session.user, "invite") &&
+    !state.isFollowed.value &&
+    !hasPartner &&
+    reporter.value !== session.user
   );
 }
 

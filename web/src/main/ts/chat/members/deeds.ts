@@ -1,11 +1,10 @@
 import { MEMBER, roomPath, SEEN } from "../model/requests";
 import type { Room } from "../model/Room";
 import type { Member } from "../model/Roll";
-import { CREATOR, ORGANISER, type Levels } from "../model/RoomState";
+import { CREATOR, MODERATOR, ORGANISER, type Levels } from "../model/RoomState";
 import type { Session } from "../model/Session";
 import type { IconName } from "../ui/Icon";
 
-const MODERATOR = 50;
 const ADMIN = 100;
 
 /** Something that the user may do to a member. */
@@ -29,8 +28,8 @@ export function titleOf(level: number): string | undefined {
 
 const UNSEEN_ACTS =
   "Any use of their powers that this device has not received yet is withdrawn everywhere, even if others have seen it.";
-const TALK_WITHDRAWN =
-  "Their earlier messages stay if this device or a server has them. Any others may be withdrawn everywhere.";
+export const BAN_CONSEQUENCE =
+  "They cannot come back until unbanned. Their earlier messages stay if this device or a server has them. Any others may be withdrawn everywhere.";
 const TALK_FOLDED =
   "Their earlier messages stay. Any that neither this device nor a server has yet are shown folded, as unconfirmed.";
 const WITHDRAW_ANYWAY = "Do not wait, even if that withdraws messages of theirs that I have seen";
@@ -63,7 +62,7 @@ export function blockingOf({ blocked }: Session, user: string, name: string): De
 /** Only what the level rule of docs/protocol.md would accept. */
 export function deedsUpon(room: Room, member: Member): Deed[] {
   const { state, session } = room;
-  if (room.membership.value !== "join") return [];
+  if (room.membership.value !== "join" || room.reporter.value) return [];
   if (state.levelOf(session.user) <= state.levelOf(member.user)) return [];
   return [...changesOfLevel(room, member), ...removals(room, member)];
 }
@@ -103,7 +102,7 @@ function removals(room: Room, { user, name, membership }: Member): Deed[] {
     label: "Ban",
     icon: "ban",
     question: `Ban ${name}?`,
-    consequence: `They cannot come back until unbanned. ${TALK_WITHDRAWN}`,
+    consequence: BAN_CONSEQUENCE,
     anyway: WITHDRAW_ANYWAY,
     verb: "Ban",
     danger: true,

@@ -3,6 +3,7 @@ import type { Named } from "../text/names";
 import type { Message } from "./messages";
 import type { Deed } from "./Outbox";
 import type { Shelf } from "./Shelf";
+import { showsNothing } from "../text/scripts";
 
 const TEXT_BYTES_MAX = 8_000;
 
@@ -115,7 +116,7 @@ export class Draft {
     const part = { text: this.unsubmitted() };
     // The first line keeps its indent, as pasted code needs.
     const text = part.text.trimEnd().replace(/^\s*\n/, "");
-    if (!text) return "empty";
+    if (showsNothing(text)) return "empty";
     if (lettersTooMany(text) > 0) return "too long";
     const fate = editing ? this.fateOf(editing) : {};
     if (fate.gone) {

@@ -12,6 +12,7 @@ const NAMED_MAX = 3;
 
 export type Right = "events_default" | "state_default" | "invite" | "redact" | "kick" | "ban";
 
+export const MODERATOR = 50;
 /** As the node shows them: above every level that can be given. */
 export const CREATOR = 1_000_001;
 export const ORGANISER = 1_000_002;
@@ -82,8 +83,7 @@ export class RoomState implements Keeper {
 
   /** The members who are people. */
   readonly peopleCount = computed(
-    () =>
-      this.joinedCount.value - Number(isVenueItself(this.creator.value) || this.isOrphaned.value),
+    () => this.joinedCount.value - Number(isVenueItself(this.creator.value)),
   );
 
   constructor(
@@ -179,7 +179,8 @@ export class RoomState implements Keeper {
   private someNames(): string {
     const others = this.others().sort((a, b) => a.length - b.length || (a < b ? -1 : 1));
     const names = others.slice(0, NAMED_MAX).map((user) => this.nameOf(user));
-    return [...names, ...(others.length > NAMED_MAX ? ["…"] : [])].join(", ");
+    if (others.length > NAMED_MAX) names.push("…");
+    return names.length > 0 ? `Room with ${names.join(", ")}` : "";
   }
 
   private shownText(type: string, field: string, isDirect?: boolean): string | undefined {

@@ -14,6 +14,7 @@ import { usePeople } from "./usePeople";
 export function People({ session }: { session: Session }) {
   const term = useSignal("");
   const found = usePeople(session, term.value);
+  const awaited = found?.awaited;
   return (
     <section class="pane" aria-label="Find people">
       <Bar>
@@ -32,6 +33,15 @@ export function People({ session }: { session: Session }) {
                 </ActionButton>
               </li>
             ))}
+            {awaited && (
+              <li>
+                <ActionButton class="row" act={() => openDirect(session, awaited)}>
+                  <Avatar id={awaited} name={badgeOf(awaited)} size="small" />
+                  <span class="name">Badge {badgeOf(awaited)}</span>
+                  <span class="tag">Not signed in yet</span>
+                </ActionButton>
+              </li>
+            )}
           </ul>
           {term.value.trim() ? (
             <p class="footnote" role="status">
@@ -51,8 +61,12 @@ export function People({ session }: { session: Session }) {
 function remarkOn(found: ReturnType<typeof usePeople>): string {
   if (!found || found.searching) return "Searching…";
   if (found.failure) return reasonOf(found.failure);
+  if (found.awaited)
+    return "You can write now, and they read it once they have signed in. Check the number first: whoever has that badge gets it.";
   if (found.limited) return "There are more. Type more of the name.";
   if (found.incomplete)
     return "No gateway is in reach, so only those whom phones nearby know of are found.";
-  return found.people.length > 0 ? "" : "Nobody of that name is known to have signed in.";
+  return found.people.length > 0
+    ? ""
+    : "Nobody of that name is known to have signed in. The number on their badge finds them all the same.";
 }

@@ -2,6 +2,7 @@ import { useEffect, useState } from "preact/hooks";
 import { HARBOR } from "../../common/api";
 import type { Member } from "../model/Roll";
 import type { Session } from "../model/Session";
+import { holderOf, userNumbered } from "./badges";
 
 const TYPING_MILLIS = 150;
 /** A phone may have to ask other nodes, whose answers come later. */
@@ -20,6 +21,8 @@ interface Answer {
 interface Found {
   term: string;
   people: Person[];
+  /** The badge that the term names, if nobody is known to have signed in with it. */
+  awaited?: string;
   limited?: boolean;
   /** The phone is asking other nodes, and more may come. */
   searching?: boolean;
@@ -44,9 +47,16 @@ export function usePeople(session: Session, term: string): Found | undefined {
           name: each.display_name,
           staff: each["chat.harbor.staff"],
         }));
+      const numbered = userNumbered(term);
+      const mayBeAwaited =
+        numbered &&
+        !answer["chat.harbor.searching"] &&
+        !people.some(({ user }) => user === numbered);
       return {
         term,
         people,
+        awaited:
+          mayBeAwaited && (await holderOf(session, numbered)) === "unknown" ? numbered : undefined,
         limited: answer.limited,
         searching: answer["chat.harbor.searching"],
         incomplete: answer["chat.harbor.incomplete"],

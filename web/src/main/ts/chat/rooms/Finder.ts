@@ -28,8 +28,8 @@ export class Finder {
   readonly gaps = signal<Record<string, Gap>>({});
   private next: string | undefined;
   private isAtEnd = false;
-  /** The hits of the page's own search that are not shown yet, the latest first. */
-  private own: Hit[] | undefined;
+  /** All that there are in the sealed rooms. */
+  private inSealed: Hit[] | undefined;
   private stopped = false;
   /** The hits whose senders were seen to be members. */
   private readonly ofMembers = new WeakSet<Hit>();
@@ -49,13 +49,14 @@ export class Finder {
     this.phase.value = "searching";
     this.failure.value = undefined;
     try {
-      this.own ??= await this.findInPage();
+      this.inSealed ??= await this.findInSealed();
       // The words that are sought in a sealed room are no business of its host.
       this.isAtEnd ||= this.sealed.some(({ id }) => id === this.room);
       while (!this.isAtEnd && this.hits.value.length < wanted && !this.stopped)
         await this.ask(wanted - this.hits.value.length);
-      if (this.isAtEnd) this.show(this.own.splice(0, wanted - this.hits.value.length));
-      this.phase.value = this.isAtEnd && this.own.length === 0 ? "done" : "paused";
+      const own = this.isAtEnd ? this.unshown() : [];
+      this.show(own.splice(0, wanted - this.hits.value.length));
+      this.phase.value = this.isAtEnd && own.length === 0 ? "done" : "paused";
     } catch (failure) {
       batch(() => {
         this.failure.value = failure;
@@ -65,7 +66,7 @@ export class Finder {
   }
 
   restart(): Promise<void> {
-    this.next = this.own = undefined;
+    this.next = this.inSealed = undefined;
     this.isAtEnd = false;
     this.hits.value = [];
     this.gaps.value = {};
@@ -75,10 +76,12 @@ export class Finder {
   /** Goes on after a `stop`, without what has been deleted or edited meanwhile in an open room. */
   resume(roomOf: (id: string) => Room | undefined) {
     this.stopped = false;
-    this.hits.value = this.hits.value.filter(({ room, message }) => {
+    const isAsItWas = ({ room, message }: Hit) => {
       const now = roomOf(room)?.message(message.id);
       return !now || now.text === message.text;
-    });
+    };
+    this.hits.value = this.hits.value.filter(isAsItWas);
+    this.inSealed = this.inSealed?.filter(isAsItWas);
   }
 
   /** In an effect, it searches again once a sender has gone, whose talk may have gone too. */
@@ -111,37 +114,50 @@ export class Finder {
     }));
     this.gaps.value = { ...answer["chat.harbor.gaps"], ...this.gaps.value };
     const reached = hits[hits.length - 1]?.message.order ?? "~";
-    const passed = this.own!.filter(({ message }) => message.order >= reached).length;
+    const passed = this.unshown().filter(({ message }) => message.order >= reached);
     const plainHits = hits.filter(
       ({ room, message }) =>
         !this.sealed.some(({ id }) => id === room) &&
         !isAmended(this.open.find(({ id }) => id === room)?.message(message.id)),
     );
-    this.show([...plainHits, ...this.own!.splice(0, passed)]);
+    this.show([...plainHits, ...passed]);
     [this.next, this.isAtEnd] = [next_batch, !next_batch];
   }
 
   private show(hits: Hit[]) {
-    this.hits.value = [...this.hits.value, ...hits.sort(latestFirst)];
+    this.hits.value = [...this.hits.value, ...hits].sort(latestFirst);
   }
 
-  private async findInPage(): Promise<Hit[]> {
-    const words = wordsOf(this.term);
-    const hits: Hit[] = [];
+  /**
+   * The page's own hits that are yet to be shown, the latest first. Those of the open rooms are
+   * sought each time, since the page may have loaded more of them meanwhile.
+   */
+  private unshown(): Hit[] {
+    const shown = new Set(this.hits.value.map(({ message }) => message.id));
+    const amended = this.open.flatMap((room) =>
+      this.find(room, room.messages.value.filter(isAmended)),
+    );
+    return [...this.inSealed!, ...amended]
+      .filter(({ message }) => !shown.has(message.id))
+      .sort(latestFirst);
+  }
+
+  private async findInSealed(): Promise<Hit[]> {
     for (const room of this.sealed) {
       await room.timeline.loadAll();
       const gap = room.timeline.missing.value;
       if (gap) this.gaps.value = { ...this.gaps.value, [room.id]: gap };
     }
-    for (const room of [...this.sealed, ...this.open]) {
-      const all = room.messages.value;
-      for (const message of this.sealed.includes(room) ? all : all.filter(isAmended)) {
-        const text = spaced(searchedTextOf(message));
-        if (!message.isLocked && text && words.every((word) => text.includes(word)))
-          hits.push({ room: room.id, message });
-      }
-    }
-    return hits.sort(latestFirst);
+    return this.sealed.flatMap((room) => this.find(room, room.messages.value));
+  }
+
+  private find(room: Room, messages: readonly Message[]): Hit[] {
+    const words = wordsOf(this.term);
+    return messages.flatMap((message) => {
+      const text = spaced(searchedTextOf(message));
+      const isHit = !message.isLocked && text && words.every((word) => text.includes(word));
+      return isHit ? { room: room.id, message } : [];
+    });
   }
 }
 

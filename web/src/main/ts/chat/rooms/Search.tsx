@@ -7,15 +7,14 @@ import { Bar, Blank } from "../ui/Pane";
 import { hrefOf } from "../ui/route";
 import { Avatar } from "../ui/Avatar";
 import { reasonOf } from "../ui/FormDialog";
-import { plain, SearchBox } from "../ui/SearchBox";
+import { SearchBox } from "../ui/SearchBox";
 import { briefTime, counted } from "../ui/words";
+import { excerptOf } from "./excerpt";
 import { Finder, type Hit, searchedTextOf } from "./Finder";
 import { Unsearched } from "./Unsearched";
 import { StaffMark } from "../members/StaffMark";
 
 const TYPING_MILLIS = 250;
-const BEFORE_MAX = 30;
-const EXCERPT_MAX = 200;
 
 /** What Back brings again. The browser's history outlasts a sign-in, and so has only numbers. */
 interface Trail {
@@ -180,22 +179,10 @@ function Result({ session, hit: { room, message }, term, named }: ResultProps) {
   );
 }
 
-/** The text from a little before the first word found, with the words marked. */
 function Excerpt({ text, term }: { text: string; term: string }) {
-  const words = plain(term)
-    .replace(/["“”„«»]/g, " ")
-    .trim()
-    .split(/\s+/);
-  const pieces = text.split(/(\s+)/);
-  const isFound = (piece: string) => words.some((word) => plain(piece).includes(word));
-  let from = Math.max(0, pieces.findIndex(isFound));
-  for (let length = 0; from > 0 && length < BEFORE_MAX;) length += pieces[--from]!.length;
   return (
     <span class="excerpt" dir="auto">
-      {from > 0 && "…"}
-      {pieces
-        .slice(from, from + EXCERPT_MAX)
-        .map((piece) => (isFound(piece) ? <mark>{piece}</mark> : piece))}
+      {excerptOf(text, term).map(({ text, isFound }) => (isFound ? <mark>{text}</mark> : text))}
     </span>
   );
 }

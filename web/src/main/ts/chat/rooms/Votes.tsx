@@ -33,7 +33,7 @@ function VoteButton({
       title="Vote"
       aria-pressed={hasVoted}
       disabled={!room.mayPost.value}
-      onClick={() => toggleReaction(room, message, VOTE)}
+      onClick={(event) => event.detail < 2 && toggleReaction(room, message, VOTE)}
     >
       {VOTE} {voters.size - Number(voters.has(room.session.user)) + Number(hasVoted)}
     </button>
@@ -43,7 +43,7 @@ function VoteButton({
 /** A room's messages with the most votes first, as questions for a speaker. */
 export function Votes({ room }: { room: Room }) {
   const { timeline, session, state } = room;
-  const ranked = useQuestions(room).slice(0, SHOWN_MAX);
+  const ranked = useQuestions(room, "latest").slice(0, SHOWN_MAX);
   const toggleAnswered = (message: Message) => {
     const marks = marksOn(room, message);
     if (marks.length === 0) attempt(room, { kind: "react", key: ANSWERED, target: message.id });

@@ -64,7 +64,7 @@ export function PrivacyNotes({ room }: { room: Room }) {
           <u>Who can read</u>
         </span>
       </button>
-      {partner && readers.hasGone(partner) && isAlone && (
+      {partner && readers.hasGone(partner) && isAlone && !room.partnersRemoval.value && (
         <p class="privacy-note warning" role="status">
           <Icon name="warning" size={16} />
           <span>

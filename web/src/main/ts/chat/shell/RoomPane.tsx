@@ -1,4 +1,4 @@
-import { signal } from "@preact/signals";
+import { signal, useSignal } from "@preact/signals";
 import { Conversation } from "../conversation/Conversation";
 import { roomPath } from "../model/requests";
 import { isAnnouncements, type Room } from "../model/Room";
@@ -15,7 +15,9 @@ import { RoomAvatar } from "../rooms/RoomAvatar";
 import { StaffMark } from "../members/StaffMark";
 import { OfficialJoin } from "./OfficialJoin";
 import { UrgentButton } from "./Urgent";
-import { Projector, RoomDetails, Search, Votes } from "../later/later";
+import { Projector, ReportDialog, RoomDetails, Search, Votes } from "../later/later";
+import { BlockedNote } from "../conversation/BlockedNote";
+import { Reported } from "../reports/Reported";
 
 const roomForThree = matchMedia("(min-width: 1120px)");
 const wide = signal(roomForThree.matches);
@@ -47,6 +49,8 @@ export function RoomPane({ session, id, rest: [part, eventId] }: Props) {
             <Welcome session={session} />
           )}
           <PrivacyNotes room={room} />
+          <BlockedNote room={room} />
+          {room.reporter.value === session.user && <Reported room={room} />}
           <Conversation room={room} focus={part === "event" ? eventId : undefined} />
         </section>
       )}
@@ -106,6 +110,7 @@ function Doorstep({ session, id }: { session: Session; id: string }) {
     (each) => each.room_id === id,
   );
   const name = listing?.name;
+  const isReporting = useSignal(false);
   const ask = (deed: string) => session.request("POST", roomPath(id, deed), {});
   return (
     <section class="pane">
@@ -136,15 +141,29 @@ function Doorstep({ session, id }: { session: Session; id: string }) {
             {invited ? "Accept" : "Join"}
           </ActionButton>
         </div>
-        {host && !host.staff && (
-          <ActionButton
-            act={async () => {
-              session.blocked.block(host.user);
-              replaceRoute(hrefOf());
-            }}
-          >
-            Block
-          </ActionButton>
+        {host && (
+          <div class="sheet-buttons">
+            {!host.staff && (
+              <ActionButton
+                act={async () => {
+                  session.blocked.block(host.user);
+                  replaceRoute(hrefOf());
+                }}
+              >
+                Block
+              </ActionButton>
+            )}
+            <button type="button" onClick={() => (isReporting.value = true)}>
+              Report
+            </button>
+          </div>
+        )}
+        {host && isReporting.value && (
+          <ReportDialog
+            room={session.room(id)!}
+            user={host.user}
+            onClose={() => (isReporting.value = false)}
+          />
         )}
       </Blank>
     </section>

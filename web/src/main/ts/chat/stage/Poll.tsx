@@ -38,7 +38,8 @@ export function PollView({ room, message, poll }: { room: Room; message: Message
             aria-pressed={votes.get(user) === choice}
             disabled={!room.mayPost.value}
             style={{ "--share": `${(100 * count) / (votes.size || 1)}%` }}
-            onClick={() => vote(choice)}
+            // The second half of a double tap would take the vote back.
+            onClick={(event) => event.detail < 2 && vote(choice)}
           >
             <bdi>{words}</bdi> {votes.get(user) === choice && <Icon name="check" size={16} />}
             <span>{count}</span>

@@ -17,13 +17,14 @@ export function ownVoteOn(room: Room, message: Message, isVote: (key: string) =>
       ? { id, key: deed.key }
       : [],
   );
-  const isTakenBack = outgoing.some(
-    ({ deed }) => deed.kind === "redact" && sent.includes(deed.target),
-  );
+  const takingBack = outgoing
+    .filter(({ deed }) => deed.kind === "redact" && sent.includes(deed.target))
+    .map(({ id }) => id);
+  const isTakenBack = takingBack.length > 0;
   const isHeldUp = session.deliveries.of(...sent) === "only_on_this_device";
   const warning =
     unsent.length > 0 || isTakenBack
       ? "Your vote is not sent yet."
       : isHeldUp && `Your vote is only on this ${nodeOf(session)}.`;
-  return { sent, unsent, isTakenBack, warning };
+  return { sent, unsent, takingBack, isTakenBack, warning };
 }

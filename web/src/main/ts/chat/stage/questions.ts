@@ -26,13 +26,14 @@ export const isAnswered = (room: Room, message: Message) => marksOn(room, messag
 /** A file without a caption has no `name`, since its text is that. */
 const hasWords = ({ file }: Message) => file?.name !== "";
 
-/** The room's latest messages by their votes, with the answered ones last. */
-export function useQuestions(room: Room) {
+/** The room's messages by their votes, with the answered ones last. */
+export function useQuestions(room: Room, reach: "latest" | "all") {
   const { timeline, session } = room;
   const live = session.connection.value === "live";
   useEffect(() => {
     const load = async () => {
       await timeline.refresh();
+      if (reach === "all") return timeline.loadAll();
       // In a full hall, most events are votes and joins.
       for (
         let pages = 0;
@@ -42,7 +43,7 @@ export function useQuestions(room: Room) {
         await timeline.loadEarlier(PAGE);
     };
     return live ? keepTrying(load) : undefined;
-  }, [live, timeline.stale.value]);
+  }, [live, timeline.stale.value, timeline.gaps.value]);
   return byVotes(room.messages.value.filter((message) => !pollIn(message) && hasWords(message)))
     .map((question) => ({ ...question, answered: isAnswered(room, question.message) }))
     .sort((a, b) => Number(a.answered) - Number(b.answered));

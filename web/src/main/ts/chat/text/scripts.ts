@@ -33,6 +33,9 @@ export function shortened(text: string, max: number): string {
 /** Whether nothing of it would show. Some letters and signs are drawn as empty space. */
 export const isBlank = (text: string) => !/[^\s\p{Z}\p{C}\p{M}\p{DI}\u2800]/u.test(text);
 
+/** As `isBlank`, but for an emoji that is newer than the browser, which others may well see. */
+export const showsNothing = (text: string) => !/[^\s\p{Cc}\p{DI}\u2800]/u.test(text);
+
 const RIGHT_TO_LEFT = "\\p{scx=Arabic}\\p{sc=Hebrew}";
 const NAME = `[${RIGHT_TO_LEFT}]+(?: [${RIGHT_TO_LEFT}]+){0,2}`;
 const LEFT_TO_RIGHT_SENTENCE = `(?=[,:]?(?: \\S+){3})(?=[^\\n${RIGHT_TO_LEFT}]*$)`;

@@ -75,7 +75,7 @@ class OnboardingIT extends BrowserTest {
     tab.audit("onboarding-name");
 
     arriveAs(tab, "Ana S.");
-    assertThat(tab.page().getByText("Only moderators can post here")).isVisible();
+    assertThat(tab.page().getByText("Only organisers and admins can post here")).isVisible();
     tab.audit("announcements");
 
     Chat ana = joinLobby(tab);

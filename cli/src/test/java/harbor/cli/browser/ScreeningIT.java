@@ -118,10 +118,11 @@ class ScreeningIT extends BrowserTest {
     assertThat(ana.composer()).hasCount(0);
     ana.tab().audit("screening-banned-direct");
     go(ana.tab(), "room/" + club);
-    assertThat(ana.tab().find(HEADING, "^Olga$")).isVisible();
+    assertThat(ana.tab().find(HEADING, "^Room with Olga$")).isVisible();
     ana.send("We go on");
     assertThat(ana.message("We go on")).isVisible();
     ana.tab().find(LINK, "Members").click();
+    assertThat(ana.page().locator(".portrait")).containsText("2 members");
     ana.tab().audit("screening-banned-creator");
   }
 
