@@ -19,7 +19,7 @@ It replaced six special cases: the search for holes in `GapEvidence`, the check 
 
 ## What one parent cannot show
 
-After a split, the side that did not have the last word is cited by nobody. So talk also cites the end of the longest other branch among the last 16, if that has four or more. Talk that merely crosses on the air makes shorter branches.
+After a split, the side that did not have the last word is cited by nobody. So talk also cites the end of the longest other branch among the last 16, if that has four or more. Talk that merely crosses on the air makes shorter branches. That missed a branch that came late, and [was replaced](citing-late-branches.md).
 
 Links count too. Without them, a window that first opens narrow releases talk whose link is missing, and may then widen over that link in the same commit, which breaks a sender's order.
 A link counts only against the goal at which its talk was first looked at. Its age is rounded, so checking it against every later page would cost a round trip for each author in doubt.

@@ -21,4 +21,4 @@ Three more ways showed while this was tested.
 
 **Not chosen.** Ending the search at each tombstone does not stop a holder that is the asker's neighbour. A holder could name the message, but one that has only relayed the file knows none.
 
-**Its limit.** If no server in reach has ever had the message or a notice, the file cannot be told from an upload that was never sent. It is then cached for a day, as is one that was fetched before a restart and the stub.
+**Its limit.** If no server in reach has ever had the message or a notice, the file cannot be told from an upload that was never sent. It is then cached for a day, as is one that was fetched before a restart and the stub. No design avoids that, and `withNoServerThatEverHadTheMessageAnErasedFileIsCachedForADay` shows it.
