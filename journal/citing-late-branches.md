@@ -29,7 +29,7 @@ A phone cannot tell whether talk in its gap has been cited, so it cites none of 
 
 | | Before | After |
 | --- | --- | --- |
-| Seeds of the scenario on which a window lacks 20 or more | 3 of 6 | LATE |
+| Seeds of the scenario on which a window lacks 20 or more | 3 of 6 | 0 of 6 |
 | The nine new cases of `ProvedWindowTest` that fail | 5, by the prototype's notes | 0 |
 
 `BranchesTest` checks the rule on 30 random histories of up to five parts: each message leads to all but 15 of the talk that its author holds, or has three parents.

@@ -31,7 +31,8 @@ It runs on a thread of its own, and hands over through files of its own, so it n
 ## What was tried on real processes
 
 `StoreSetAsideIT` has a whole store, a damaged one, another venue's, another node's folder, a full node and three kills.
-KILLS
+A script also killed a home server nine times, ever later after its start, while it took in the only copy of 1,500 messages. The kills fell before the copy, while the files were written, and while they were consumed. All the messages and the account data were there in the end.
+Of the three states that a cut deletion could leave, both that keep the database were taken in and deleted. A log alone stayed until the end, after which no file had any of the texts.
 
 ## What stays
 

@@ -47,7 +47,9 @@ class StoreSetAsideIT {
     assertThat(holdsTheText("home/monday")).isFalse();
     assertThat(venue.shell.runHarbor("restore home/monday/old home")).contains("already");
     end(again);
-    Shell.await("its own store is purged", () -> !holdsTheText("home"));
+    // Its own store keeps its user's messages that never left, to show her after the end.
+    assertThat(venue.shell.run("grep", "-rl", TEXT, "home").lines())
+        .allMatch(file -> file.startsWith("home/store/"));
     assertThat(holdsTheText("copy")).isTrue();
     assertThat(notes).exists();
   }

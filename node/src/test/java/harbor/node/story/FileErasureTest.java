@@ -230,7 +230,7 @@ class FileErasureTest extends FileStory {
     Set<Standing> seen = new LinkedHashSet<>();
     for (int i = 0; i < 50; i++) {
       conference.pass(10);
-      of(home).standingOf(BlobId.of(blob), 0).thenAccept(seen::add);
+      var unused = of(home).standingOf(BlobId.of(blob), 0).thenAccept(seen::add);
     }
     return seen;
   }
