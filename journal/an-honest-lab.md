@@ -54,12 +54,36 @@ It costs the simulator nothing that could be measured: `forty` took 10.0 s of pr
 In `cold-start`, 16 phones with a slowdown of 8 start together, and join a room of ten messages a second. Their first pongs take 0.3 to 0.8 s. The gateway then sees a standing queue of about 240 ms that does not exist,
 cuts its backfill from 50 to 0.3 kB/s, and gives the delay up for the path's after about 50 s. Real processes did the same: 380 ms, 0.1 kB/s, and 50 s.
 
+| p90 in seconds, at `358b86da` | Seed 9201 | 9202 | 9203 |
+| --- | --- | --- | --- |
+| `cold-start` | 36.7 | 35.5 | 49.6 |
+| With phones that have a core each | 0.37 | 0.37 | 0.37 |
+| With slow phones, and a prototype in which each pong bounds the assumed queue | 0.40 | 0.40 | 0.39 |
+
+So it is that fault, and not slow phones as such. The same prototype took real processes from 81 s to 0.27. It also means that the usual costs alone do not show it: a scenario must ask for slow phones.
+
 **A wrong guess.** The first scenario had phones that were members already, and five messages a second. The false queue stood there too, but the p99 was 0.2 s, since the rate is cut only while the sender presses. The joins' backlog is what makes it press.
+
+## The baseline
+
+[Each run](an-honest-lab.csv) is of `358b86da`, on seeds 9201 to 9203. The earlier figures are from near `70df813c`, on other seeds, so small differences say nothing.
+
+| Median (worst), in seconds | The kinder lab | The honest one | Limit |
+| --- | --- | --- | --- |
+| `overnight`, the newest talk | 113 (169) | 156 (166) | 25 |
+| `doors-open`, the same | | 217 (232) | 45 |
+| `late-arrival`, the same | 45 (62) | 84 (96) | 25 |
+| `keynote-hall`, catch-up | 58 (85) | 40 (81) | 45 |
+| `real-phones`, catch-up | 84 (91) | 223 (235) | 90 |
+
+**The broadcast's 145 ms alone is what `real-phones` pays for.** On seed 9201, with everything else as it now is, it catches up in 91 s at 18 kbit/s and no least time, and in 223 s with the app's figures.
+An estimate by the rate alone, 14.6 kbit/s, had given 112 s on another seed. So the rest is probably the price of short frames, which was not traced. The processor's time and the headers were not measured apart on these five.
 
 ## Gates that miss
 
 `@ExpectedToFail` on a whole gate would hide a loss behind a late figure, and fails the build when a figure near its limit happens to pass. So a `KnownMiss` names one promise, and is content if that is kept.
-The price is that nothing forces a mended miss's mark to be deleted, and that a miss can grow unseen.
+A figure that a test works out itself has a ceiling as well, and a miss on a few seeds of many has a bound on their number.
+The price is that nothing forces a mended miss's mark to be deleted, and that a scenario's miss can grow unseen.
 
 **The headers broke the fuzzer.** An idle stream's keep-alive is 90 bytes a second with them, and the limit is 40 for each node and 40 more. So most seeds with a home server failed.
 To raise the limit would be a weaker promise, and to excuse the cell would hide a stream that is never quiet. The fuzzer counts streams without their headers, which is exactly its earlier check, and one test shows the miss with them.

@@ -91,7 +91,7 @@ class BasinTest {
     this.seed = seed;
     for (int i = 0; i < 240; i++) say(20 + i / 40.0, phones.get(i % phones.size()), "all");
     expect("{'check': 'caught_up', 'since': 70, 'within_s': 100}");
-    // Behind the rush they would wait for a minute. On one seed in four they wait 10 to 13 s.
+    // Behind the rush they would wait for a minute. On one seed in five they wait 10 to 13 s.
     KnownMiss.assertBelow(waits.get(waits.size() * 9 / 10), 10, 20);
   }
 

@@ -158,12 +158,14 @@ class BusyVenueTest {
    */
   @Test
   void soItDoesWhateverTheSeed() {
-    new KnownMiss(Promise.CAUGHT_UP, "3 seeds of 299").assertRare(onSeeds(2, 300, 18), 8);
+    new KnownMiss(Promise.CAUGHT_UP, "up to one seed in a hundred")
+        .assertRare(onSeeds(2, 300, 18), 8);
   }
 
   @Test
   void soDoesACrowdOfTwentySix() {
-    new KnownMiss(Promise.CAUGHT_UP, "3 seeds of 100").assertRare(onSeeds(1, 100, 26), 8);
+    new KnownMiss(Promise.CAUGHT_UP, "up to one seed in a hundred")
+        .assertRare(onSeeds(1, 100, 26), 4);
   }
 
   private static List<Verdict> onSeeds(int first, int last, int count) {
