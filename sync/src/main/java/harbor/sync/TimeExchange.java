@@ -45,6 +45,11 @@ public final class TimeExchange {
 
     boolean differsFromWallClock();
 
+    /** Whether another's new event has a date that is far from this time. */
+    default boolean isDisputed() {
+      return false;
+    }
+
     default boolean hasRunBefore() {
       return false;
     }
@@ -177,7 +182,7 @@ public final class TimeExchange {
   }
 
   private boolean isWorthAsking() {
-    return !startedPrepared || source.differsFromWallClock() || isUrgent();
+    return !startedPrepared || source.differsFromWallClock() || source.isDisputed() || isUrgent();
   }
 
   /** Its clock is in doubt, or there is a gateway, which always answers and has guests. */

@@ -234,6 +234,30 @@ class SimulationTest {
     assertThat(views("ana", 200)).containsExactly(List.of("late", "early"));
   }
 
+  /** It starts on a prepared store and hears no gateway, so only others' dates prompt it to ask. */
+  @Test
+  void aFastPhoneAmongRightOnesLearnsTheTime() {
+    String json =
+        """
+        {'name': 'fast', 'duration_s': 200,
+         'nodes': [{'id': 'ana', 'role': 'phone', 'clock_skew_s': 7200},
+                   {'id': 'ben', 'role': 'phone'}, {'id': 'cy', 'role': 'phone'}],
+         'cells': [{'id': 'hall', 'kind': 'bluetooth', 'mode': 'broadcast', 'nodes': ['ana', 'ben', 'cy'],
+                    'channel_kbit': 1000, 'link_kbit': 100, 'rtt_ms': 2000, 'loss': 0, 'mtu': 244}],
+         'rooms': [{'id': 'talk', 'creator': 'ben', 'moderators': [], 'members': ['ana', 'cy']}],
+         'steps': [%s, %s, %s, %s]}
+        """
+            .formatted(
+                send(5, "ana", "m1"),
+                send(15, "ben", "m2"),
+                send(25, "cy", "m3"),
+                send(150, "ana", "m4"));
+
+    Simulation.run(Scenario.parse(json.replace('\'', '"')), lines::add, seconds -> {});
+
+    assertThat(all(Line.Sent.class).get(3).stamp()).isBetween(145.0, 155.0);
+  }
+
   private static String tuned(double at, String node, String keys) {
     return "{'at': %s, 'nodes': ['%s'], 'do': 'tune_device', %s}".formatted(at, node, keys);
   }

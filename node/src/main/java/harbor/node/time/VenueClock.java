@@ -72,6 +72,7 @@ final class VenueClock implements TimeExchange.Source {
   private long sleptMillis;
   private boolean seemsSlow;
   private boolean wasAsked;
+  private boolean isDisputed;
 
   /** Since the wall clock last jumped, another node's new event has agreed with it. */
   private boolean wallIsBorneOut;
@@ -196,6 +197,11 @@ final class VenueClock implements TimeExchange.Source {
   }
 
   @Override
+  public boolean isDisputed() {
+    return isDisputed;
+  }
+
+  @Override
   public boolean hasRebooted() {
     return hasRunBefore && !ranOn;
   }
@@ -300,6 +306,7 @@ final class VenueClock implements TimeExchange.Source {
     long now = nowMillis();
     long wall = now - correction;
     wallIsBorneOut |= isRecent(wall - event.clock());
+    isDisputed = Math.abs(now - event.clock()) > Timekeeper.CLOCK_ERROR_MILLIS;
     if (basis == Basis.HOME) return;
     if (isRecent(now - event.clock())) {
       if (role != Role.GATEWAY && !agreesWithOthers()) basis = Basis.NEIGHBOURS;
