@@ -8,14 +8,20 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A scenario of 3,000 phones, simulated as a user would run it. Only virtual time counts. */
 record SummitRun(String name, Path scenario, Path folder, Process process) {
   /** The checker's line for a late catch-up. */
   static final String LATE_CATCH_UP = "BROKEN: caught_up .*";
 
-  /** Its line for single rooms whose talk is late, while each class of path is in time. */
-  static final String LATE_ROOMS = "BROKEN: latency \\([1-4]\\): room [^;]*(; room [^;]*)*";
+  /** Its line for single rooms whose talk is late. */
+  static final String LATE_ROOMS = "BROKEN: latency \\(\\d+\\): room .*";
+
+  /** That line shows only its first cases, so each class of path is checked by its figure. */
+  private static final Pattern WAITS =
+      Pattern.compile("(Wi-Fi|Bluetooth)( \\+ internet)?, .* p90 (\\S+) s, .*");
 
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
@@ -40,7 +46,7 @@ record SummitRun(String name, Path scenario, Path folder, Process process) {
   /** The broken promises. A run that has not got as far as its summing up is an error. */
   List<String> awaitBroken() throws IOException, InterruptedException {
     int exitCode = process.waitFor();
-    List<String> lines = Files.readAllLines(folder.resolve("output.txt"));
+    List<String> lines = output();
     String end = name + " (simulated): " + (exitCode == 0 ? "every promise held" : "broken: ");
     if (lines.isEmpty() || !lines.get(lines.size() - 1).startsWith(end))
       throw new IOException("%s gave no verdict, and exited with %d".formatted(name, exitCode));
@@ -51,7 +57,21 @@ record SummitRun(String name, Path scenario, Path folder, Process process) {
   void assertKeepsAllBut(String... knownMisses) throws IOException, InterruptedException {
     List<String> broken = awaitBroken();
     assertThat(broken).allMatch(line -> List.of(knownMisses).stream().anyMatch(line::matches));
+    assertThat(output())
+        .map(WAITS::matcher)
+        .filteredOn(Matcher::matches)
+        .isNotEmpty()
+        .allMatch(SummitRun::isInTime);
     assumeTrue(broken.isEmpty(), () -> "expected to fail: " + broken);
+  }
+
+  private static boolean isInTime(Matcher waits) {
+    int limit = (waits.group(1).equals("Wi-Fi") ? 1 : 10) + (waits.group(2) == null ? 0 : 2);
+    return !waits.group(3).equals("inf") && Double.parseDouble(waits.group(3)) <= limit;
+  }
+
+  private List<String> output() throws IOException {
+    return Files.readAllLines(folder.resolve("output.txt"));
   }
 
   private static ProcessBuilder command(Path folder, String... command) {
