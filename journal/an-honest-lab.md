@@ -79,6 +79,9 @@ So it is that fault, and not slow phones as such. The same prototype took real p
 **The broadcast's 145 ms alone is what `real-phones` pays for.** On seed 9201, with everything else as it now is, it catches up in 91 s at 18 kbit/s and no least time, and in 223 s with the app's figures.
 An estimate by the rate alone, 14.6 kbit/s, had given 112 s on another seed. So the rest is probably the price of short frames, which was not traced. The processor's time and the headers were not measured apart on these five.
 
+**The summits.** `summit-floor` missed only its catch-up, with 52 s for 45. The other two were stopped for lack of cores: `summit` took 20 minutes of processor time for the first half of its minute of warm-up,
+and `summit-links` 33 minutes to reach 43 s of its 600. On seven shared cores, each kept under three busy.
+
 ## Gates that miss
 
 `@ExpectedToFail` on a whole gate would hide a loss behind a late figure, and fails the build when a figure near its limit happens to pass. So a `KnownMiss` names one promise, and is content if that is kept.
