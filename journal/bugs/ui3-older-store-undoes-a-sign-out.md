@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** an outside test of the fixes
-- **Test:** `SignInKeysTest.anOlderCopyOfTheStoreDoesNotUndoASignOut`, `norDoesItUndoALogin`, `norDoesItUndoARevocation`, `itBringsBackNoTokenOrPasswordThatHadEndedAndKeepsTheOthers`
+- **Test:** `SignInKeysTest.anOlderCopyOfTheStoreDoesNotUndoASignOut`, `norDoesItUndoALogin`, `norDoesItUndoARevocation`, `itBringsBackNoTokenOrPasswordThatHadEndedAndKeepsTheOthers`, `anOlderStoreBringsBackNoTokenOfABrowser`, `SignInFaultsTest`
 - **Cost:** one more note in the store for each guest, and two lines in `hosted-devices`. Drawing a password waits for that file, as a login does
 
 **How it showed.** An older `store/` was put back beside a current `hosted-devices`. A copy of a guest's badge then read her private talk, though she had signed out. So did a revoked badge, while the line was down. A guest who had logged in again since the copy lost hers. Tokens that had ended worked again.
@@ -21,6 +21,6 @@
 
 **Logouts of `06b0d33a` (ve4).** A device with no session is now signed out only if it has the mark, since an older store may lack a later login. A logout of that release left no mark, and its user could come back with her badge and read on. She still can, and so can a copy that comes first ([cl2](cl2-a-copied-badge-reads-past-talk.md)). To sign such devices out at the upgrade would take stored talk from her.
 
-**Its limit.** The ledger has only hosted devices. A token of a browser with its own key, if a plain `/logout` ended it, works again in the older store. It opens no sealed text and signs nothing, and the app's own sign-out is an event that other nodes bring back.
+**The second fix.** The ledger had only hosted devices, so a browser's token that a plain `/logout` had ended worked again in the older store. [The ledger now has each user's whole record](../keys-and-tokens-together.md), with her browsers' tokens.
 
-A copy of the whole folder has an older ledger too. So has a standby that takes over an older dump. Only the sign-outs and revocations that other nodes hold come back then.
+**Its limit.** A copy of the whole folder has an older ledger too. So has a standby that takes over an older dump. Only the sign-outs and revocations that other nodes hold come back then.

@@ -174,6 +174,11 @@ public final class Assembly implements AutoCloseable {
   }
 
   /** Only after {@link #serve}. */
+  public Sessions sessions() {
+    return Objects.requireNonNull(api).sessions();
+  }
+
+  /** Only after {@link #serve}. */
   public AccountData accountData() {
     return Objects.requireNonNull(api).accountData();
   }

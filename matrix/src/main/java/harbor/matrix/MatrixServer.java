@@ -79,6 +79,10 @@ public final class MatrixServer implements AutoCloseable {
     return http.address();
   }
 
+  public Sessions sessions() {
+    return sessions;
+  }
+
   public AccountData accountData() {
     return accountData;
   }

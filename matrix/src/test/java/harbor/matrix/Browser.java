@@ -52,6 +52,15 @@ record Browser(PrintedBadge badge) {
     return host.client(grant.path("access_token").asText());
   }
 
+  /** Shows a token or the password of the hosted device that she wants again. */
+  Client.Reply resume(Phone host, String secret) {
+    String field = "{'resume': '" + secret + "', ";
+    String question = field + "'badge': '" + publicPart(badge) + "'}";
+    Client.Reply offer =
+        host.client(null).call("POST", Client.HARBOR + "/badge/challenge", question);
+    return offer.status() == 200 ? present(host, field + answer(offer.json()).substring(1)) : offer;
+  }
+
   Client signInWithOwnKey(Phone host) {
     Device device = Device.enrol(badge, new SigningKey(new byte[32]));
     String enrolment = "{'enrolment': '" + Secrets.text(device.enrolment().bytes()) + "'";

@@ -50,6 +50,10 @@ final class Client {
     this.token = token;
   }
 
+  String token() {
+    return String.valueOf(token);
+  }
+
   /** A path that does not start with /_matrix is under v3. In the body, ' stands for ". */
   CompletableFuture<Reply> begin(String method, String path, String body) {
     String whole =

@@ -46,16 +46,15 @@ class GuestsTest {
         .isEqualTo("403 M_FORBIDDEN");
   }
 
-  /** The salt is spoilt, so that any try at deriving the key would fail in another way. */
   @Test
-  void aMadeUpTokenOrPasswordDerivesNoKey() {
+  void aMadeUpTokenOrPasswordIsRefusedWhereARecordIsDamagedAndTheLedgerMendsThat() {
     CompletableFuture<Boolean> spoilt = new CompletableFuture<>();
     gateway
         .node()
         .tell(
             replica ->
                 replica.reviseNote(
-                    "hosted/u17", note -> "?" + note, refusal -> spoilt.complete(true)));
+                    "guest/u17", note -> "?" + note, refusal -> spoilt.complete(true)));
     spoilt.join();
     String login = "{'type': 'm.login.password', 'user': 'u17', 'password': 'guess'}";
 
@@ -63,6 +62,8 @@ class GuestsTest {
         .isEqualTo("401 M_UNKNOWN_TOKEN");
     assertThat(gateway.client(null).call("POST", "/login", login).error())
         .isEqualTo("403 M_FORBIDDEN");
+    gateway.restart();
+    assertThat(ana.createRoom()).isNotEmpty();
   }
 
   @Test

@@ -104,12 +104,23 @@ final class Phone implements AutoCloseable {
 
   /** As after an upgrade, or in a folder that a backup has filled. */
   void restartWithoutItsLedger() {
-    ledger = new DeviceLedger();
+    restartWith(new DeviceLedger());
+  }
+
+  void restartWith(DeviceLedger next) {
+    ledger = next;
     restart();
   }
 
-  void passMinutes(int minutes) {
-    agoMillis.addAndGet(-60_000L * minutes);
+  /** With a store and a ledger that are both as some fault has left them. */
+  void restartWith(MemoryStore store, DeviceLedger next) {
+    ledger = next;
+    restore(store);
+  }
+
+  /** As {@code harbor restore} does, with a note of an earlier store. */
+  void restoreNote(String name, String versions) {
+    server.sessions().restore(name, versions).join();
   }
 
   void wipe() {

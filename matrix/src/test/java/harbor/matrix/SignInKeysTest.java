@@ -3,7 +3,7 @@ package harbor.matrix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import harbor.matrix.session.Devices;
+import harbor.matrix.session.DeviceLedger;
 import harbor.node.store.MemoryStore;
 import harbor.room.event.Cut;
 import harbor.room.event.Enrolment;
@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host opens sealed talk for a sign-in, and not for all who have its user's badge. */
 class SignInKeysTest {
@@ -67,103 +66,106 @@ class SignInKeysTest {
   }
 
   @Test
-  void nobodyInheritsFromADeviceThatHasSignedOut() {
+  void aBadgeReadsNothingOfADeviceThatHasSignedOut() {
     ana.post("/logout", "");
     gateway.restart();
 
     assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY);
   }
 
-  @Test
-  void whoeverComesBackAfterAStartWithOnlyHerBadgeReadsOnAndNoLaterCopyDoes() {
-    for (int start = 0; start < 2; start++) {
-      gateway.restart();
-      // The answer to this sign-in is lost.
-      badge.signIn(gateway);
-
-      assertThat(badge.signIn(gateway).texts(room)).containsExactly("walrus");
-      assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY);
-    }
-  }
-
-  @Test
-  @ExpectedToFail("for ten minutes after a start, her own badge must be enough to read on")
-  void aCopyThatComesFirstAfterAStartReadsNothingEarlier() {
-    gateway.restart();
-
-    assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY);
-  }
-
-  @Test
-  void aGuestReadsOnAfterHerHostHasLostItsStoreWithNoBackup() {
-    List<Event> elsewhere = gateway.eventsIn(room);
-    gateway.wipe();
-    gateway.receive(elsewhere);
-
-    assertThat(badge.signIn(gateway).texts(room)).containsExactly("walrus");
-  }
-
-  @Test
-  void aCopyThatComesLaterAfterAPlainStartReadsNothingEarlier() {
-    ana.post(Client.HARBOR + "/password", "");
-    gateway.restart();
-    gateway.passMinutes(11);
-
-    assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY);
-    assertThat(ana.texts(room)).containsExactly("walrus");
-  }
-
   @ParameterizedTest
-  @ValueSource(strings = {"a new password", "an older store", "no store", "an upgrade"})
-  void whoeverMayHaveLostHerTokenReadsOnHoweverLateSheComes(String cause) {
+  @ValueSource(strings = {"nothing", "its store", "the newest of its store", "its ledger"})
+  void afterAStartHerTokenAndPasswordReadOnAndACopyThatComesFirstReadsNothing(String lost) {
     MemoryStore older = gateway.backUp();
     List<Event> elsewhere = gateway.eventsIn(room);
-    ana.post(Client.HARBOR + "/password", "");
-    switch (cause) {
-      case "a new password" -> gateway.restartWithAnotherPassword();
-      case "an older store" -> gateway.restore(older);
-      case "no store" -> gateway.wipe();
+    String password = drawPassword();
+    switch (lost) {
+      case "nothing" -> gateway.restart();
+      case "its store" -> gateway.wipe();
+      case "the newest of its store" -> gateway.restore(older);
       default -> gateway.restartWithoutItsLedger();
     }
     gateway.receive(elsewhere);
-    gateway.restart();
-    gateway.passMinutes(11);
 
-    assertThat(badge.signIn(gateway).texts(room)).containsExactly("walrus");
+    assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY);
+    ana.say(room, "still here");
+    assertThat(ana.texts(room)).containsExactly("walrus", "still here");
+    assertThat(clientOf(logIn(password).ok()).texts(room)).containsExactly("walrus", "still here");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anHeirsSignOutEndsWhatOnlyItCouldRead(boolean losesTheStore) {
-    List<Event> elsewhere = gateway.eventsIn(room);
-    if (losesTheStore) gateway.wipe();
-    else gateway.restartWithAnotherPassword();
-    gateway.receive(elsewhere);
+  void afterTheHostsNewPasswordHerBadgeWithHerLastSecretOpensTheSameDevice(boolean byPassword) {
+    String password = drawPassword();
+    String secret = byPassword ? password : ana.token();
+    gateway.restartWithAnotherPassword();
+    assertThat(statusOf(ana)).isEqualTo(401);
+    assertThat(logIn(password).status()).isEqualTo(403);
+    assertThat(badge.resume(gateway, "a guess").error()).isEqualTo("403 M_FORBIDDEN");
+    assertThat(new Browser(18, "Ben").resume(gateway, secret).status()).isEqualTo(403);
 
-    badge.signIn(gateway).post("/logout", "");
+    Client again = clientOf(badge.resume(gateway, secret).ok());
 
-    Client copy = badge.signIn(gateway);
-    assertThat(copy.texts(room)).containsExactly(NO_KEY);
-    if (losesTheStore) assertThat(deviceCountFor(copy)).isEqualTo(2);
+    assertThat(again.texts(room)).containsExactly("walrus");
+    assertThat(deviceCountFor(again)).isEqualTo(2);
+    assertThat(badge.resume(gateway, secret).status()).isEqualTo(403);
+    assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY);
+  }
+
+  @Test
+  void aTokenWaitsForItsLostEnrolmentWhichHerBadgeCanBringAgain() {
+    String password = drawPassword();
+    gateway.wipe();
+
+    Client.Reply early = ana.call("GET", "/account/whoami", "");
+    assertThat(early.error()).isEqualTo("401 M_UNKNOWN_TOKEN");
+    assertThat(early.json().path("soft_logout").asBoolean()).isTrue();
+    assertThat(logIn(password).error()).isEqualTo("503 CHAT.HARBOR_CATCHING_UP");
+    badge.resume(gateway, password).ok();
+
+    assertThat(ana.createRoom()).isNotEmpty();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRestoreUndoesNeitherALoginNorALogout(boolean isOutInTheEnd) {
-    String password = ana.post(Client.HARBOR + "/password", "").path("password").asText();
+    String password = drawPassword();
     Client stock = clientOf(logIn(password).ok());
     if (!isOutInTheEnd) stock.post("/logout", "");
     String saved = noteOfHerDevices();
     if (isOutInTheEnd) stock.post("/logout", "");
-    else logIn(password).ok();
+    else stock = clientOf(logIn(password).ok());
     List<Event> elsewhere = gateway.eventsIn(room);
     gateway.wipe();
     gateway.receive(elsewhere);
 
-    Devices.restore(gateway.node(), "hosted/u17", saved).join();
+    gateway.restoreNote("guest/u17", saved);
 
-    assertThat(badge.signIn(gateway).texts(room))
-        .containsExactly(isOutInTheEnd ? NO_KEY : "walrus");
+    assertThat(statusOf(stock)).isEqualTo(isOutInTheEnd ? 401 : 200);
+    assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY);
+  }
+
+  @Test
+  void aRestoreBringsHerTokenBackThoughSheHasSignedInMeanwhile() {
+    Runnable restore = loseTheStore();
+    Client meanwhile = badge.signIn(gateway);
+    assertThat(statusOf(ana)).isEqualTo(401);
+
+    restore.run();
+
+    assertThat(ana.texts(room)).containsExactly("walrus");
+    assertThat(meanwhile.texts(room)).containsExactly(NO_KEY);
+  }
+
+  @Test
+  void anOlderStoreBringsBackNoTokenOfABrowser() {
+    Client browser = badge.signInWithOwnKey(gateway);
+    MemoryStore older = gateway.backUp();
+    browser.post("/logout", "");
+
+    gateway.restore(older);
+
+    assertThat(statusOf(browser)).isEqualTo(401);
   }
 
   @Test
@@ -174,32 +176,23 @@ class SignInKeysTest {
 
     gateway.restartWithoutItsLedger();
 
-    assertThat(badge.signIn(gateway).texts(room)).containsExactly("walrus");
+    assertThat(ana.texts(room)).containsExactly("walrus");
   }
 
   @Test
-  void aGuestOfAnEarlierReleaseReadsOnThoughSheHadNotCalledBeforeTheLoss() {
-    List<Event> elsewhere = gateway.eventsIn(room);
-    gateway.restartWithoutItsLedger();
-    gateway.receive(elsewhere);
-    gateway.wipe();
-    gateway.receive(elsewhere);
-
-    assertThat(badge.signIn(gateway).texts(room)).containsExactly("walrus");
-  }
-
-  @Test
-  void aStolenBadgeInheritsNothingAtAStoreThatHasLostItsRevocation() {
+  void aStolenBadgeAndTokenOpenNothingAtAStoreThatHasLostItsRevocation() {
     List<Event> elsewhere = gateway.eventsIn(room);
     gateway.receive(List.of(Badges.revocation(new UserId(17), Cut.KEEPS_NOTHING)));
     gateway.wipe();
     gateway.receive(elsewhere);
 
+    assertThat(statusOf(ana)).isEqualTo(401);
+    assertThat(badge.resume(gateway, ana.token()).status()).isEqualTo(403);
     assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY);
   }
 
   private String noteOfHerDevices() {
-    return gateway.node().ask(replica -> String.valueOf(replica.note("hosted/u17"))).join();
+    return gateway.node().ask(replica -> String.valueOf(replica.note("guest/u17"))).join();
   }
 
   @Test
@@ -218,9 +211,9 @@ class SignInKeysTest {
     String password = drawPassword();
     clientOf(logIn(password).ok()).post("/logout", "");
     var older = gateway.backUp();
-    logIn(password).ok();
+    Client stock = clientOf(logIn(password).ok());
     gateway.restore(older);
-    assertThat(badge.signIn(gateway).texts(room)).containsExactly("walrus");
+    assertThat(stock.texts(room)).containsExactly("walrus");
     assertThat(clientOf(logIn(password).ok()).texts(room)).containsExactly("walrus");
   }
 
@@ -270,95 +263,40 @@ class SignInKeysTest {
   }
 
   @Test
-  void aGuestOfAnEarlierReleaseReadsOnAfterTwoLostStores() {
+  void aGuestReadsOnAfterALostLedgerAndTwoLostStores() {
     gateway.restartWithoutItsLedger();
-    Client now = ana;
     for (String text : List.of("one", "two")) {
-      now.say(room, text);
+      ana.say(room, text);
       List<Event> elsewhere = gateway.eventsIn(room);
       gateway.wipe();
       gateway.receive(elsewhere);
-      now = badge.signIn(gateway);
     }
 
-    assertThat(now.texts(room)).containsExactly("walrus", "one", "two");
-  }
-
-  @Test
-  void anHeirThatSignsOutDoesNotTakeHerKeysAlong() {
-    gateway.restart();
-    badge.signIn(gateway).post("/logout", "");
-    gateway.restart();
-
-    assertThat(badge.signIn(gateway).texts(room)).containsExactly("walrus");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aStockClientsLogoutCountsUntilItLogsInAgain(boolean returns) {
-    String password = ana.post(Client.HARBOR + "/password", "").path("password").asText();
-    clientOf(logIn(password).ok()).post("/logout", "");
-    if (returns) logIn(password).ok();
-    gateway.restart();
-
-    assertThat(badge.signIn(gateway).texts(room)).containsExactly(returns ? "walrus" : NO_KEY);
+    assertThat(ana.texts(room)).containsExactly("walrus", "one", "two");
   }
 
   /** Returns what restores Ana's devices. */
   private Runnable loseTheStore() {
     List<Event> elsewhere = gateway.eventsIn(room);
     String saved = noteOfHerDevices();
-    gateway.restartWithoutItsLedger();
-    gateway.wipe();
+    gateway.restartWith(new MemoryStore(), new DeviceLedger());
     gateway.receive(elsewhere);
-    return () -> Devices.restore(gateway.node(), "hosted/u17", saved).join();
+    return () -> gateway.restoreNote("guest/u17", saved);
   }
 
   @Test
   @Timeout(value = 2, unit = TimeUnit.MINUTES)
-  void anHeirGrantsWhatARestoredDeviceOwes() throws InterruptedException {
+  void aRestoredDeviceGrantsWhatItOwes() throws InterruptedException {
     ana.post("/rooms/" + room + "/invite", "{'user_id': '@u19:harbor'}");
     ana.say(room, "for Cleo");
     loseTheStore().run();
-    badge.signIn(gateway).get("/sync");
+    ana.get("/sync");
     Client cleo = new Browser(19, "Cleo").signIn(gateway);
     cleo.post("/join/" + room, "");
 
     while (cleo.texts(room).toString().contains("Waiting")) Thread.sleep(50);
 
     assertThat(cleo.texts(room)).containsExactly(NO_KEY, "for Cleo");
-  }
-
-  @Test
-  void aRestoreHasAClientThatIsSyncingReadTheRoomAgain() {
-    Runnable restore = loseTheStore();
-    Client early = badge.signIn(gateway);
-    String sync = "/sync?chat.harbor.extensions=true";
-    String since = early.get(sync).path("next_batch").asText();
-
-    restore.run();
-
-    assertThat(early.get(sync + "&since=" + since).toString()).contains("walrus");
-  }
-
-  @Test
-  void aBotThatWasSyncingIsGivenAllThatARestoreHasOpened() {
-    List<String> said = new ArrayList<>(List.of("walrus"));
-    for (int i = 0; i < 60; i++) said.add("message " + i);
-    for (String each : said.subList(1, said.size())) ben.say(room, each);
-    Runnable restore = loseTheStore();
-    Client bot = badge.signIn(gateway);
-    JsonNode sync = bot.get("/sync");
-
-    restore.run();
-
-    List<String> given = new ArrayList<>();
-    for (int i = 0; i < 10; i++) {
-      sync = bot.get("/sync?since=" + sync.path("next_batch").asText());
-      given.addAll(sync.findValuesAsText("body"));
-    }
-    assertThat(given).containsAll(said);
-    assertThat(sync.findValuesAsText("body")).isEmpty();
   }
 
   @Test
@@ -423,69 +361,39 @@ class SignInKeysTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void soCanOneInAPrivateRoomAndNoRunReadsAnEarlierOnesTalk(boolean logsOut) {
-    Client stock = badge.signIn(gateway);
-    stock.post(Client.HARBOR + "/password", "");
-    Client listener = badge.signIn(gateway);
-    for (int run = 0; run < 200; run++) {
+  void oneInAPrivateRoomIsRefusedInTheEndAndSharesNoDevice(boolean logsOut) {
+    String password = drawPassword();
+    for (int run = 1; run < 64; run++) {
       Client script = badge.signIn(gateway);
       script.say(room, "run " + run);
-      ben.say(room, "answer " + run);
       JsonNode last = script.get("/rooms/" + room + "/messages?dir=b&limit=20");
-      assertThat(last.findValuesAsText("body")).containsOnly("answer " + run, "run " + run, NO_KEY);
-      assertThat(statusOf(listener)).isEqualTo(200);
+      assertThat(last.findValuesAsText("body")).containsOnly("run " + run, NO_KEY);
       if (logsOut) script.post("/logout", "");
     }
 
-    assertThat(badge.signIn(gateway).get("/sync").toString()).doesNotContain("answer 199");
-    for (Client each : List.of(ana, stock, listener, ben))
-      assertThat(each.get("/sync").toString()).contains("run 199");
+    Client.Reply refusal = badge.askForChallenge(gateway);
+    assertThat(refusal.error()).isEqualTo("403 CHAT.HARBOR_TOO_MANY_DEVICES");
+    assertThat(refusal.json().path("error").asText()).contains("password");
+    assertThat(deviceCount()).isEqualTo(logsOut ? 2 : 65);
+    Client stock = clientOf(logIn(password).ok());
+    stock.say(room, "by password");
+    assertThat(stock.texts(room)).hasSize(65).doesNotContain(NO_KEY);
+    assertThat(clientOf(badge.resume(gateway, password).ok()).texts(room)).doesNotContain(NO_KEY);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theHeirOfADeviceThatWasTakenOverReadsNoMoreThanThatDid(boolean losesTheStore) {
-    ana.post("/logout", "");
-    for (int run = 0; run < 120; run++) badge.signIn(gateway).post("/logout", "");
-    ben.say(room, "before");
-    badge.signIn(gateway);
-    long takenOverBy = System.currentTimeMillis();
-    while (System.currentTimeMillis() <= takenOverBy) Thread.onSpinWait();
-    ben.say(room, "after");
+  @Test
+  void aHostThatHasLostHerJoinGivesNoDeviceAgainThatHadPrivateTalk() {
+    for (int run = 0; run < 40; run++) badge.signIn(gateway);
+    ben.say(room, "for all of them");
     List<Event> elsewhere = gateway.eventsIn(room);
+    gateway.wipe();
+    List<Client> copies = new ArrayList<>();
+    for (int run = 0; run < 10; run++) copies.add(badge.signIn(gateway));
 
-    if (losesTheStore) gateway.wipe();
-    else gateway.restart();
     gateway.receive(elsewhere);
 
-    assertThat(badge.signIn(gateway).texts(room)).containsExactly(NO_KEY, NO_KEY, "after");
-  }
-
-  @Test
-  void aHalfSpentBadgeStillInherits() {
-    for (int run = 0; run < 100; run++) statusOf(badge.signIn(gateway));
-
-    gateway.restartWithAnotherPassword();
-    Client heir = badge.signIn(gateway);
-
-    assertThat(heir.texts(room)).containsExactly("walrus");
-    for (int run = 0; run < 100; run++) statusOf(badge.signIn(gateway));
-    assertThat(heir.texts(room)).containsExactly("walrus");
-  }
-
-  @Test
-  void andStillSignsOut() {
-    for (int run = 0; run < 90; run++) badge.signIn(gateway).post("/logout", "");
-
-    assertThat(deviceCount()).isEqualTo(2);
-  }
-
-  @Test
-  @ExpectedToFail("the next sign-in would need a device that the badge cannot pay for without end")
-  void soDoesOneThatIsThreeQuartersSpent() {
-    for (int run = 0; run < 120; run++) badge.signIn(gateway).post("/logout", "");
-
-    assertThat(deviceCount()).isEqualTo(2);
+    assertThat(copies.subList(6, 10))
+        .allSatisfy(each -> assertThat(each.texts(room)).containsExactly(NO_KEY, NO_KEY));
   }
 
   @Test

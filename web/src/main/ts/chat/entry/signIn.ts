@@ -25,9 +25,9 @@ export interface Holder {
   owner: boolean;
 }
 
-const invite = (badge: Badge, address = "") =>
+const invite = (badge: Badge, address = "", resume = "") =>
   call<Invitation>("POST", `${address}${HARBOR}/badge/challenge`, {
-    body: { badge: badge.publicPart() },
+    body: { badge: badge.publicPart(), resume },
   });
 
 /** Fails if this node would refuse the badge. Nothing is signed yet. */
@@ -52,11 +52,16 @@ const canKeepEvents = () =>
       () => false,
     );
 
-/** The node keeps this device's key, so the login holds only there. */
-export function signInToHostedDevice(badge: Badge, address = ""): Promise<Login> {
+/**
+ * The node keeps this device's key, so the login holds only there.
+ *
+ * @param resume a token or the password of an earlier device, to get that one again
+ */
+export function signInToHostedDevice(badge: Badge, address = "", resume = ""): Promise<Login> {
   return patiently(async () => {
-    const { device_key, challenge } = await invite(badge, address);
+    const { device_key, challenge } = await invite(badge, address, resume);
     const body = {
+      resume,
       enrolment: badge.enrol(device_key),
       challenge,
       proof: badge.prove(challenge),

@@ -85,18 +85,33 @@ interface HostedLoginProps {
 /** A stock client cannot sign, so the node must keep a key for it. Only the badge can enrol one. */
 function HostedLogin({ user, hosts, use, onClose }: HostedLoginProps) {
   const problem = useSignal<string | undefined>(undefined);
+  const earlier = useSignal("");
   const read = async (text: string | Promise<string>) => {
     const badge = Badge.parse(await text);
     const address = await addressOfOneHost(hosts);
-    const login = await signInToHostedDevice(badge, address);
+    const login = await signInToHostedDevice(badge, address, earlier.value.trim());
     if (login.user !== user) throw new BadBadge("That is someone else’s badge.");
     await use(requestWithin({ address, token: login.token }), address);
   };
   return (
     <Dialog title="Show your badge" onClose={onClose}>
       <div class="entry">
+        <label class="field">
+          Your last password, if you have had one
+          <input
+            value={earlier}
+            onInput={(event) => (earlier.value = event.currentTarget.value)}
+            aria-describedby="why-last-password"
+            autocomplete="off"
+            autocapitalize="off"
+            spellcheck={false}
+          />
+        </label>
+        <p class="quiet" id="why-last-password">
+          Without it, the other app cannot read your earlier private messages.
+        </p>
         <ScanStep
-          purpose="The other app becomes a new device of yours, and only your badge can allow that."
+          purpose="The other app becomes a device of yours, and only your badge can allow that."
           busy={false}
           problem={problem.value}
           onCode={(text) => read(text).catch((failure) => (problem.value = advice(failure)))}

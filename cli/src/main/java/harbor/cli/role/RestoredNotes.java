@@ -28,16 +28,19 @@ public final class RestoredNotes {
   private static final Logger LOG = LoggerFactory.getLogger(RestoredNotes.class);
 
   private final Path file;
-  private final String prefix;
+  private final List<String> prefixes;
 
-  private RestoredNotes(Path file, String prefix) {
+  private RestoredNotes(Path file, String... prefixes) {
     this.file = file;
-    this.prefix = prefix;
+    this.prefixes = List.of(prefixes);
   }
 
-  /** No event has their salts, and without those nobody can read what was sealed to them. */
+  /**
+   * No event has their salts or tokens, and without those nobody can read what was sealed to them.
+   */
   public static RestoredNotes ofDevices(Path data) {
-    return new RestoredNotes(data.resolve("restored-devices"), Devices.NOTES);
+    return new RestoredNotes(
+        data.resolve("restored-devices"), Devices.NOTES, Devices.EARLIER_NOTES);
   }
 
   public static RestoredNotes ofAccounts(Path data) {
@@ -50,7 +53,8 @@ public final class RestoredNotes {
     for (Event each : events) {
       if (!(each instanceof Enrolment enrolment)) continue;
       UserId user = enrolment.author();
-      for (String name : List.of(Devices.noteOf(user), AccountData.noteOf(user))) {
+      for (String name :
+          List.of(Devices.noteOf(user), Devices.EARLIER_NOTES + user, AccountData.noteOf(user))) {
         String note = store.note(name);
         if (note != null) notes.put(name, Set.of(note));
       }
@@ -69,7 +73,7 @@ public final class RestoredNotes {
     Properties saved = new Properties();
     notes.forEach(
         (name, versions) -> {
-          if (!name.startsWith(prefix)) return;
+          if (prefixes.stream().noneMatch(name::startsWith)) return;
           // Of versions that do not say which is newer, the first line counts.
           List<String> lastFirst = new ArrayList<>(versions);
           Collections.reverse(lastFirst);

@@ -1,7 +1,6 @@
 package harbor.cli.role;
 
 import harbor.assembly.Assembly;
-import harbor.matrix.session.Devices;
 import harbor.node.Node;
 import harbor.node.Replica;
 import java.util.List;
@@ -33,7 +32,7 @@ final class Restorer {
   void consume() {
     // Read markers are to follow the events, whose file is written before theirs.
     boolean hasAccounts = handover.accounts.isWaiting();
-    handover.devices.consume((name, saved) -> Devices.restore(assembly.node(), name, saved), end);
+    handover.devices.consume(assembly.sessions()::restore, end);
     importers.forEach(Importer::consume);
     if (hasAccounts) handover.accounts.consume(assembly.accountData()::restore, end);
   }

@@ -121,12 +121,14 @@ class PrivateTalkIT extends BrowserTest {
 
     goTo(laptop, "settings");
     laptop.tab().button("Get a password").click();
-    laptop.tab().button("Paste the code").click();
-    laptop
-        .page()
-        .getByLabel("Badge code")
-        .fill(Files.readString(folder.resolve("v/badges/u4.badge")));
-    laptop.tab().button("Continue").click();
+    showBadge(laptop, "u4");
+    String password = laptop.page().locator(".stock-password dd").last().innerText();
+    laptop.tab().button("Get another password").click();
+    laptop.page().getByLabel("Your last password").fill(password);
+    laptop.tab().audit("private-last-password");
+    showBadge(laptop, "u4");
+    assertThat(laptop.page().locator(".stock-password dd").last()).not().hasText(password);
+    ana.page().reload();
     assertThat(ana.tab().button("a gateway may hold a key for .Ben")).isVisible();
     ana.tab().audit("private-stock-client");
     ana.tab().button("Who can read").click();
@@ -495,6 +497,14 @@ class PrivateTalkIT extends BrowserTest {
     ana.page().reload();
     assertThat(ana.page().getByText("Nobody will read what you write here")).isVisible();
     ana.tab().audit("private-alone");
+  }
+
+  private void showBadge(Chat chat, String user) throws IOException {
+    chat.tab().button("Paste the code").click();
+    chat.page()
+        .getByLabel("Badge code")
+        .fill(Files.readString(folder.resolve("v/badges/" + user + ".badge")));
+    chat.tab().button("Continue").click();
   }
 
   private static void leave(Chat member) {

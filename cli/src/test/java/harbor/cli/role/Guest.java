@@ -20,18 +20,30 @@ final class Guest {
   }
 
   static String tokenOn(RunningNode host, PrintedBadge badge) throws Exception {
+    return tokenOn(host, badge, "");
+  }
+
+  /**
+   * @param resume empty, or a token or the password of the device that she wants again
+   */
+  static String tokenOn(RunningNode host, PrintedBadge badge, String resume) throws Exception {
     WireWriter publicHalf = new WireWriter();
     badge.badge().write(publicHalf);
-    String question = "{\"badge\": \"%s\"}".formatted(Secrets.text(publicHalf.toBytes()));
+    String question =
+        "{\"badge\": \"%s\", \"resume\": \"%s\"}"
+            .formatted(Secrets.text(publicHalf.toBytes()), resume);
     JsonNode offer = host.call("POST", HARBOR + "badge/challenge", question);
 
     String challenge = offer.path("challenge").asText();
     VerifyingKey key = new VerifyingKey(Secrets.bytes(offer.path("device_key").asText()));
     byte[] proof = badge.secret().sign(badge.venue().statement("login", Secrets.bytes(challenge)));
     String answer =
-        "{\"enrolment\": \"%s\", \"challenge\": \"%s\", \"proof\": \"%s\"}"
+        "{\"enrolment\": \"%s\", \"challenge\": \"%s\", \"proof\": \"%s\", \"resume\": \"%s\"}"
             .formatted(
-                Secrets.text(Enrolment.sign(badge, key).bytes()), challenge, Secrets.text(proof));
+                Secrets.text(Enrolment.sign(badge, key).bytes()),
+                challenge,
+                Secrets.text(proof),
+                resume);
     return host.call("POST", HARBOR + "badge/login", answer).path("access_token").asText();
   }
 }

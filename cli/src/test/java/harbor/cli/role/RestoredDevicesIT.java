@@ -28,8 +28,11 @@ class RestoredDevicesIT {
     home.join(venue.room);
     token = signIn();
     room = home.callAs(token, "POST", "v3/createRoom", "{}").path("room_id").asText();
-    String message = "{\"msgtype\": \"m.text\", \"body\": \"walrus\"}";
-    home.callAs(token, "PUT", "v3/rooms/" + room + "/send/m.room.message/1", message);
+    home.callAs(token, "PUT", "v3/rooms/" + room + "/send/m.room.message/1", textOf("walrus"));
+  }
+
+  private static String textOf(String body) {
+    return "{\"msgtype\": \"m.text\", \"body\": \"" + body + "\"}";
   }
 
   @AfterEach
@@ -39,13 +42,14 @@ class RestoredDevicesIT {
 
   @ParameterizedTest
   @CsvSource({"damaged, false", "damaged, true", "saved.zip, false"})
-  void theNextSignInReadsItAndNoLaterOne(String source, boolean signsInFirst) throws Exception {
+  void herTokenReadsItAndHerBadgeAloneDoesNot(String source, boolean signsInFirst)
+      throws Exception {
     replaceTheStore();
     String early = signsInFirst ? signIn() : null;
     restore(source);
 
-    assertThat(textsFor(early != null ? early : signIn())).containsExactly("walrus");
-    assertThat(textsFor(signIn())).hasSize(1).doesNotContain("walrus");
+    assertThat(textsFor(early != null ? early : signIn())).hasSize(1).doesNotContain("walrus");
+    assertThat(textsFor(token)).containsExactly("walrus");
   }
 
   @Test
@@ -54,6 +58,8 @@ class RestoredDevicesIT {
     replaceTheStore();
     restore("damaged");
 
+    assertThat(home.callAs(token, "GET", "v3/sync", "").path("errcode").asText())
+        .isEqualTo("M_UNKNOWN_TOKEN");
     assertThat(textsFor(signIn())).hasSize(1).doesNotContain("walrus");
   }
 
@@ -69,13 +75,51 @@ class RestoredDevicesIT {
     home.url();
     awaitTheImport();
 
-    assertThat(textsFor(signIn())).containsExactly("walrus");
+    assertThat(textsFor(signIn())).hasSize(1).doesNotContain("walrus");
+    assertThat(textsFor(token)).containsExactly("walrus");
+  }
+
+  @Test
+  void aStockClientTalksOnInPrivateAfterItsGatewayHasLostItsStore() throws Exception {
+    String toHome = " --home 127.0.0.1:" + SmallVenue.portOf(home);
+    RunningNode gateway = venue.start(SmallVenue.GATEWAY + toHome);
+    String port = gateway.url().substring(gateway.url().lastIndexOf(':') + 1);
+    PrintedBadge ben = badgeOf("u4");
+    home.callAs(token, "POST", "v3/rooms/" + room + "/invite", "{\"user_id\": \"@u4:harbor\"}");
+    StockClient client = new StockClient(StockClient.Kind.NIO);
+    try {
+      client.logIn(gateway, "@u4:harbor", Guest.passwordOn(gateway, ben));
+      Shell.await("Ben has joined", () -> !client.tries("join", room).has("error"));
+      Shell.await("Ben has written", () -> !client.tries("send", "before").has("error"));
+      Shell.await("it is at home", () -> textsFor(token).contains("before"));
+
+      gateway.kill();
+      Files.move(folder.resolve("gateway/store"), folder.resolve("lost"));
+      gateway = venue.start(SmallVenue.GATEWAY + toHome + " --api-port " + port);
+      gateway.url();
+
+      Shell.await("Ben writes on", () -> !client.tries("send", "after").has("error"));
+      Shell.await("it is at home", () -> textsFor(token).contains("after"));
+      home.callAs(token, "PUT", "v3/rooms/" + room + "/send/m.room.message/2", textOf("welcome"));
+      Shell.await("Ben is told", () -> client.does("shown").contains("welcome"));
+      assertThat(client.does("scrollBack")).endsWith("before", "after", "welcome");
+      String messages = "v3/rooms/" + room + "/messages?dir=f&limit=99";
+      assertThat(
+              gateway
+                  .callAs(Guest.tokenOn(gateway, ben), "GET", messages, "")
+                  .findValuesAsText("body"))
+          .hasSize(4)
+          .allMatch(text -> text.startsWith("🔒"));
+    } finally {
+      client.stop();
+    }
   }
 
   @Test
   void aDamagedCopyOfTheDevicesStopsNobody() throws Exception {
     home.kill();
-    Files.writeString(folder.resolve("home/hosted-devices"), "u3=rubbish\nu4=\\u12");
+    Files.writeString(
+        folder.resolve("home/hosted-devices"), "guest/u3=rubbish\nu3=rubbish\nu4=\\u12");
     home = venue.startHome();
     home.url();
 
@@ -84,15 +128,18 @@ class RestoredDevicesIT {
   }
 
   private String signIn() throws Exception {
-    String code = Files.readString(folder.resolve("v/badges/u3.badge")).strip();
-    return Guest.tokenOn(home, PrintedBadge.parse(code));
+    return Guest.tokenOn(home, badgeOf("u3"));
+  }
+
+  private PrintedBadge badgeOf(String user) throws Exception {
+    return PrintedBadge.parse(
+        Files.readString(folder.resolve("v/badges/" + user + ".badge")).strip());
   }
 
   private void replaceTheStore() throws Exception {
     venue.shell.runHarbor("backup home saved.zip");
     home.kill();
     Files.move(folder.resolve("home/store"), folder.resolve("damaged"));
-    // An earlier release kept no such file.
     Files.delete(folder.resolve("home/hosted-devices"));
     home = venue.startHome();
     home.url();
@@ -110,7 +157,7 @@ class RestoredDevicesIT {
   }
 
   private List<String> textsFor(String reader) throws Exception {
-    return home.callAs(reader, "GET", "v3/rooms/" + room + "/messages?dir=f", "")
+    return home.callAs(reader, "GET", "v3/rooms/" + room + "/messages?dir=f&limit=99", "")
         .findValuesAsText("body");
   }
 }

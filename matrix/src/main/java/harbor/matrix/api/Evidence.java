@@ -76,9 +76,7 @@ record Evidence(UserId author, List<String> versions) {
             .orElse("");
     byte[] key =
         view.room().isSealed()
-            ? Sealing.of(history)
-                .opener
-                .keyOf(view.keysFor(requireNonNull(history.placed(post.id()))), view.room(), post)
+            ? Sealing.of(history).opener.keyOf(view.keys(), view.room(), post)
             : null;
     return Secrets.text(post.bytes())
         + "."

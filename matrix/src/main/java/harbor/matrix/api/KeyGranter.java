@@ -112,20 +112,13 @@ final class KeyGranter implements Listener {
     RoomEvent signOut = Devices.signOutDueFrom(now, next);
     // One that is refused is still due at the next turn.
     if (signOut != null) now.publish(signOut, refusal -> {});
-    if (!Devices.maySign(now, next)) return;
     KeyGrants keyGrants = Sealing.of(now.history()).keyGrants;
-    for (DeviceId each : Devices.withForebears(now, next)) {
-      // A restored device cannot sign, so its heir grants for it.
-      if (!each.equals(next) && Devices.maySign(now, each)) continue;
-      List<KeyGrants.Due> owed = keyGrants.dueFrom(next, each, room);
-      if (owed.isEmpty()) continue;
-      Device granter = Devices.of(now, next);
-      Device holder = Devices.of(now, each);
-      if (granter == null || holder == null) continue;
-      for (KeyGrants.Due due : owed) {
-        Action grant = keyGrants.actionFor(holder, due);
-        if (grant != null) now.submit(new Request(granter, id, grant, null), retrying(id));
-      }
+    List<KeyGrants.Due> owed = keyGrants.dueFrom(next, room);
+    Device granter = owed.isEmpty() ? null : Devices.of(now, next);
+    if (granter == null) return;
+    for (KeyGrants.Due due : owed) {
+      Action grant = keyGrants.actionFor(granter, due);
+      if (grant != null) now.submit(new Request(granter, id, grant, null), retrying(id));
     }
   }
 

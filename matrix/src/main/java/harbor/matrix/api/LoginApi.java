@@ -17,7 +17,6 @@ import harbor.matrix.session.Sessions;
 import harbor.matrix.view.Ids;
 import harbor.node.link.StrangersQueue;
 import harbor.node.time.Clock;
-import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.identity.Badge;
@@ -41,7 +40,7 @@ final class LoginApi {
   private static final long CALL_GAP_MILLIS = 40;
 
   private interface ProofCheck {
-    CompletableFuture<Device> admit(
+    CompletableFuture<Sessions.Proof> admit(
         Enrolment enrolment, byte[] challenge, byte[] proof, Executor caller);
   }
 
@@ -63,7 +62,7 @@ final class LoginApi {
     api.addOpen("GET", "/login", call -> completedFuture(flows()));
     api.addOpen("POST", "/login", this::logIn);
     api.addOpenExtension("POST", "/badge/challenge", this::challenge);
-    api.addOpenExtension("POST", "/badge/login", call -> admit(call, badgeSignIn::admit));
+    api.addOpenExtension("POST", "/badge/login", this::admitBadge);
     api.addOpenExtension("POST", "/device/challenge", this::challengeDevice);
     api.addOpenExtension("POST", "/device/login", call -> admit(call, badgeSignIn::admitBrowser));
     api.addOpenExtension("POST", "/device/logout", this::logOutDevice);
@@ -85,7 +84,7 @@ final class LoginApi {
     }
     String name = (body.has("identifier") ? body.object("identifier") : body).text("user");
     UserId user = Ids.parseUser(name.startsWith("@") ? name : "@" + name + ":" + Ids.SERVER);
-    String client = clientIn(body);
+    String client = optional(body, "device_id");
     Guesser guesser = new Guesser(call.peer(), user);
     // The right password always passes, or anyone at a user's address could lock that user out. It
     // is the length of a password that defeats guessing.
@@ -105,7 +104,10 @@ final class LoginApi {
 
   private CompletableFuture<JsonNode> challenge(Call call) {
     return badgeSignIn
-        .invite(decode(call.body(), "badge", LoginApi::badgeIn), checks.forCaller(call.peer()))
+        .invite(
+            decode(call.body(), "badge", LoginApi::badgeIn),
+            optional(call.body(), "resume"),
+            checks.forCaller(call.peer()))
         .thenApply(
             invitation ->
                 Json.object()
@@ -125,26 +127,34 @@ final class LoginApi {
     throw MatrixError.invalid("That is no enrolment.");
   }
 
+  private CompletableFuture<JsonNode> admitBadge(Call call) {
+    String resume = optional(call.body(), "resume");
+    return admit(
+        call,
+        (enrolment, challenge, proof, caller) ->
+            badgeSignIn.admit(enrolment, challenge, proof, resume, caller));
+  }
+
   private CompletableFuture<JsonNode> admit(Call call, ProofCheck check) {
     Fields body = call.body();
     Enrolment enrolment = enrolmentIn(body);
-    String client = clientIn(body);
+    String client = optional(body, "device_id");
     byte[] challenge = Secrets.bytes(body.text("challenge"));
     return check
         .admit(
             enrolment, challenge, Secrets.bytes(body.text("proof")), checks.forCaller(call.peer()))
-        .thenCompose(device -> open(new Sessions.Proof(device, null), client))
+        .thenCompose(proof -> open(proof, client))
         .thenApply(LoginApi::describe);
   }
 
   private CompletableFuture<Sessions.Grant> open(Sessions.Proof proof, @Nullable String client) {
-    calls.spend(proof.device().user());
+    calls.spend(proof.user());
     return sessions.open(proof, client);
   }
 
-  private static @Nullable String clientIn(Fields body) {
-    String client = body.text("device_id", "");
-    return client.isEmpty() ? null : client;
+  private static @Nullable String optional(Fields body, String name) {
+    String text = body.text(name, "");
+    return text.isEmpty() ? null : text;
   }
 
   private static Badge badgeIn(byte[] bytes) {

@@ -1,6 +1,5 @@
 package harbor.matrix.feed;
 
-import harbor.matrix.session.Devices;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Page;
 import harbor.matrix.view.RoomView;
@@ -81,8 +80,6 @@ final class Gaps {
     // The news of a room that is behind is dropped if the room has no turn in this sync.
     if (gap || (owed.containsKey(id) && !news.returned().isEmpty()))
       sync.gapStarts.add(sync.cursor.number());
-    if (gap && sync.room(id).isSealed() && sync.cursor.number() <= keysRestoredAfter())
-      sync.toSearch.put(id, ArrivalOrder.START);
     if (gap) searchWhatCameWhileOut(id);
     else if (hidesTalkSinceTheJoin(news))
       owed.merge(id, sync.arrivals.arrivalOf(sync.ownMembership(id).id()), Math::min);
@@ -291,21 +288,13 @@ final class Gaps {
     if (!room.isSealed()) return false;
     Opener opener = Sealing.of(sync.history).opener;
     long postCame = sync.arrivals.arrivalOf(post.id());
-    List<Device> keys = sync.view(room).keys();
     long keyCame = Long.MAX_VALUE;
-    for (int i = 0; i < keys.size(); i++) {
-      // All but the first are inherited, and may have come by a restore.
-      long heldSince = i == 0 ? ArrivalOrder.START : keysRestoredAfter() + 1;
-      for (Placed share : opener.sharesFor(keys.get(i).id(), room, post.roomEvent()))
-        keyCame = Math.min(keyCame, Math.max(heldSince, sync.arrivals.arrivalOf(share.id())));
-    }
+    for (Device key : sync.view(room).keys())
+      for (Placed share : opener.sharesFor(key.id(), room, post.roomEvent()))
+        keyCame = Math.min(keyCame, sync.arrivals.arrivalOf(share.id()));
     return postCame < keyCame
         && keyCame != Long.MAX_VALUE
         && !sync.gapStarts.subSet(postCame, keyCame).isEmpty();
-  }
-
-  private long keysRestoredAfter() {
-    return Devices.restoredAfter(sync.replica, sync.query.user());
   }
 
   /** Adds events to what this sync gives of their room. */

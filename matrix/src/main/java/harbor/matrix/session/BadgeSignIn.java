@@ -1,14 +1,15 @@
 package harbor.matrix.session;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
+import harbor.matrix.session.DeviceOffers.Offer;
+import harbor.matrix.session.Sessions.Proof;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.time.Clock;
+import harbor.room.Refused;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
@@ -17,13 +18,13 @@ import harbor.room.event.SignOut;
 import harbor.room.identity.Badge;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
-import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
 import harbor.room.identity.VerifyingKey;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,35 +39,49 @@ public final class BadgeSignIn {
   public record Invitation(
       VerifyingKey deviceKey, byte[] challenge, String name, boolean isOwner) {}
 
-  /** The salt is null if the device is kept already. */
-  private record Guest(Device device, @Nullable String salt) {}
+  private record Admission(Proof proof, BiConsumer<Replica, Consumer<@Nullable Refused>> enrol) {
+    static Admission ofEnrolled(Proof proof) {
+      return new Admission(proof, (replica, done) -> done.accept(null));
+    }
+  }
 
   private final Node node;
   private final CompletableFuture<Venue> venue;
-  private final Devices devices;
-  private final DeviceReuse reuse;
+  private final Guests guests;
+  private final DeviceOffers offers;
   private final Challenges challenges = new Challenges(Clock.SYSTEM);
 
   public BadgeSignIn(Node node, Sessions sessions) {
-    this.devices = sessions.devices;
-    this.reuse = sessions.reuse;
+    this.guests = sessions.guests;
+    this.offers = sessions.offers;
     this.node = node;
     this.venue = node.ask(replica -> replica.device().venue());
   }
 
-  /** Badges are public too, so anyone may ask. It writes and remembers nothing. */
-  public CompletableFuture<Invitation> invite(Badge badge, Executor caller) {
+  /**
+   * Badges are public too, so anyone may ask. It writes and remembers nothing.
+   *
+   * @param resume a token or the password of a hosted device that is to be opened again
+   */
+  public CompletableFuture<Invitation> invite(
+      Badge badge, @Nullable String resume, Executor caller) {
     return venue
         .thenAcceptAsync(here -> requireIssued(badge, here), caller)
-        .thenCompose(issued -> node.ask(replica -> invitation(replica, badge)));
+        .thenCompose(issued -> node.ask(replica -> invitation(replica, badge, resume)));
   }
 
-  /** Completes once the device would survive a restart. */
-  public CompletableFuture<Device> admit(
-      Enrolment enrolment, byte[] challenge, byte[] proof, Executor caller) {
+  /** Completes once the enrolment is durable, since the badge's allowance may refuse that. */
+  public CompletableFuture<Proof> admit(
+      Enrolment enrolment,
+      byte[] challenge,
+      byte[] proof,
+      @Nullable String resume,
+      Executor caller) {
     return verify(enrolment, enrolment.badge().key(), challenge, proof, caller)
-        .thenCompose(proved -> node.ask(replica -> guest(replica, enrolment)))
-        .thenCompose(this::keep);
+        .thenCompose(proved -> node.ask(replica -> admission(replica, enrolment, resume)))
+        .thenCompose(
+            admission ->
+                Durably.write(node, admission.enrol()).thenApply(held -> admission.proof()));
   }
 
   /** Remembers nothing, so anyone may ask. */
@@ -75,14 +90,14 @@ public final class BadgeSignIn {
   }
 
   /** For a browser that keeps its device's key. Completes once the enrolment is durable. */
-  public CompletableFuture<Device> admitBrowser(
+  public CompletableFuture<Proof> admitBrowser(
       Enrolment enrolment, byte[] challenge, byte[] proof, Executor caller) {
     return verify(enrolment, enrolment.deviceKey(), challenge, proof, caller)
         .thenCompose(proved -> node.ask(replica -> browserDevice(replica, enrolment)))
         .thenCompose(
             device ->
                 Durably.write(node, (replica, done) -> replica.publish(enrolment, done))
-                    .thenApply(held -> device));
+                    .thenApply(held -> Proof.of(device)));
   }
 
   /** The proof needs no challenge, since to repeat it ends only what its signer has ended. */
@@ -152,8 +167,9 @@ public final class BadgeSignIn {
         : error;
   }
 
-  private Invitation invitation(Replica replica, Badge badge) {
-    VerifyingKey key = keyFor(replica, badge);
+  private Invitation invitation(Replica replica, Badge badge, @Nullable String resume) {
+    VerifyingKey key =
+        offerTo(replica, guests.of(replica, badge.user()), badge, resume).key().verifyingKey();
     String name = replica.history().displayName(badge.user());
     return new Invitation(
         key,
@@ -162,69 +178,52 @@ public final class BadgeSignIn {
         badge.user().equals(replica.device().user()));
   }
 
-  private Guest guest(Replica replica, Enrolment enrolment) {
-    Badge badge = enrolment.badge();
-    if (!keyFor(replica, badge).equals(enrolment.deviceKey())) throw Challenges.stale();
-    Device present = present(replica, badge);
-    if (present != null) return new Guest(present, null);
+  private Admission admission(Replica replica, Enrolment enrolment, @Nullable String resume) {
+    UserId user = enrolment.author();
+    Offer offer = offerOf(enrolment, replica, guests.of(replica, user), resume);
+    if (user.equals(replica.device().user()))
+      return Admission.ofEnrolled(Proof.of(replica.device()));
+    Proof proof =
+        new Proof(
+            new Device(replica.device().venue(), enrolment, offer.key()),
+            "",
+            // Judged again with the write, so that two sign-ins at once cannot share a device.
+            (later, guest) ->
+                offers.take(later, guest, offerOf(enrolment, later, guest, resume), enrolment));
+    boolean isNew = offer.kind() == DeviceOffers.Kind.NEW;
+    if (!isNew && Devices.isEnrolled(replica, enrolment.device()))
+      return Admission.ofEnrolled(proof);
     requireName(enrolment);
     if (enrolment.encryptionKey() != null)
       throw MatrixError.invalid(
           "A hosted device enrols no encryption key, so that others know it.");
-    String salt = devices.nextSalt(badge);
-    SigningKey key = HostedDevice.keyOf(replica.device(), badge, salt);
-    return new Guest(new Device(replica.device().venue(), enrolment, key), salt);
+    return new Admission(
+        proof,
+        (later, done) -> {
+          if (isNew) later.host(enrolment, done);
+          else later.publish(enrolment, done);
+        });
   }
 
-  /** The enrolment first, since the badge's allowance may refuse it. */
-  private CompletableFuture<Device> keep(Guest guest) {
-    Device device = guest.device();
-    if (guest.salt() == null) return completedFuture(device);
-    HostedDevice hosted = new HostedDevice(guest.salt(), device.enrolment(), "", false, 0);
-    AtomicBoolean isTaken = new AtomicBoolean();
-    return Durably.write(node, (replica, done) -> replica.host(device.enrolment(), done))
-        .thenCompose(
-            held ->
-                Durably.write(
-                    node,
-                    (replica, done) ->
-                        replica.reviseNote(
-                            Devices.noteOf(device.user()),
-                            // Judged with the write, so that two sign-ins at once cannot share a
-                            // device.
-                            note -> {
-                              isTaken.set(
-                                  Devices.idsOf(replica, device.user()).contains(device.id()));
-                              return isTaken.get()
-                                  ? requireNonNull(note)
-                                  : devices.noteWith(replica, hosted);
-                            },
-                            done)))
-        .thenApply(
-            noted -> {
-              if (isTaken.get()) throw Challenges.stale();
-              return device;
-            });
+  private Offer offerOf(
+      Enrolment enrolment, Replica replica, Guest guest, @Nullable String resume) {
+    Offer offer = offerTo(replica, guest, enrolment.badge(), resume);
+    if (!offer.key().verifyingKey().equals(enrolment.deviceKey())) throw Challenges.stale();
+    return offer;
   }
 
-  private VerifyingKey keyFor(Replica replica, Badge badge) {
+  private Offer offerTo(Replica replica, Guest guest, Badge badge, @Nullable String resume) {
     EndNotice.throwIfDue(replica, null);
     requireWelcome(replica.device().enrolment().badge(), badge);
-    Device present = present(replica, badge);
-    VerifyingKey key =
-        (present != null
-                ? present.key()
-                : HostedDevice.keyOf(replica.device(), badge, devices.nextSalt(badge)))
-            .verifyingKey();
-    if (replica.history().isRevoked(DeviceId.of(badge.user(), key)))
-      throw revoked(replica, badge.user());
-    return key;
-  }
-
-  /** Null if the sign-in is to make a new device. */
-  private @Nullable Device present(Replica replica, Badge badge) {
-    if (badge.user().equals(replica.device().user())) return replica.device();
-    return reuse.deviceFor(replica, badge, devices);
+    UserId user = badge.user();
+    if (replica.history().isBadgeRevoked(user)) throw revoked(replica, user);
+    Offer offer =
+        user.equals(replica.device().user())
+            ? new Offer(DeviceOffers.Kind.RESUMED, replica.device().key(), "")
+            : offers.to(replica, guest, badge, resume);
+    if (replica.history().isRevoked(DeviceId.of(user, offer.key().verifyingKey())))
+      throw revoked(replica, user);
+    return offer;
   }
 
   private static void requireIssued(Badge badge, Venue here) {

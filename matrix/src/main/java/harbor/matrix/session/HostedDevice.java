@@ -8,58 +8,40 @@ import harbor.room.event.Event;
 import harbor.room.identity.Badge;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.SigningKey;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import harbor.room.wire.WireReader;
+import harbor.room.wire.WireWriter;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One line of a user's note of {@link Devices}.
+ * What makes a hosted device's key, together with the node's own. So a copy of the store can sign
+ * nothing.
  *
- * @param heir empty, or the id of the device that reads with its key
- * @param takenOverAt the time at which a later sign-in was last given it, or 0
+ * @param enrolment without the badge's name, which no erasure would find here
+ * @param forebears the devices of an earlier release whose keys it also reads with
+ * @param isClaimable whether an earlier release left its keys to its badge's next sign-in, and no
+ *     client has used it since
  */
 record HostedDevice(
-    String salt, Enrolment enrolment, String heir, boolean isSignedOut, long takenOverAt) {
-  static final String TAKEN_OVER = " @";
-  private static final String SIGNED_OUT = " out";
+    String salt, Enrolment enrolment, List<DeviceId> forebears, boolean isClaimable) {
   private static final byte[] PURPOSE = "harbor/1/hosted".getBytes(UTF_8);
 
-  /** Derives no key, so it is cheap enough to ask for whoever claims to be the user. */
-  static List<HostedDevice> allIn(@Nullable String note) {
-    List<HostedDevice> all = new ArrayList<>();
-    if (note == null) return all;
-    for (String whole : note.split("\n", -1)) {
-      if (whole.isEmpty()) continue;
-      String[] halves = whole.split(TAKEN_OVER, -1);
-      String line = halves[0];
-      boolean isSignedOut = line.endsWith(SIGNED_OUT);
-      String[] parts = line.split(" ", -1);
-      Enrolment enrolment = (Enrolment) Event.decode(Secrets.bytes(parts[1]));
-      all.add(
-          new HostedDevice(
-              parts[0],
-              enrolment,
-              parts.length > (isSignedOut ? 3 : 2) ? parts[2] : "",
-              isSignedOut,
-              halves.length > 1 ? Long.parseLong(halves[1]) : 0));
-    }
-    return all;
+  HostedDevice {
+    if (enrolment.isErasable()) enrolment = enrolment.stub();
   }
 
-  static String noteOf(List<HostedDevice> all) {
-    return all.stream().map(HostedDevice::line).collect(Collectors.joining("\n"));
+  static HostedDevice read(WireReader in) {
+    return new HostedDevice(
+        in.text(in.varint()),
+        (Enrolment) Event.decode(in.bytes(in.varint())),
+        in.list(Integer.MAX_VALUE, DeviceId::read),
+        in.bool());
   }
 
-  /** The present ones, and then those that only an earlier store had. No heir is forgotten. */
-  static List<HostedDevice> union(List<HostedDevice> present, List<HostedDevice> earlier) {
-    Map<DeviceId, HostedDevice> all = new LinkedHashMap<>();
-    for (HostedDevice each : present) all.put(each.id(), each);
-    for (HostedDevice each : earlier)
-      all.merge(each.id(), each, (now, then) -> now.heir.isEmpty() ? now.withHeir(then.heir) : now);
-    return new ArrayList<>(all.values());
+  void write(WireWriter out) {
+    byte[] bytes = enrolment.bytes();
+    out.sizedText(salt).varint(bytes.length).bytes(bytes);
+    out.list(forebears, DeviceId::write).bool(isClaimable);
   }
 
   static SigningKey keyOf(Device host, Badge badge, String salt) {
@@ -67,32 +49,9 @@ record HostedDevice(
         Secrets.derive(host.key().seed(), PURPOSE, Secrets.bytes(salt), badge.key().bytes()));
   }
 
-  private String line() {
-    // Without the name, which no erasure would find here.
-    Event kept = enrolment.isErasable() ? enrolment.stub() : enrolment;
-    return (salt + " " + Secrets.text(kept.bytes()) + " " + heir).trim()
-        + (isSignedOut ? SIGNED_OUT : "")
-        + (takenOverAt == 0 ? "" : TAKEN_OVER + takenOverAt);
-  }
-
-  DeviceId id() {
-    return enrolment.device();
-  }
-
-  HostedDevice withHeir(HostedDevice next) {
-    return withHeir(next.id().toString());
-  }
-
-  private HostedDevice withHeir(String next) {
-    return new HostedDevice(salt, enrolment, next, isSignedOut, takenOverAt);
-  }
-
-  HostedDevice signedOut(boolean is) {
-    return new HostedDevice(salt, enrolment, heir, is, takenOverAt);
-  }
-
-  HostedDevice takenOver(long millis) {
-    return new HostedDevice(salt, enrolment, heir, isSignedOut, Math.max(takenOverAt, millis));
+  /** Two badges can have one number, if a desk was copied. */
+  boolean isOf(Badge badge) {
+    return enrolment.badge().key().equals(badge.key());
   }
 
   /** Null if it was made under other keys than this host's. */

@@ -93,7 +93,7 @@ public final class KeyGrants {
   /** A browser may bring a post long after it was signed. */
   void reconsiderPostsOf(DeviceId writer, EventId room) {
     Survey survey = surveys.get(room);
-    if (survey != null) survey.settled.remove(List.of(writer, writer));
+    if (survey != null) survey.settled.remove(writer);
   }
 
   void reconsiderDevicesOf(UserId user) {
@@ -105,16 +105,10 @@ public final class KeyGrants {
    * its node was behind.
    */
   public List<Due> dueFrom(DeviceId granter, Room room) {
-    return dueFrom(granter, granter, room);
-  }
-
-  /** What a device should grant in the place of another of its user's, whose key it has. */
-  public List<Due> dueFrom(DeviceId granter, DeviceId holder, Room room) {
-    List<DeviceId> both = List.of(granter, holder);
     if (room.membership(granter.user()) != Membership.JOINED) return List.of();
     if (!history.couldPost(room.id(), granter)) return List.of();
     Survey survey = surveyOf(room);
-    if (survey.settled.contains(both)) return List.of();
+    if (survey.settled.contains(granter)) return List.of();
     // A host still grants for a device that has signed out, which may be the only holder.
     if (!survey.audience.readers().contains(granter.user()) || history.isRevoked(granter))
       return List.of();
@@ -140,8 +134,8 @@ public final class KeyGrants {
       for (ShareSummary part : epoch.parts()) followed.add(part.id);
       boolean isVoid = history.isVoid(last.id);
       if (epoch.needs().isEmpty() && !isVoid) continue;
-      if (!KeyNeeds.listsAny(epoch.parts(), Set.of(holder))) continue;
-      boolean hasWritten = shares.hasWrittenUnder(holder, room.id(), last.id);
+      if (!KeyNeeds.listsAny(epoch.parts(), Set.of(granter))) continue;
+      boolean hasWritten = shares.hasWrittenUnder(granter, room.id(), last.id);
       if (isOptional && !hasWritten) continue;
       // A grant may be rubbish, so whoever wrote under the epoch relies on nobody else's.
       List<Enrolment> devices =
@@ -150,7 +144,7 @@ public final class KeyGrants {
                   hasWritten ? epoch.needs() : survey.ungranted(epoch),
                   room.id(),
                   last.epoch,
-                  grant -> both.contains(grant.author)));
+                  grant -> granter.equals(grant.author)));
       // Or a member could make others' talk unreadable to latecomers, by overdrawing her badge.
       boolean mustRetain =
           isVoid
@@ -158,16 +152,16 @@ public final class KeyGrants {
               && shares.grantsBy(granter, room.id()).stream()
                   .noneMatch(grant -> grant.epoch.equals(last.epoch));
       if (devices.isEmpty() && !mustRetain) continue;
-      for (Placed source : sourcesOf(holder, epoch))
+      for (Placed source : sourcesOf(granter, epoch))
         due.add(new Due(source, last.id, devices, epoch.invitations(), null));
     }
-    due.addAll(postKeysDue(granter, holder, survey));
-    if (due.isEmpty() && !history.hasOverdrafts()) survey.settled.add(both);
+    due.addAll(postKeysDue(granter, survey));
+    if (due.isEmpty() && !history.hasOverdrafts()) survey.settled.add(granter);
     return due;
   }
 
-  private List<Due> postKeysDue(DeviceId granter, DeviceId writer, Survey survey) {
-    int left = PostKeys.PER_DEVICE_MAX - shares.postKeyCountOf(granter, survey.room);
+  private List<Due> postKeysDue(DeviceId writer, Survey survey) {
+    int left = PostKeys.PER_DEVICE_MAX - shares.postKeyCountOf(writer, survey.room);
     List<Due> due = new ArrayList<>();
     for (KeyNeeds.OfEpoch epoch : survey.epochs()) {
       if (epoch.outdatedAt() == null || !KeyNeeds.listsAny(epoch.parts(), Set.of(writer))) continue;
@@ -268,8 +262,8 @@ public final class KeyGrants {
     final Audience audience;
     final KeyNeeds needs;
 
-    /** The granters, each with a holder, that were found to owe nothing. */
-    final Set<List<DeviceId>> settled = new HashSet<>();
+    /** The granters that were found to owe nothing. */
+    final Set<DeviceId> settled = new HashSet<>();
 
     /** By epoch, and then by its last share. */
     final Map<EventId, Map<EventId, List<Need>>> ungranted = new HashMap<>();
