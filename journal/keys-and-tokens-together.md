@@ -45,7 +45,7 @@ One record for both kinds opened a hole that two notes had not. A device's id ha
 
 ## The migration
 
-`EarlierNotes` reads the old notes and the old file into the record, with the revision 0.
+`EarlierNotes` reads the old notes and the old file into the record, with the revision 1. What a restore finds in the old form has no tokens, and gets 0.
 
 | What was stored | Becomes |
 | --- | --- |
@@ -56,6 +56,18 @@ One record for both kinds opened a hole that two notes had not. A device's id ha
 | A device that was taken over after its user had joined a sealed room | Signed out. Only the host's care had kept its earlier talk closed, so its last holder loses what it read there |
 
 `OldGuestsIT` opens a folder that `7a7a5428` wrote, with each of these. `SignInFaultsTest` draws sign-ins, logouts and passwords against nine kinds of fault.
+
+## What a second look found
+
+| Fault | Cause | Mended by |
+| --- | --- | --- |
+| With both copies lost, an old backup was restored and then a new one. Her token stayed dead, and her badge alone read her talk | A migrated login and a restored old one both had the revision 0, and a tie goes to what is there | The migrated one has 1 |
+| After a new password of the host, the answer to a resume was lost. She had no secret left, and so had lost her talk | The write of the new token dropped the lapsed secrets | The secret that resumed is kept, for resuming only, until a client calls. That call is answered once this is written |
+| A guest of `06b0d33a` called while the store was full. Once it had room, a copy of her badge claimed her keys | The claim's write was refused, and her session was cached | The host also remembers the claim until it stops |
+
+The split within one run stays open. When the join arrives, the host could end a device that was given again after the join's date. But that trusts the joining device's clock, and an honest holder would lose the private talk that she has had with it meanwhile. To give no device again would spend the badge of every script that signs in at each run. `7a7a5428` had the same gap, since it closed only the talk of a join that it had seen.
+
+A browser's tag meets that of one of her hosted devices by chance once in 16 million for each. The app makes a new key at each sign-in, so the next try works.
 
 ## What it cost
 

@@ -55,14 +55,22 @@ record Browser(PrintedBadge badge) {
   /** Shows a token or the password of the hosted device that she wants again. */
   Client.Reply resume(Phone host, String secret) {
     String field = "{'resume': '" + secret + "', ";
-    String question = field + "'badge': '" + publicPart(badge) + "'}";
-    Client.Reply offer =
-        host.client(null).call("POST", Client.HARBOR + "/badge/challenge", question);
+    Client.Reply offer = askToResume(host, secret);
     return offer.status() == 200 ? present(host, field + answer(offer.json()).substring(1)) : offer;
   }
 
+  Client.Reply askToResume(Phone host, String secret) {
+    String question = "{'resume': '" + secret + "', 'badge': '" + publicPart(badge) + "'}";
+    return host.client(null).call("POST", Client.HARBOR + "/badge/challenge", question);
+  }
+
   Client signInWithOwnKey(Phone host) {
-    Device device = Device.enrol(badge, new SigningKey(new byte[32]));
+    JsonNode grant = logInWith(host, new SigningKey(new byte[32])).ok();
+    return host.client(grant.path("access_token").asText());
+  }
+
+  Client.Reply logInWith(Phone host, SigningKey own) {
+    Device device = Device.enrol(badge, own);
     String enrolment = "{'enrolment': '" + Secrets.text(device.enrolment().bytes()) + "'";
     Client anyone = host.client(null);
     String challenge =
@@ -72,10 +80,6 @@ record Browser(PrintedBadge badge) {
             .asText();
     byte[] proof = device.key().sign(device.venue().statement("login", Secrets.bytes(challenge)));
     String answer = ", 'challenge': '%s', 'proof': '%s'}".formatted(challenge, Secrets.text(proof));
-    return host.client(
-        anyone
-            .post(Client.HARBOR + "/device/login", enrolment + answer)
-            .path("access_token")
-            .asText());
+    return anyone.call("POST", Client.HARBOR + "/device/login", enrolment + answer);
   }
 }

@@ -5,11 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.feed.Syncs;
+import harbor.matrix.session.GuestNotes;
+import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
+import harbor.room.identity.SigningKey;
+import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -46,24 +53,51 @@ class GuestsTest {
         .isEqualTo("403 M_FORBIDDEN");
   }
 
+  /** The salt is spoilt, so that any try at deriving the key would fail in another way. */
+  @Test
+  void aMadeUpTokenOrPasswordDerivesNoKey() {
+    reviseAnasRecord(GuestNotes::withSpoiltSalts);
+
+    assertThatGuessesAreRefused();
+  }
+
   @Test
   void aMadeUpTokenOrPasswordIsRefusedWhereARecordIsDamagedAndTheLedgerMendsThat() {
-    CompletableFuture<Boolean> spoilt = new CompletableFuture<>();
+    reviseAnasRecord(note -> "?" + note);
+
+    assertThatGuessesAreRefused();
+    gateway.restart();
+    assertThat(ana.createRoom()).isNotEmpty();
+  }
+
+  @Test
+  void aBrowserWhoseKeyHasAHostedDevicesIdIsRefusedAndAnotherKeyIsNot() {
+    Browser badge = new Browser(17, "Ana");
+    SigningKey unlucky = new SigningKey(new byte[32]);
+    DeviceId id = DeviceId.of(new UserId(17), unlucky.verifyingKey());
+    reviseAnasRecord(note -> GuestNotes.withHosted(note, id));
+
+    assertThat(badge.logInWith(gateway, unlucky).error()).isEqualTo("403 M_FORBIDDEN");
+    assertThat(badge.logInWith(gateway, SigningKey.generate(new Random(1))).status())
+        .isEqualTo(200);
+  }
+
+  private void reviseAnasRecord(Function<@Nullable String, String> change) {
+    CompletableFuture<Boolean> revised = new CompletableFuture<>();
     gateway
         .node()
         .tell(
-            replica ->
-                replica.reviseNote(
-                    "guest/u17", note -> "?" + note, refusal -> spoilt.complete(true)));
-    spoilt.join();
+            replica -> replica.reviseNote("guest/u17", change, refusal -> revised.complete(true)));
+    revised.join();
+  }
+
+  private void assertThatGuessesAreRefused() {
     String login = "{'type': 'm.login.password', 'user': 'u17', 'password': 'guess'}";
 
     assertThat(gateway.client("u17_guess").call("GET", SYNC, "").error())
         .isEqualTo("401 M_UNKNOWN_TOKEN");
     assertThat(gateway.client(null).call("POST", "/login", login).error())
         .isEqualTo("403 M_FORBIDDEN");
-    gateway.restart();
-    assertThat(ana.createRoom()).isNotEmpty();
   }
 
   @Test

@@ -64,6 +64,9 @@ class SignInFaultsTest {
   private static final class Device {
     final int since;
 
+    /** The lapsed secret that resumed it, until a client calls. The answer may have been lost. */
+    @Nullable Secret resumer;
+
     Device(int since) {
       this.since = since;
     }
@@ -188,6 +191,7 @@ class SignInFaultsTest {
       if (lapsed.kind == Kind.BROWSERS_TOKEN) return;
       JsonNode grant = badge.resume(host, lapsed.text).ok();
       end(each -> each.device.equals(lapsed.device));
+      lapsed.device.resumer = lapsed;
       add(Kind.BADGES_TOKEN, grant.path("access_token").asText(), lapsed.device, null);
     }
 
@@ -203,6 +207,7 @@ class SignInFaultsTest {
 
     private void drawPassword(Secret token) {
       JsonNode drawn = host.client(token.text).post(Client.HARBOR + "/password", "");
+      token.device.resumer = null;
       end(each -> each.kind == Kind.PASSWORD && each.state == State.LIVE);
       add(Kind.PASSWORD, drawn.path("password").asText(), token.device, token);
     }
@@ -211,6 +216,7 @@ class SignInFaultsTest {
       // A browser whose token went with a store logs in again by itself.
       if (token.kind == Kind.BROWSERS_TOKEN && statusOf(token) == 401) return;
       host.client(token.text).post("/logout", "");
+      token.device.resumer = null;
       end(each -> each.equals(token) || token.equals(each.drawer));
     }
 
@@ -290,13 +296,16 @@ class SignInFaultsTest {
         } else if (each.kind != Kind.BROWSERS_TOKEN) {
           checkWhatItReads(each, what);
         }
-        if (each.state == State.ENDED || each.kind == Kind.BROWSERS_TOKEN)
+        if (each.equals(each.device.resumer))
+          assertThat(badge.askToResume(host, each.text).status()).as(what).isEqualTo(200);
+        else if (each.state == State.ENDED || each.kind == Kind.BROWSERS_TOKEN)
           assertThat(badge.resume(host, each.text).status()).as(what).isEqualTo(403);
       }
     }
 
     private void checkWhatItReads(Secret token, String what) {
       assertThat(statusOf(token)).as(what).isEqualTo(200);
+      token.device.resumer = null;
       List<String> texts = host.client(token.text).texts(room);
       assertThat(texts).as(what).hasSameSizeAs(said);
       texts.removeIf(text -> text.startsWith("🔒"));

@@ -113,6 +113,20 @@ class SignInKeysTest {
   }
 
   @Test
+  void aResumeWhoseAnswerWasLostCanBeRepeatedUntilItsTokenIsUsed() {
+    String password = drawPassword();
+    gateway.restartWithAnotherPassword();
+    badge.resume(gateway, password).ok();
+    assertThat(logIn(password).status()).isEqualTo(403);
+    assertThat(logIn("resume " + password).status()).isEqualTo(403);
+
+    assertThat(clientOf(badge.resume(gateway, password).ok()).texts(room))
+        .containsExactly("walrus");
+
+    assertThat(badge.resume(gateway, password).status()).isEqualTo(403);
+  }
+
+  @Test
   void aTokenWaitsForItsLostEnrolmentWhichHerBadgeCanBringAgain() {
     String password = drawPassword();
     gateway.wipe();

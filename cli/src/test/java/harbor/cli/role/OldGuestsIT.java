@@ -122,6 +122,40 @@ class OldGuestsIT {
   }
 
   @Test
+  void anOldBackupThatIsRestoredFirstGivesWayToANewOneWithTheTokens() throws Exception {
+    unpack(ARCHIVE);
+    start("home --data home");
+    assertThat(errorOf(token("Chen"))).isEmpty();
+    shell.runHarbor("backup home new.zip");
+    host().kill();
+    Files.move(folder.resolve("home/store"), folder.resolve("lost"));
+    Files.delete(folder.resolve("home/hosted-devices"));
+    start("home --data home");
+
+    for (String backup : List.of("home.zip", "new.zip")) {
+      shell.runHarbor("restore " + backup + " home");
+      awaitTheImport();
+    }
+
+    assertThat(readBy(signIn("Chen"))).isEmpty();
+    assertThatAllIsAsItWas();
+  }
+
+  @Test
+  void aCallAtAHostThatIsFullSinceTheUpgradeLeavesNothingToTheBadge() throws Exception {
+    unpack("06b0d33a");
+    room = record.at("/rooms/private").asText();
+    Path quota = Files.writeString(folder.resolve("gateway/quota"), "1");
+    start("gateway --data gateway");
+    assertThat(readBy(token("Ben"))).contains("Before the kick");
+
+    Files.delete(quota);
+    Shell.await("it has room", () -> !signIn("Chen").isEmpty());
+
+    assertThat(readBy(signIn("Ben"))).isEmpty();
+  }
+
+  @Test
   void aDeviceOf06b0d33aIsClaimedOnceByItsBadgeUnlessItsClientHasCalled() throws Exception {
     unpack("06b0d33a");
     room = record.at("/rooms/private").asText();

@@ -188,8 +188,11 @@ public final class BadgeSignIn {
             new Device(replica.device().venue(), enrolment, offer.key()),
             "",
             // Judged again with the write, so that two sign-ins at once cannot share a device.
-            (later, guest) ->
-                offers.take(later, guest, offerOf(enrolment, later, guest, resume), enrolment));
+            (later, guest) -> {
+              Guest taken =
+                  offers.take(later, guest, offerOf(enrolment, later, guest, resume), enrolment);
+              return resume == null ? taken : guests.resumed(taken, enrolment.device(), resume);
+            });
     boolean isNew = offer.kind() == DeviceOffers.Kind.NEW;
     if (!isNew && Devices.isEnrolled(replica, enrolment.device()))
       return Admission.ofEnrolled(proof);

@@ -15,8 +15,10 @@ import harbor.room.limit.Allowance;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -64,12 +66,19 @@ final class DeviceOffers {
    */
   private final Map<UserId, List<DeviceId>> madeInThisRun = new HashMap<>();
 
+  /** Their own clients have called, which a full disk may have kept out of the record. */
+  private final Set<DeviceId> claimedInThisRun = new HashSet<>();
+
   private final Map<DeviceId, Long> lastCalls = new ConcurrentHashMap<>();
   private final AtomicLong calls = new AtomicLong();
 
   /** For any thread. */
   void noteCall(DeviceId device) {
     lastCalls.put(device, calls.incrementAndGet());
+  }
+
+  void noteClaim(DeviceId device) {
+    claimedInThisRun.add(device);
   }
 
   /**
@@ -140,8 +149,11 @@ final class DeviceOffers {
     return guest.hosted().size() >= (history.affords(user, QUARTER) ? usually : LAST_DEVICES_MAX);
   }
 
-  private static List<Login> claimedBy(Replica replica, Guest guest, Badge badge) {
-    return guest.only(each -> each.isClaimable() && isOpenTo(badge, replica, guest, each)).logins();
+  private List<Login> claimedBy(Replica replica, Guest guest, Badge badge) {
+    return guest
+        .only(each -> each.isClaimable() && !claimedInThisRun.contains(each.device()))
+        .only(each -> isOpenTo(badge, replica, guest, each))
+        .logins();
   }
 
   private static boolean isOpenTo(Badge badge, Replica replica, Guest guest, Login login) {

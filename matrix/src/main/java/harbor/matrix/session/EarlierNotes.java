@@ -23,13 +23,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads one user's {@link Guest} record from what releases up to 7a7a5428 stored. Every login gets
- * the revision 0, so that it gives way to any word in the present form.
+ * one of the two lowest revisions, so that it gives way to any later word.
  *
  * <p>The store had the notes {@code hosted/USER} with a {@link Line} for each device, {@code
  * sessions/DEVICE} with a line for each token, and {@code password/FIRST_DEVICE}. The ledger had
  * the first of these, the starts of her secrets' hashes, and digests of what opened each device.
  */
 final class EarlierNotes {
+  /** Above that of a restored note, which comes without the tokens that these logins have. */
+  static final long MIGRATED_REVISION = 1;
+
   private static final Logger LOG = LoggerFactory.getLogger(EarlierNotes.class);
   private static final String SESSIONS = "sessions/";
   private static final String PASSWORD = "password/";
@@ -113,7 +116,7 @@ final class EarlierNotes {
       Login login = loginOf(id);
       if (login.hasSecrets()) guest = guest.adding(login);
     }
-    return guest.withSanctions(sanctions());
+    return guest.withEach(each -> each.at(MIGRATED_REVISION)).withSanctions(sanctions());
   }
 
   /** Of a note that a restore has found, in any number of versions. No token comes with it. */

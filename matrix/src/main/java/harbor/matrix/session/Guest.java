@@ -1,5 +1,6 @@
 package harbor.matrix.session;
 
+import harbor.matrix.http.MatrixError;
 import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
 import harbor.room.wire.Flaw;
@@ -118,6 +119,15 @@ record Guest(List<Login> logins, List<Sanction> sanctions) {
     List<Login> all = new ArrayList<>(logins);
     all.add(login);
     return new Guest(all, sanctions);
+  }
+
+  /** The same for the node's own device, or a browser's. */
+  Guest addingUnhosted(DeviceId device) {
+    Login known = loginOf(device);
+    // A tag is short enough for a copy of the badge to find another key that has it.
+    if (known != null && known.hosted() != null)
+      throw MatrixError.forbidden("A hosted device has that id. Sign in again, with another key.");
+    return adding(Login.of(device, null));
   }
 
   /** Whether nothing opens a device's key any more, or ever can. */

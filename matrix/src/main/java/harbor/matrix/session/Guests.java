@@ -71,6 +71,11 @@ final class Guests {
         : guest.merge(new EarlierNotes(replica, user, ledger, pepper).read());
   }
 
+  /** The record once a sign-in has resumed that device, but for the new token. */
+  Guest resumed(Guest guest, DeviceId device, String secret) {
+    return guest.with(device, each -> each.resumedWith(secret, pepper));
+  }
+
   /** Brings the store and the ledger up to each other, at a server's start. */
   void reconcileAll(Replica replica) {
     Set<UserId> users = new HashSet<>(ledger.users());

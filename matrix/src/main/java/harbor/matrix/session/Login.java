@@ -31,10 +31,13 @@ record Login(
     List<Secret> tokens,
     @Nullable Secret password) {
 
+  /** No token begins so. */
+  private static final String ONLY_RESUMES = "resume ";
+
   /**
    * A token or a password. It is drawn here, so a plain hash is enough to keep.
    *
-   * @param client a token's, which Matrix calls the device id
+   * @param client a token's, which Matrix calls the device id. Empty for one that only resumes
    * @param parent empty, or the hash of the guest's token that drew the password. Whatever a token
    *     gives ends with its logout, so that a stolen one is of no lasting use
    */
@@ -86,7 +89,20 @@ record Login(
   /** Whether it is one of its tokens or its password, even if that has lapsed. */
   boolean knows(String secret) {
     String hash = hash(pepper, secret);
-    return token(hash) != null || hasPassword(hash);
+    return token(hash) != null
+        || hasPassword(hash)
+        || token(hash(pepper, ONLY_RESUMES + secret)) != null;
+  }
+
+  /** A secret that has lapsed resumes until a client has called, since the answer may be lost. */
+  Login resumedWith(String secret, String present) {
+    if (pepper.equals(present)) return this;
+    return under(present).withToken(new Secret(hash(present, ONLY_RESUMES + secret), "", ""));
+  }
+
+  /** Whether {@link #claimed} has anything to end. */
+  boolean awaitsItsClient() {
+    return !equals(claimed());
   }
 
   boolean hasSecrets() {
@@ -95,7 +111,7 @@ record Login(
 
   /** Whether it was made or changed since {@link EarlierNotes} were read. */
   boolean isOfThisRelease() {
-    return revision > 0;
+    return revision > EarlierNotes.MIGRATED_REVISION;
   }
 
   boolean isClaimable() {
@@ -113,11 +129,14 @@ record Login(
     return new Login(device, next, hosted, pepper, tokens, password);
   }
 
+  /** Once a client has shown that it has a secret, nothing else has to open the device. */
   Login claimed() {
     if (hosted == null) return this;
     HostedDevice kept =
         new HostedDevice(hosted.salt(), hosted.enrolment(), hosted.forebears(), false);
-    return new Login(device, revision, kept, pepper, tokens, password);
+    List<Secret> live =
+        tokens.stream().filter(each -> !each.client().isEmpty()).collect(Collectors.toList());
+    return new Login(device, revision, kept, pepper, live, password);
   }
 
   /** Without the secrets that have lapsed. */

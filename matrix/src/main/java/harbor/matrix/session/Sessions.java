@@ -71,16 +71,7 @@ public final class Sessions {
 
     /** Of the node's own device, or a browser's. */
     static Proof of(Device device) {
-      return new Proof(
-          device,
-          "",
-          (replica, guest) -> {
-            Login known = guest.loginOf(device.id());
-            // A tag is short enough for a copy of the badge to find another key that has it.
-            if (known != null && known.hosted() != null)
-              throw MatrixError.forbidden("A hosted device has that id. Make another key.");
-            return guest.adding(Login.of(device.id(), null));
-          });
+      return new Proof(device, "", (replica, guest) -> guest.addingUnhosted(device.id()));
     }
 
     public UserId user() {
@@ -97,6 +88,7 @@ public final class Sessions {
   private final Map<String, Session> known = new ConcurrentHashMap<>();
 
   private volatile boolean isOver;
+  private volatile CompletableFuture<@Nullable Void> lastClaim = completedFuture(null);
 
   // On the node's thread.
   final Guests guests;
@@ -192,9 +184,10 @@ public final class Sessions {
     UserId user = new UserId(Integer.parseInt(parts.group(1)));
     String hash = hash(token);
     Session session = known.get(hash);
-    return session != null
-        ? completedFuture(noteCall(session))
-        : node.ask(replica -> noteCall(load(replica, user, parts.group(2), hash)));
+    if (session != null) return completedFuture(noteCall(session));
+    // A kill after the answer must not undo a claim, though a full disk stops no reader.
+    return node.ask(replica -> noteCall(load(replica, user, parts.group(2), hash)))
+        .thenCompose(loaded -> lastClaim.handle((stored, refusal) -> loaded));
   }
 
   /**
@@ -251,8 +244,9 @@ public final class Sessions {
     if (device == null) throw unknownToken();
     if (isHosted(device)) {
       // Its client has lost nothing, and so leaves nothing to a sign-in with the badge.
-      if (login.isClaimable()) {
-        var unused = guests.changeInBoth(user, (later, now) -> now.with(id, Login::claimed));
+      if (login.awaitsItsClient()) {
+        offers.noteClaim(id);
+        lastClaim = guests.changeInBoth(user, (later, now) -> now.with(id, Login::claimed));
       }
       // A client may throw a token away that is called unknown, and with it her private talk.
       if (!isInStore(replica, id))
