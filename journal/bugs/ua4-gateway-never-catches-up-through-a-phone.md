@@ -12,4 +12,4 @@
 **Fix.** A query of the whole store that has a reach is now for a server, and phones pass it on as they do one for a room. See [a gateway with no line](../../docs/catching-up.md#a-gateway-with-no-line). The fuzzer's halls of strangers now draw such gateways.
 To sweep each of the guests' rooms instead would have missed new rooms, invitations and sanctions.
 
-**What is left.** In a dense crowd, the online phone has to be the gateway's own neighbour, since a phone there searches no further.
+**What is left.** In a dense crowd, the online phone has to be the gateway's own neighbour, since a phone there searches no further. On a Wi-Fi without multicast the gateway cannot even tell which neighbour is online, so talk can wait for the uplink all the same. [A route](../a-route-to-a-server.md) that ends both has been built, and is not applied.

@@ -1,0 +1,57 @@
+# A route from a gateway with no line
+
+**This is built and measured, but not in the product.** [The patch](a-route-to-a-server.patch) has all of it, with its tests and its pages of the manual. It waits for someone else to try to break it.
+
+**The problem.** In `uplink` and `uplink-far` the venue's line fails, and from ten seconds later a third of 300 phones have mobile data. What was said in those seconds waited until the line came back, six minutes later, and its sender's later talk waited with it.
+Crossings push only new talk. The one thing that compares a gateway with the home server guessed which neighbour leads there: one whose beacon says so, or else the last partial phone, or each of a few peers. A phone passed the query on only to its stream or to a few peers, and in a crowd that is nobody ([ua4](bugs/ua4-gateway-never-catches-up-through-a-phone.md)).
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| Flood each comparison | 1,200 frames every 15 s on this floor, also in a venue with no internet at all |
+| A byte in each `Stand`, with the hops to a stream | A first prototype, which ended the waits. It knows only connections, counts to infinity when the line fails, is paid for in every venue, and loses what the old flood did for two gateways that both have no line |
+| Online phones advertise all the time | The same standing cost, and on broadcasts it needs a timer |
+| A route to each server | What signed beats would give. Its cost grows with the gateways, and nothing needs it yet |
+| **One distance vector to the best server, silent until a gateway searches** | Chosen (`ServerRoute`) |
+
+**One destination.** Servers are ranked: the home server, and then the gateways with no line by their badges. Every node keeps a route to the best that it has heard of, as bridges do to the root of a spanning tree.
+A search is then no message of its own. It is the gateway's advert of itself, and whoever knows better answers it. The advert stays with each neighbour, so a phone that comes online an hour later answers at once. If nobody does, the other gateways are compared with the first, and so with each other.
+
+**No loops without sequence numbers.** Only a server could number the routes, and that is the signed beat. Until then Babel's feasibility condition is reset by a hold-down, and a cost of 64 ends whatever escapes it.
+
+**Room for signed beats.** An advert names its gateway's device, and further bytes are skipped. A beat goes there. It would replace the hold-down by its number, and the strikes against a liar by its signature. Choosing a route and telling it would not change.
+
+**The gate that stays.** A gateway searches only once it has met a partial phone, as before. Whole phones bring it all that they have, and so venues of whole phones send no advert.
+
+## Figures
+
+All are simulated, with one run for each seed. The crossings are untouched in both.
+
+| | Seed | Caught up after 100 s, before | After | Longest wait across the halves in a room with no mobile phone, before | After | All phones' mobile data, before | After |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `uplink` | 1 | 108.2 s | 2.5 s | 141.2 s | 16.5 s | 21.2 MB | 21.7 MB |
+|  | 2 | 323.4 s | 2.3 s | 361.9 s | 14.0 s | 19.9 MB | 19.9 MB |
+|  | 3 | 57.1 s | 9.2 s | 88.3 s | 12.5 s | 21.0 MB | 20.9 MB |
+| `uplink-far` | 1 | 323.6 s | 1.3 s | 362.3 s | 16.2 s | 16.3 MB | 18.7 MB |
+|  | 2 | 323.8 s | 19.7 s | 362.4 s | 14.0 s | 17.3 MB | 17.5 MB |
+|  | 3 | 61.2 s | 17.3 s | 92.4 s | 32.3 s | 17.8 MB | 15.7 MB |
+
+The limit is 30 s. Up to ten seconds of each wait had no path. The route and the timer were not measured apart, since neither does anything alone.
+`gateways`, `guest-wifi` and `tiny`, the other small scenarios in which a gateway has no line, hold every promise on seed 1.
+
+On real processes, a gateway was five Bluetooth hops from a phone that came online. What had waited for 50 s reached the home server 5.3 s later, and the gateway 6.9 s later. The old code was not run there.
+`GatewayWithNoLineTest` has a crowd of 60 in between. Before, two of its three cases never got the message.
+
+## What was run with the patch
+
+The tests of `sync` in its top package, `pull` and `route` pass. So do the lab's `FuzzTest`, `StrangersTest`, `OpenSeedsTest`, `EvictingPhonesTest`, `FerryTest`, `FlatPhoneTest`, `LoneOnlinePhoneTest`, `StrangersBetweenTest` and `FalseKeeperTest`, the node's `PartialPhoneTest` and `HomeLagEndsTest`, and `ArchitectureTest`.
+
+The linters, `AcceptanceTest` as a whole, the summits and `congress` were not run. The summits and `congress` have an outage, so the patch bears on them. `ServerRouteTest` loses no frames, and no test has a liar in a whole node. The death of the online phone was tried only in that test.
+
+## What is left
+
+- The phones still pay over ten times the floor, and in `uplink` up to 14 pass their limit. That is the crossings, each of which carries all talk. The route is what a single trunk would follow.
+- A few waits of the first minute are still 27 to 55 s. They were not traced.
+- Adverts are not signed. A liar who claims a stream is passed over only where an honest way exists. With no internet, such a claim keeps two gateways from being compared.
+- A phone whose mobile data is slow or dear is chosen like any other.
