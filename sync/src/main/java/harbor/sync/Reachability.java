@@ -8,6 +8,7 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,20 +24,27 @@ public final class Reachability {
   /** It looks up every neighbour's badge, so a crowd of made-up names must not hurry it. */
   private static final long FRESH_MILLIS = 1_000;
 
+  /** Between the first node's and the last's finding that their streams have stalled. */
+  private static final long OUTAGE_SPREAD_MILLIS = 3_000;
+
   private static final long OUTDATED_MILLIS = 120_000;
   private static final int OUTDATED_MAX = 64;
 
   private final Map<DeviceId, Long> outdatedAt = new BoundedMap<>(OUTDATED_MAX);
   private final SyncContext context;
   private final Supplier<List<Lane>> lanes;
+  private final AnswerCheck answerCheck;
   private long takenAt = Timers.LONG_AGO;
+  private long streamSeenAt = Timers.LONG_AGO;
   private final Set<UserId> gateways = new TreeSet<>();
+  private List<Neighbour> ofGateways = List.of();
   private boolean neighbourOnline;
   private long unknownItems;
 
   Reachability(SyncContext context, Supplier<List<Lane>> lanes) {
     this.context = context;
     this.lanes = lanes;
+    this.answerCheck = new AnswerCheck(context.timers, this::gatewayNeighbours);
   }
 
   public boolean hasGateway() {
@@ -44,10 +52,23 @@ public final class Reachability {
     return !gateways.isEmpty();
   }
 
-  /** The badges of the gateways among its neighbours. */
+  /**
+   * The badges of the gateways among its neighbours. A gateway with no stream has no other word of
+   * them, so it pings them for as long as this is asked, and leaves out those that do not answer.
+   */
   public Set<UserId> gateways() {
     refresh();
-    return new TreeSet<>(gateways);
+    if (!isGateway(context.self()) || hasStream()) return new TreeSet<>(gateways);
+    answerCheck.keepUp();
+    Set<UserId> answering = new TreeSet<>();
+    for (Neighbour each : gatewayNeighbours())
+      if (!answerCheck.hasMissed(each)) answering.add(each.device.user());
+    return answering;
+  }
+
+  private List<Neighbour> gatewayNeighbours() {
+    refresh();
+    return ofGateways;
   }
 
   /** Whether a neighbour says that it has a stream. Only broadcast links carry that word. */
@@ -79,13 +100,25 @@ public final class Reachability {
     if (context.timers.since(takenAt) < FRESH_MILLIS) return;
     takenAt = context.timers.now();
     gateways.clear();
+    ofGateways = new ArrayList<>();
     neighbourOnline = false;
+    boolean hasStream = hasStream();
+    if (hasStream) streamSeenAt = takenAt;
+    // An outage mostly takes the neighbours' streams too, so what they said before it is no guide.
+    long trustedMillis =
+        hasStream ? Long.MAX_VALUE : context.timers.since(streamSeenAt) - OUTAGE_SPREAD_MILLIS;
     for (Lane lane : lanes.get()) {
       for (Neighbour each : NeighbourCounter.nearOn(lane)) {
-        if (isGateway(each.device)) gateways.add(each.device.user());
-        neighbourOnline |= each.saysOnline();
+        neighbourOnline |= each.hasSaidOnlineWithin(trustedMillis);
+        if (!isGateway(each.device)) continue;
+        gateways.add(each.device.user());
+        ofGateways.add(each);
       }
     }
+  }
+
+  private boolean hasStream() {
+    return lanes.get().stream().anyMatch(Lane::isStream);
   }
 
   boolean isGateway(DeviceId device) {

@@ -5,6 +5,7 @@ import static harbor.cli.role.SmallVenue.ANA;
 import static harbor.cli.role.SmallVenue.GATEWAY;
 
 import com.microsoft.playwright.Locator;
+import com.microsoft.playwright.assertions.LocatorAssertions.ContainsTextOptions;
 import com.microsoft.playwright.options.AriaRole;
 import harbor.cli.Organiser;
 import java.nio.file.Files;
@@ -128,6 +129,19 @@ class StatusIT extends BrowserTest {
     gateway.restart();
     assertThat(openStatus(gateway).page().locator(".figures"))
         .containsText("Since the cut2messages kept");
+  }
+
+  @Test
+  void withNoInternetAGatewayMissesAnotherLongBeforeItsRadioForgetsIt() throws Exception {
+    List<Host> gateways = startGateways();
+    Locator figures = openStatus(gateways.get(0)).page().locator(".figures");
+    assertThat(figures).containsText("Gateways2 of 2");
+
+    gateways.get(1).dropRadio();
+
+    // The radio remembers it for two minutes. ReachTest has the limit of ten seconds.
+    assertThat(figures)
+        .containsText("Gateways1 of 2", new ContainsTextOptions().setTimeout(90_000));
   }
 
   @Test

@@ -101,6 +101,10 @@ public final class Neighbour {
     return timers.since(onlineAt) < ONLINE_MEMORY_MILLIS;
   }
 
+  public boolean hasSaidOnlineWithin(long millis) {
+    return saysOnline() && timers.since(onlineAt) <= millis;
+  }
+
   /** How many of its frames have been heard. */
   public int frameCount() {
     return frameCount;
