@@ -1,10 +1,12 @@
 import { useSignal } from "@preact/signals";
+import { BAN_CONSEQUENCE } from "../members/deeds";
 import { VenueBan } from "../members/VenueBan";
 import { roomPath } from "../model/requests";
 import type { Room } from "../model/Room";
 import { SEEN } from "../model/requests";
 import { ErasePerson } from "../staff/ErasePerson";
 import { ActionButton } from "../ui/ActionButton";
+import { FormDialog } from "../ui/FormDialog";
 import { Icon } from "../ui/Icon";
 import { toast } from "../ui/Toasts";
 import type { Report } from "./report";
@@ -26,7 +28,7 @@ export function Sanctions({
   isPublic,
 }: Props) {
   const { session } = room;
-  const asking = useSignal<"ban" | "erase" | undefined>(undefined);
+  const asking = useSignal<"room" | "ban" | "erase" | undefined>(undefined);
   const close = () => (asking.value = undefined);
   const inScene = (act: () => Promise<unknown>, outcome: string) => async () => {
     await session.request("POST", roomPath(scene, "join"), {});
@@ -48,9 +50,9 @@ export function Sanctions({
         </ActionButton>
       )}
       {isPublic && (
-        <ActionButton class="action danger" act={inScene(ban, `${name} is banned from that room.`)}>
+        <button type="button" class="action danger" onClick={() => (asking.value = "room")}>
           <Icon name="ban" /> Ban from the room
-        </ActionButton>
+        </button>
       )}
       <button type="button" class="action danger" onClick={() => (asking.value = "ban")}>
         <Icon name="shield" /> Ban from the venue
@@ -58,6 +60,17 @@ export function Sanctions({
       <button type="button" class="action danger" onClick={() => (asking.value = "erase")}>
         <Icon name="trash" /> Erase this person
       </button>
+      {asking.value === "room" && (
+        <FormDialog
+          title={`Ban ${name} from that room?`}
+          verb="Ban"
+          danger
+          onSubmit={inScene(ban, `${name} is banned from that room.`)}
+          onClose={close}
+        >
+          <p>{BAN_CONSEQUENCE}</p>
+        </FormDialog>
+      )}
       {asking.value === "ban" && (
         <VenueBan room={room} user={subject} name={name} onClose={close} />
       )}

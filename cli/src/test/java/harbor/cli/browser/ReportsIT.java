@@ -37,6 +37,8 @@ class ReportsIT extends BrowserTest {
 
     report(ana, "walrus", "He means me, the penguin");
     ana.awaitDelivery("penguin", "only_on_this_device", "");
+    assertThat(ana.tab().find(REGION, "What you reported")).containsText("Ben");
+    assertThat(ana.tab().find(REGION, "What you reported")).containsText("walrus");
     ana.tab().audit("report-sent");
     phone.enterHall();
 
@@ -49,6 +51,8 @@ class ReportsIT extends BrowserTest {
     olga.tab().button("Delete the message").click();
     olga.tab().awaitNotice("The message is deleted");
     olga.tab().button("Ban from the room").click();
+    olga.tab().audit("report-ban");
+    olga.tab().button("^Ban$").click();
     olga.tab().awaitNotice("is banned from that room");
     ana.choose(ana.message("penguin"), "Delete");
     ana.tab().button("^Delete$").click();
