@@ -36,6 +36,7 @@ It is keyed by the act, and not by the user. A host that lacks a ban must not br
 - **A blocked person's name** is his words too, since he can change it at will. It shows only in lists of people, where she looks him up to unblock or report him.
 - **A room of many keeps a name that he gave it.** Otherwise to block the person who made a room would leave her with "Unnamed room", while everyone else calls it by its name. To keep the last name from before the block would differ between her devices.
 - **A banned creator's room** is "Room with Ana, Ben", as Matrix clients call a room without a name. The first version gave only the names, and a screenshot showed a public room that was called just like an organiser.
+- **A direct conversation with someone who is gone** says that nobody reads it, as one does whose other member has left. The first version also took the composer away, and with it the only way to test that such a person gets no key at a gateway that has not heard of the ban.
 - **A report's evidence** is not screened. It is there to outlast its author.
 
 **Unwitnessed talk** goes the same way. A flag on the message would have needed a check in each of the eight places that show a message's words, which is the fault that this entry is about. So such a message has an empty `text`, and its words are in `folded`, which only the conversation reads.

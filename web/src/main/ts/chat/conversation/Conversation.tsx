@@ -1,7 +1,9 @@
+import type { ComponentChild } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { keepTrying } from "../model/requests";
 import type { Room } from "../model/Room";
 import { MODERATOR } from "../model/RoomState";
+import { successorOf } from "../people/direct";
 import { hrefOf, replaceRoute } from "../ui/route";
 import { Announcer } from "./Announcer";
 import { Composer } from "./Composer";
@@ -13,10 +15,6 @@ import { Pins } from "./Pins";
 import { removalFrom } from "./words";
 
 const UNREAD_PAGE = 250;
-const WHY_UNREAD = {
-  banned: "Nobody else reads this conversation: the other person was banned from the venue.",
-  erased: "Nobody else reads this conversation: the other person was erased.",
-};
 
 /** A room's timeline and composer. It fills a flex column. `focus` is a message to go to. */
 export function Conversation({ room, focus }: { room: Room; focus?: string }) {
@@ -49,13 +47,19 @@ export function Conversation({ room, focus }: { room: Room; focus?: string }) {
   );
 }
 
-function obstacleIn(room: Room): string | undefined {
+function obstacleIn(room: Room): ComponentChild {
   const { membership, mayPost, state, removal } = room;
   const why = removal.value ? `: ${removalFrom(room)}` : "";
   if (membership.value === "ban") return `You cannot post here${why}.`;
   if (membership.value !== "join") return `Only members can post here${why}.`;
   if (state.archived.value) return "This room is archived.";
-  if (room.partnersRemoval.value) return WHY_UNREAD[room.partnersRemoval.value];
+  const successor = successorOf(room);
+  if (successor)
+    return (
+      <a href={hrefOf("room", successor.id)}>
+        You each began a conversation. Go on in the other one.
+      </a>
+    );
   if (mayPost.value) return undefined;
   if (state.levelOf(room.session.user) < 0) return "You may not post here.";
   const isForModerators = (state.levels.value?.events_default ?? 0) <= MODERATOR;

@@ -1,5 +1,6 @@
 import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
+import { successorOf } from "../people/direct";
 import { isQueued } from "../reports/queue";
 
 /** What `venue make` has written into the announcements: the event's name or the app's address. */
@@ -14,8 +15,12 @@ export function listedRooms(session: Session): { present: Room[]; past: Room[] }
   return { present: rooms.filter((room) => !isPast(room)), past: rooms.filter(isPast) };
 }
 
-const isPast = ({ membership, state }: Room) =>
-  membership.value === "leave" || membership.value === "ban" || state.archived.value;
+function isPast(room: Room): boolean {
+  const { membership, state, reading, outgoing } = room;
+  if (membership.value === "leave" || membership.value === "ban" || state.archived.value)
+    return true;
+  return successorOf(room) !== undefined && reading.unread.value + outgoing.value.length === 0;
+}
 
 function rankOf(room: Room): string {
   const tier = room.membership.value === "invite" ? 2 : Number(isAnnouncements(room));

@@ -13,6 +13,11 @@ import type { Arrival } from "./Readers";
 const ASK_EVERY_MILLIS = 5_000;
 const NAMED_MAX = 3;
 
+const WHY_UNREAD = {
+  banned: "Nobody else reads this conversation: the other person was banned from the venue.",
+  erased: "Nobody else reads this conversation: the other person was erased.",
+};
+
 export const ENCRYPTED =
   "Messages are end-to-end encrypted: only those in the room can read them. Its name, its topic and who is in it are not secret.";
 export const NOT_ENCRYPTED =
@@ -49,6 +54,7 @@ export function PrivacyNotes({ room }: { room: Room }) {
   }
   const hosted = readers.devices.value.filter((each) => each.mayBeHosted).map(({ user }) => user);
   const partner = state.partner.value;
+  const removal = room.partnersRemoval.value;
   const isAlone =
     state.joinedCount.value <= 1 &&
     readers.devices.value.every(({ user }) => user === room.session.user || readers.hasGone(user));
@@ -64,7 +70,13 @@ export function PrivacyNotes({ room }: { room: Room }) {
           <u>Who can read</u>
         </span>
       </button>
-      {partner && readers.hasGone(partner) && isAlone && !room.partnersRemoval.value && (
+      {removal && (
+        <p class="privacy-note warning" role="status">
+          <Icon name="warning" size={16} />
+          <span>{WHY_UNREAD[removal]}</span>
+        </p>
+      )}
+      {partner && readers.hasGone(partner) && isAlone && !removal && (
         <p class="privacy-note warning" role="status">
           <Icon name="warning" size={16} />
           <span>

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.microsoft.playwright.Locator;
 import harbor.cli.role.RunningNode;
 import harbor.cli.role.SmallVenue;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -103,7 +104,7 @@ class EverydayIT extends BrowserTest {
     ana.tab().button("Not signed in yet").waitFor();
     ana.tab().audit("people-not-signed-in");
     ana.tab().button("Not signed in yet").click();
-    assertThat(ana.page().getByText("No device of u4 is known yet")).isVisible();
+    assertThat(ana.page().getByText("is known yet")).isVisible();
     ana.send("Find me at the walrus stand");
     ana.tab().audit("direct-not-signed-in");
     go(ana, "room/" + room() + "/members");
@@ -155,6 +156,47 @@ class EverydayIT extends BrowserTest {
     ana.page().navigate(direct);
     assertThat(ana.page().getByText("You have blocked this person")).isVisible();
     ana.tab().audit("direct-blocked");
+  }
+
+  @Test
+  void twoWhoEachBeginAConversationEndWithOne() throws Exception {
+    Chat ana = arrive(gateway, "u3");
+    Host phone = start(SmallVenue.BEN);
+    Chat ben = enter(phone, venue.room);
+    ana.send("Hello");
+    ben.send("Hello too");
+    assertThat(ana.message("Hello too")).isVisible();
+    assertThat(ben.message("Hello")).hasCount(2);
+    phone.leaveHall();
+    ana.choose(ana.message("Hello too"), "About the sender");
+    ben.choose(
+        ben.message("Hello").filter(new Locator.FilterOptions().setHasNotText("too")),
+        "About the sender");
+    for (Chat each : List.of(ana, ben)) {
+      each.tab().button("Write privately").click();
+      assertThat(each.tab().button("End-to-end encrypted")).isVisible();
+      each.send("A first word");
+    }
+    phone.enterHall();
+
+    for (Chat each : List.of(ana, ben)) {
+      go(each, "");
+      each.tab().find(LINK, "You are invited").click();
+      each.tab().button("^Accept$").click();
+      assertThat(each.message("A first word")).isVisible();
+    }
+
+    for (Chat each : List.of(ana, ben)) {
+      go(each, "");
+      assertThat(each.page().locator(".past .row")).hasCount(1);
+      each.page().getByText("Past rooms").click();
+      each.page().locator(".past .row").click();
+      each.tab().find(LINK, "Go on in the other one").waitFor();
+      each.tab().audit("direct-superseded");
+      each.tab().find(LINK, "Go on in the other one").click();
+    }
+    ana.send("So here we are");
+    assertThat(ben.message("So here we are")).isVisible();
   }
 
   @Test

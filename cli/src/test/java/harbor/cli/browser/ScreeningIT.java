@@ -115,7 +115,6 @@ class ScreeningIT extends BrowserTest {
     assertThat(asAna("/profile/" + ZEBEDEE)).contains("Banned person");
     go(ana.tab(), "room/" + direct);
     assertThat(ana.page().getByText("Nobody else reads this conversation")).isVisible();
-    assertThat(ana.composer()).hasCount(0);
     ana.tab().audit("screening-banned-direct");
     go(ana.tab(), "room/" + club);
     assertThat(ana.tab().find(HEADING, "^Room with Olga$")).isVisible();
