@@ -161,6 +161,10 @@ class UrgentIT extends BrowserTest {
     assertThat(lines).hasCount(3);
     assertThat(lines.first()).hasCSS("background-attachment", "local, scroll");
     olga.audit("urgent-three");
+
+    olga.page().setViewportSize(320, 568);
+    olga.photograph("urgent-three-320");
+    olga.awaitTrue("document.querySelector('[role=log]').clientHeight >= 100");
   }
 
   private static void announce(Tab organiser, String text) {
