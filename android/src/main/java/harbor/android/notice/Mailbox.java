@@ -6,6 +6,7 @@ import harbor.android.notice.MessageNotices.Importance;
 import harbor.matrix.account.IgnoreList;
 import harbor.matrix.account.Mentions;
 import harbor.matrix.account.UrgentAnnouncement;
+import harbor.matrix.own.Choices;
 import harbor.matrix.session.AccountData;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.Names;
@@ -166,11 +167,8 @@ public final class Mailbox implements harbor.node.Listener {
   }
 
   private boolean isMuted(Room room) {
-    JsonNode app =
-        AccountData.find(AccountData.of(replica, owner), AccountData.GLOBAL, "chat.harbor.app");
-    for (JsonNode muted : app.path("notify").path("muted"))
-      if (muted.asText().equals(Ids.room(room.id()))) return true;
-    return false;
+    JsonNode choices = AccountData.choicesOf(replica, owner);
+    return Choices.chosen(choices, Choices.MUTE).contains(Ids.room(room.id()));
   }
 
   /** What was said before the owner joined, or first followed, is history, whenever it arrives. */

@@ -2,6 +2,7 @@ package harbor.cli.push;
 
 import harbor.matrix.account.Mentions;
 import harbor.matrix.account.UrgentAnnouncement;
+import harbor.matrix.session.AccountData;
 import harbor.matrix.view.Names;
 import harbor.matrix.view.RoomView;
 import harbor.node.Listener;
@@ -174,7 +175,7 @@ final class Notifier implements Listener {
     for (UserId user : users.subList(0, count)) {
       if (user.equals(sender) || !(news.isUrgent() || isFor(user, entry, room))) continue;
       for (Subscription to : subscriptions.of(user)) {
-        if (news.isUrgent() || to.wants(room.id(), sender))
+        if (news.isUrgent() || to.wants(room.id(), sender, AccountData.choicesOf(replica, user)))
           queue.add(to, news, () -> node.ask(same -> Optional.ofNullable(wording.payloadOf(news))));
       }
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.zerodeplibs.webpush.UserAgentMessageEncryptionKeyInfo;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.MatrixError;
+import harbor.matrix.own.Choices;
 import harbor.matrix.view.Ids;
 import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
@@ -41,10 +42,17 @@ record Subscription(DeviceId device, Fields settings) {
     return UserAgentMessageEncryptionKeyInfo.of(keys.text("p256dh"), keys.text("auth"));
   }
 
-  boolean wants(EventId room, UserId sender) {
-    return !settings.flag("urgent_only")
-        && !settings.texts("muted").contains(Ids.room(room))
-        && !settings.texts("blocked").contains(Ids.user(sender));
+  /** Her choices on any device count before what this browser said when it was last open. */
+  boolean wants(EventId room, UserId sender, JsonNode choices) {
+    String interest = Choices.interestIn(choices);
+    return !(interest == null ? settings.flag("urgent_only") : interest.equals("nothing"))
+        && !isChosen(choices, Choices.MUTE, "muted", Ids.room(room))
+        && !isChosen(choices, Choices.BLOCK, "blocked", Ids.user(sender));
+  }
+
+  private boolean isChosen(JsonNode choices, String kind, String list, String id) {
+    Boolean chosen = Choices.valueOf(choices, kind + id);
+    return chosen != null ? chosen : settings.texts(list).contains(id);
   }
 
   JsonNode json() {

@@ -353,6 +353,19 @@ class NotifierTest {
   }
 
   @Test
+  void aBlockOnAnotherDeviceHoldsForABrowserThatIsClosed() throws Exception {
+    String note =
+        "{'': {'chat.harbor.choices': {'block @%s:harbor': [1, true]}}}".formatted(eve.user());
+    node.tell(it -> it.putNote("account/" + ben.user(), note.replace('\'', '"'), none -> {}));
+
+    act(eve, lobby, new Action.Post("@Ben, from Eve", null));
+    act(olga, news, new Action.Post("Lunch", null));
+    act(olga, lobby, new Action.Post("@Ben, from Olga", null));
+
+    assertThat(List.of(nextBody(), nextBody())).containsOnly("Lunch", "@Ben, from Olga");
+  }
+
+  @Test
   void anInvitationIsPushed() throws Exception {
     EventId direct =
         act(eve, EventId.VENUE, new Action.Create(JoinRule.INVITE, PowerLevels.USUAL, true));

@@ -1,15 +1,20 @@
 package harbor.matrix.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.account.Receipts;
+import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
+import harbor.matrix.own.Choices;
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.node.accounts.Replicator;
 import harbor.node.time.Clock;
 import harbor.room.identity.Badge;
 import harbor.room.identity.UserId;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,15 +22,21 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a user's clients keep on this node for themselves: settings, and how far they have read. It
- * is one note for each user, and never travels.
+ * What a user's clients keep for themselves: settings, and how far they have read. It is one note
+ * for each user, which follows her from node to node. See docs/own-state.md.
  */
 public final class AccountData {
-  /** For all but read markers. More is refused. */
+  /** For all but read markers and choices. More is refused. */
   public static final int BYTES_MAX = 32 * 1024;
+
+  /** For what other nodes bring together. Beyond it a node keeps the settings that it has. */
+  private static final int MERGED_BYTES_MAX = 2 * BYTES_MAX;
+
+  private static final Pattern ROOM = Pattern.compile("![0-9a-f]{40}:harbor");
 
   /** What the name of each user's note begins with. */
   public static final String NOTES = "account/";
@@ -43,6 +54,7 @@ public final class AccountData {
 
   private final Node node;
   private final Clock clock;
+  private final CompletableFuture<Replicator> replicator = new CompletableFuture<>();
   private final Set<UserId> guests = ConcurrentHashMap.newKeySet();
   // Each write starts from what the one before it made durable.
   private final Map<UserId, CompletableFuture<List<Item>>> lastWrites = new ConcurrentHashMap<>();
@@ -53,11 +65,24 @@ public final class AccountData {
   public AccountData(Node node, Clock clock) {
     this.node = node;
     this.clock = clock;
+    node.tell(
+        replica ->
+            replicator.complete(
+                new Replicator(
+                    replica,
+                    new AccountRecords(this, replica),
+                    this::onNodesThread,
+                    new SecureRandom())));
   }
 
-  /** The user has a client here. Returns whether that is news. */
-  public boolean noteGuest(UserId user) {
-    return guests.add(user);
+  /** Asking for the channel sets its timers to the present. */
+  private void onNodesThread(Runnable task) {
+    node.tell(replica -> replica.sideChannel().timers.alarm(task).after(0));
+  }
+
+  /** The user has a client here, so what she keeps at other nodes is to be fetched. */
+  public void noteGuest(UserId user) {
+    if (guests.add(user)) onNodesThread(() -> replicator.join().noteGuest(user));
   }
 
   /** The watcher is told of each write once that is durable, and the write waits for it. */
@@ -68,6 +93,11 @@ public final class AccountData {
   /** On the node's thread. */
   public static List<Item> of(Replica replica, UserId user) {
     return stored(replica, user).items();
+  }
+
+  /** The user's {@link Choices}. On the node's thread. */
+  public static JsonNode choicesOf(Replica replica, UserId user) {
+    return stored(replica, user).content(GLOBAL, Choices.TYPE);
   }
 
   /** The content of one item; a missing node if there is none. */
@@ -81,21 +111,79 @@ public final class AccountData {
    * Stores the items that {@code change} makes from all of the user's present ones, with no other
    * write in between.
    *
-   * @return those items, once they are durable
+   * @return the items that have changed, once they are durable
    */
   public CompletableFuture<List<Item>> update(UserId user, Change change) {
+    AccountNote fragment = new AccountNote(null);
+    Runnable spread = () -> replicator.join().changed(user, fragment.toBytes());
     return revise(
-        user,
-        (replica, note) -> {
-          // A restore may have brought more together.
-          int bytesMax = Math.max(BYTES_MAX, note.settingBytes());
-          List<Item> items = change.apply(replica, note.items());
-          for (Item item : items)
-            note.put(item, Math.max(clock.wallMillis(), note.timeOf(item) + 1));
-          if (note.settingBytes() > bytesMax)
-            throw MatrixError.tooLarge("There is too much account data.");
-          return items;
-        });
+            user,
+            (replica, note) -> {
+              // A restore may have brought more together.
+              int bytesMax = Math.max(BYTES_MAX, note.settingBytes());
+              List<Item> changed = new ArrayList<>();
+              for (Item item : change.apply(replica, note.items()))
+                changed.addAll(write(item, note, fragment));
+              if (note.settingBytes() > bytesMax)
+                throw MatrixError.tooLarge("There is too much account data.");
+              return changed;
+            })
+        .thenApply(
+            changed -> {
+              if (!changed.isEmpty()) onNodesThread(spread);
+              return changed;
+            });
+  }
+
+  /** Adds to the fragment what other nodes need of this write. */
+  private List<Item> write(Item item, AccountNote note, AccountNote fragment) {
+    long millis = Math.max(clock.wallMillis(), note.timeOf(item) + 1);
+    List<Item> changed = new ArrayList<>();
+    Item shared = item;
+    if (AccountNote.isIgnoreList(item)) {
+      JsonNode choices = note.content(GLOBAL, Choices.TYPE);
+      Set<String> users = Choices.ignoredIn(item.content());
+      shared =
+          new Item(GLOBAL, Choices.TYPE, Choices.toChoose(choices, Choices.BLOCK, users, millis));
+      note.put(item, millis);
+      changed.add(item);
+    }
+    changed.addAll(note.merge(shared, millis));
+    fragment.put(shared, millis);
+    return changed;
+  }
+
+  /** Takes in a fragment from another node. Gives whether that has changed anything. */
+  CompletableFuture<Boolean> merge(UserId user, String fragment) {
+    return revise(
+            user,
+            (replica, note) -> {
+              try {
+                return merge(replica, new AccountNote(fragment), note);
+              } catch (MatrixError malformed) {
+                return List.of();
+              }
+            })
+        .thenApply(changed -> !changed.isEmpty());
+  }
+
+  private static List<Item> merge(Replica replica, AccountNote fragment, AccountNote note) {
+    List<Item> changed = new ArrayList<>();
+    int settingBytes = note.settingBytes();
+    for (Item item : fragment.items()) {
+      boolean isPlaced = item.room().equals(GLOBAL) || isRoom(item.room());
+      if (!isPlaced || !item.content().isObject() || AccountNote.isIgnoreList(item)) continue;
+      int more = AccountNote.isSetting(item) ? note.growthBy(item) : 0;
+      if (more > 0 && settingBytes + more > MERGED_BYTES_MAX) continue;
+      List<Item> taken = note.merge(inThisStore(replica, item), fragment.timeOf(item));
+      if (!taken.isEmpty()) settingBytes += more;
+      changed.addAll(taken);
+    }
+    return changed;
+  }
+
+  static boolean isRoom(String id) {
+    return ROOM.matcher(id).matches();
   }
 
   /**
@@ -107,20 +195,25 @@ public final class AccountData {
   public CompletableFuture<?> restore(String name, String saved) {
     UserId user = new UserId(Integer.parseInt(name.substring((NOTES + "u").length())));
     return revise(
-        user,
-        (replica, note) -> {
-          List<Item> taken = new ArrayList<>();
-          if (!isKeptFor(replica, user)) return taken;
-          for (String line : saved.split("\n", -1)) {
-            AccountNote version = new AccountNote(line);
-            for (Item item : version.items()) {
-              if (version.timeOf(item) <= note.timeOf(item)) continue;
-              note.put(inThisStore(replica, item), version.timeOf(item));
-              taken.add(item);
-            }
-          }
-          return taken;
-        });
+            user,
+            (replica, note) -> {
+              List<Item> taken = new ArrayList<>();
+              if (!isKeptFor(replica, user)) return taken;
+              for (String line : saved.split("\n", -1)) {
+                AccountNote version = AccountNote.stored(line);
+                for (Item item : version.items()) {
+                  long millis = version.timeOf(item);
+                  if (AccountNote.mergesByItself(item) || millis > note.timeOf(item))
+                    taken.addAll(note.merge(inThisStore(replica, item), millis));
+                }
+              }
+              taken.addAll(note.alignIgnoreList(0));
+              return taken;
+            })
+        .thenAccept(
+            taken -> {
+              if (!taken.isEmpty()) onNodesThread(() -> replicator.join().restored(user));
+            });
   }
 
   private static boolean isKeptFor(Replica replica, UserId user) {
@@ -133,10 +226,7 @@ public final class AccountData {
   private static Item inThisStore(Replica replica, Item item) {
     if (!item.type().equals(Receipts.TYPE)) return item;
     long arrival = replica.arrivals().latestArrival();
-    JsonNode content = item.content().deepCopy();
-    for (JsonNode receipt : content.findParents("ts"))
-      ((ObjectNode) receipt).put(Receipts.ARRIVAL, Long.toString(arrival));
-    return new Item(item.room(), item.type(), content);
+    return new Item(item.room(), item.type(), AccountNote.receiptsMadeAt(item.content(), arrival));
   }
 
   /**
@@ -166,9 +256,13 @@ public final class AccountData {
       durable.complete(null);
       return items;
     }
+    note.trim();
+    byte[] bytes = note.toBytes();
+    // What is stored must be readable, and it now lies deeper than it did in the request.
+    Json.parse(bytes);
     replica.putNote(
         noteOf(user),
-        note.trimmedText(),
+        new String(bytes, UTF_8),
         refusal -> {
           if (refusal == null) durable.complete(null);
           else durable.completeExceptionally(refusal);
@@ -176,8 +270,8 @@ public final class AccountData {
     return items;
   }
 
-  private static AccountNote stored(Replica replica, UserId user) {
-    return new AccountNote(replica.note(noteOf(user)));
+  static AccountNote stored(Replica replica, UserId user) {
+    return AccountNote.stored(replica.note(noteOf(user)));
   }
 
   public static String noteOf(UserId user) {

@@ -4,22 +4,33 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.matrix.account.IgnoreList;
 import harbor.matrix.account.Receipts;
 import harbor.matrix.http.Json;
+import harbor.matrix.own.Choices;
+import harbor.matrix.own.ReadMarks;
 import harbor.matrix.session.AccountData.Item;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
-/** The stored form of one user's {@link AccountData}: a line of JSON, by room and then by type. */
+/**
+ * One user's {@link AccountData}, or a fragment of it: a line of JSON, by room and then by type.
+ * {@link Choices} and {@link ReadMarks} merge by their own rules, and of any other item the last
+ * write wins. The ignore list always says what the choices do.
+ */
 final class AccountNote {
-  /**
-   * No call deletes a read marker, so beyond this the rooms that were read longest ago lose theirs.
-   */
-  private static final int MARKER_BYTES_MAX = 64 * 1024;
+  /** No call deletes these, so beyond a budget the rooms that were read longest ago lose theirs. */
+  private record Budget(List<String> types, int bytesMax) {}
 
-  private static final List<String> MARKERS = List.of(Receipts.TYPE, Receipts.FULLY_READ);
+  private static final List<Budget> MARKERS =
+      List.of(
+          new Budget(List.of(Receipts.TYPE, Receipts.FULLY_READ), 64 * 1024),
+          new Budget(List.of(ReadMarks.TYPE), 160 * 1024));
 
   /** No room has this id. */
   private static final String TIMES = "written";
@@ -32,6 +43,13 @@ final class AccountNote {
     times = all.remove(TIMES) instanceof ObjectNode stored ? stored : Json.object();
   }
 
+  /** As a store has it, which an earlier release may have written. */
+  static AccountNote stored(@Nullable String text) {
+    AccountNote note = new AccountNote(text);
+    EarlierAccounts.upgrade(note);
+    return note;
+  }
+
   List<Item> items() {
     List<Item> items = new ArrayList<>();
     for (Map.Entry<String, JsonNode> room : all.properties()) {
@@ -42,55 +60,157 @@ final class AccountNote {
     return items;
   }
 
+  /** A missing node if there is none. */
+  JsonNode content(String room, String type) {
+    return all.path(room).path(type);
+  }
+
   /** When its item of that room and type was written: 0 by an earlier release, and -1 if never. */
   long timeOf(Item item) {
     if (!all.path(item.room()).has(item.type())) return -1;
     return times.path(item.room()).path(item.type()).asLong();
   }
 
+  /** Replaces whatever is there. */
   void put(Item item, long millis) {
     times.withObjectProperty(item.room()).put(item.type(), millis);
     ObjectNode room = all.withObjectProperty(item.room()).set(item.type(), item.content());
-    if (!MARKERS.contains(item.type())) return;
+    if (!isMarker(item.type())) return;
     // Rooms are kept in the order in which they were read.
     all.remove(item.room());
     all.set(item.room(), room);
   }
 
-  /** Of all but read markers. */
+  /** Returns the items that have changed. Throws if it is not well formed, and changes nothing. */
+  List<Item> merge(Item item, long millis) {
+    JsonNode before = content(item.room(), item.type());
+    if (!mergesByItself(item)) {
+      if (!beats(item, millis)) return List.of();
+      put(item, millis);
+      return List.of(item);
+    }
+    JsonNode merged =
+        isChoices(item)
+            ? Choices.merged(before, item.content())
+            : ReadMarks.merged(before, item.content());
+    if (!before.isMissingNode() && Arrays.equals(Json.bytes(merged), Json.bytes(before)))
+      return List.of();
+    List<Item> changed = new ArrayList<>(List.of(new Item(item.room(), item.type(), merged)));
+    put(changed.get(0), Math.max(millis, timeOf(item)));
+    if (isChoices(item)) changed.addAll(alignIgnoreList(millis));
+    return changed;
+  }
+
+  private boolean beats(Item item, long millis) {
+    if (millis != timeOf(item)) return millis > timeOf(item);
+    Item own = new Item(item.room(), item.type(), content(item.room(), item.type()));
+    return new String(sharedBytes(item), UTF_8).compareTo(new String(sharedBytes(own), UTF_8)) > 0;
+  }
+
+  /** Returns it, if it had to change. */
+  List<Item> alignIgnoreList(long millis) {
+    Set<String> blocked = Choices.chosen(content(AccountData.GLOBAL, Choices.TYPE), Choices.BLOCK);
+    if (blocked.equals(Choices.ignoredIn(content(AccountData.GLOBAL, IgnoreList.TYPE))))
+      return List.of();
+    Item list = ignoreListOf(blocked);
+    put(list, Math.max(millis, timeOf(list)));
+    return List.of(list);
+  }
+
+  /** The same on each node that has this version of the item. */
+  int digestOf(Item item) {
+    CRC32 digest = new CRC32();
+    long millis = mergesByItself(item) ? 0 : timeOf(item);
+    digest.update(Json.bytes(Json.array().add(item.room()).add(item.type()).add(millis)));
+    digest.update(sharedBytes(item));
+    return (int) digest.getValue();
+  }
+
+  private static byte[] sharedBytes(Item item) {
+    boolean isReceipt = item.type().equals(Receipts.TYPE);
+    return Json.bytes(isReceipt ? receiptsMadeAt(item.content(), 0) : item.content());
+  }
+
+  /** Of all that has no bound of its own. */
   int settingBytes() {
-    ObjectNode settings = all.deepCopy();
-    for (String room : rooms()) dropMarkers(settings, room);
+    ObjectNode settings = Json.object();
+    for (Item each : items()) {
+      if (isSetting(each))
+        settings.withObjectProperty(each.room()).set(each.type(), each.content());
+    }
     return Json.bytes(settings).length;
   }
 
+  /** About how many bytes the item would add, in the place of that which is there. */
+  int growthBy(Item item) {
+    JsonNode before = content(item.room(), item.type());
+    if (!before.isMissingNode())
+      return Json.bytes(item.content()).length - Json.bytes(before).length;
+    int names = item.type().length() + (all.has(item.room()) ? 0 : item.room().length());
+    return names + "\"\":,".length() + Json.bytes(item.content()).length;
+  }
+
   /** Drops the read markers for which there is no room. */
-  String trimmedText() {
-    int surplus = Json.bytes(all).length - settingBytes() - MARKER_BYTES_MAX;
-    for (String room : rooms()) {
-      if (surplus <= 0) break;
-      surplus -= dropMarkers(all, room);
-      dropMarkers(times, room);
+  void trim() {
+    for (Budget budget : MARKERS) {
+      List<String> rooms = new ArrayList<>();
+      all.fieldNames().forEachRemaining(rooms::add);
+      int[] bytes = rooms.stream().mapToInt(room -> bytesOf(budget, room)).toArray();
+      int surplus = Arrays.stream(bytes).sum() - budget.bytesMax();
+      for (int i = 0; surplus > 0; surplus -= bytes[i++]) {
+        for (ObjectNode byRoom : List.of(all, times)) {
+          if (byRoom.withObjectProperty(rooms.get(i)).remove(budget.types()).isEmpty())
+            byRoom.remove(rooms.get(i));
+        }
+      }
     }
+  }
+
+  private int bytesOf(Budget budget, String room) {
+    ObjectNode types = Json.object();
+    for (String type : budget.types())
+      if (all.path(room).has(type)) types.set(type, content(room, type));
+    return types.isEmpty() ? 0 : Json.bytes(Json.object().set(room, types)).length;
+  }
+
+  byte[] toBytes() {
     ObjectNode whole = Json.object().setAll(all);
-    byte[] bytes = Json.bytes(whole.set(TIMES, times));
-    // What is stored must be readable, and it now lies deeper than it did in the request.
-    Json.parse(bytes);
-    return new String(bytes, UTF_8);
+    return Json.bytes(whole.set(TIMES, times));
   }
 
-  private List<String> rooms() {
-    List<String> rooms = new ArrayList<>();
-    all.fieldNames().forEachRemaining(rooms::add);
-    return rooms;
+  static Item ignoreListOf(Set<String> users) {
+    ObjectNode list = Json.object();
+    users.forEach(list.putObject("ignored_users")::putObject);
+    return new Item(AccountData.GLOBAL, IgnoreList.TYPE, list);
   }
 
-  /** Returns at least how many bytes that saved. */
-  private static int dropMarkers(ObjectNode byRoom, String room) {
-    ObjectNode types = byRoom.withObjectProperty(room);
-    int bytes = 0;
-    for (String type : MARKERS) if (types.has(type)) bytes += Json.bytes(types.remove(type)).length;
-    if (types.isEmpty()) byRoom.remove(room);
-    return bytes;
+  /** A copy of the receipts, as if each had been made at that arrival. */
+  static JsonNode receiptsMadeAt(JsonNode content, long arrival) {
+    JsonNode copy = content.deepCopy();
+    for (JsonNode receipt : copy.findParents("ts"))
+      ((ObjectNode) receipt).put(Receipts.ARRIVAL, Long.toString(arrival));
+    return copy;
+  }
+
+  static boolean isSetting(Item item) {
+    return !isMarker(item.type()) && !isChoices(item);
+  }
+
+  /** Each node works it out from the choices, so it is never sent. */
+  static boolean isIgnoreList(Item item) {
+    return item.room().equals(AccountData.GLOBAL) && item.type().equals(IgnoreList.TYPE);
+  }
+
+  static boolean mergesByItself(Item item) {
+    return isChoices(item)
+        || (item.type().equals(ReadMarks.TYPE) && !item.room().equals(AccountData.GLOBAL));
+  }
+
+  private static boolean isChoices(Item item) {
+    return item.room().equals(AccountData.GLOBAL) && item.type().equals(Choices.TYPE);
+  }
+
+  private static boolean isMarker(String type) {
+    return MARKERS.stream().anyMatch(each -> each.types().contains(type));
   }
 }

@@ -1,0 +1,343 @@
+package harbor.node.story;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.node.accounts.Records;
+import harbor.node.accounts.Replicator;
+import harbor.node.store.MemoryStore;
+import harbor.node.story.Line.Quality;
+import harbor.room.event.Device;
+import harbor.room.identity.PrintedBadge;
+import harbor.room.identity.Role;
+import harbor.room.identity.SigningKey;
+import harbor.room.identity.UserId;
+import harbor.sync.frame.Item;
+import harbor.sync.link.Link;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The replicator in virtual time. A record here is a set of words that only grows. */
+class AccountReplicationTest {
+  private Conference conference = new Conference(1);
+  private final List<Line> lines = new ArrayList<>();
+  private final StringBuilder overheard = new StringBuilder();
+
+  private final class Host implements Records {
+    final Peer peer;
+    final Map<UserId, Set<String>> words = new HashMap<>();
+    boolean isFull;
+    private @Nullable Replicator run;
+
+    Host(Role role) {
+      this(conference.enrol("server", role));
+    }
+
+    Host(Device device) {
+      peer = new Peer(conference, device);
+      start();
+    }
+
+    private void start() {
+      var replica = peer.replica();
+      Executor node =
+          task ->
+              conference.after(
+                  0,
+                  () -> {
+                    if (peer.replica().equals(replica))
+                      peer.tell(same -> same.sideChannel().timers.alarm(task).after(0));
+                  });
+      Random random = new Random(conference.random.nextLong());
+      peer.tell(same -> run = new Replicator(replica, this, node, random));
+    }
+
+    void restart(boolean losesItsDisk) {
+      peer.switchOff();
+      for (Line line : lines) if (line.touches(peer)) line.reset();
+      conference.pass(0);
+      peer.restartProcessWith(losesItsDisk ? new MemoryStore() : peer.disk.copy());
+      if (losesItsDisk) words.clear();
+      start();
+    }
+
+    Set<String> wordsOf(UserId user) {
+      return words.computeIfAbsent(user, same -> new TreeSet<>());
+    }
+
+    void serve(UserId user) {
+      act(() -> requireNonNull(run).noteGuest(user));
+    }
+
+    void write(UserId user, String word) {
+      serve(user);
+      wordsOf(user).add(word);
+      act(() -> requireNonNull(run).changed(user, word.getBytes(ISO_8859_1)));
+    }
+
+    private void act(Runnable task) {
+      peer.tell(replica -> replica.sideChannel().timers.alarm(task).after(0));
+    }
+
+    @Override
+    public Set<Integer> digestsOf(UserId user) {
+      return wordsOf(user).stream().map(String::hashCode).collect(toSet());
+    }
+
+    @Override
+    public List<byte[]> fragmentsBesides(UserId user, Set<Integer> digests) {
+      return wordsOf(user).stream()
+          .filter(each -> !digests.contains(each.hashCode()))
+          .map(each -> each.getBytes(ISO_8859_1))
+          .toList();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> merge(UserId user, byte[] fragment) {
+      if (isFull) return CompletableFuture.failedFuture(new IllegalStateException("full"));
+      return CompletableFuture.completedFuture(wordsOf(user).add(new String(fragment, ISO_8859_1)));
+    }
+  }
+
+  /** Multicast that loses a fifth of its frames, and changes their order. */
+  private final class Wifi implements Link {
+    private final Host owner;
+    private final List<Wifi> all;
+
+    Wifi(Host owner, List<Wifi> all) {
+      this.owner = owner;
+      this.all = all;
+      all.add(this);
+      owner.peer.plugIn(this);
+    }
+
+    @Override
+    public Medium medium() {
+      return Medium.WIFI;
+    }
+
+    @Override
+    public Mode mode() {
+      return Mode.BROADCAST;
+    }
+
+    @Override
+    public int mtu() {
+      return 1_399;
+    }
+
+    @Override
+    public void send(long peer, byte[] frame) {
+      overheard.append(new String(frame, ISO_8859_1));
+      for (Wifi each : all) {
+        if (each.equals(this) || !all.contains(this) || conference.random.nextInt(5) == 0) continue;
+        conference.after(
+            5 + conference.random.nextInt(50),
+            () -> each.owner.peer.tell(replica -> replica.heard(each, EVERYONE, frame)));
+      }
+    }
+  }
+
+  @Test
+  void aChangeGoesThroughTheHomeServerToHerOtherHostAndToNoThird() {
+    Host home = new Host(Role.HOME);
+    List<Host> gateways = Stream.generate(() -> dialling(home)).limit(3).toList();
+    UserId ana = userWith(2, home);
+    gateways.get(1).serve(ana);
+    conference.pass(30_000);
+
+    gateways.get(0).write(ana, "read");
+
+    conference.within(1_000, () -> gateways.get(1).wordsOf(ana).contains("read"));
+    conference.pass(600_000);
+    assertThat(gateways.get(2).wordsOf(ana)).isEmpty();
+  }
+
+  @Test
+  void theChangesOfSomeoneWithOneDeviceWaitForFiveMinutesOrForHerSecond() {
+    Host home = new Host(Role.HOME);
+    Host east = dialling(home);
+    PrintedBadge badge = conference.print("Ana", Role.ATTENDEE);
+    UserId ana = enrol(badge, home).user();
+    conference.pass(30_000);
+    east.write(ana, "first");
+    conference.pass(290_000);
+    assertThat(home.wordsOf(ana)).isEmpty();
+    conference.within(15_000, () -> home.wordsOf(ana).contains("first"));
+
+    east.write(ana, "second");
+    conference.pass(10_000);
+    enrol(badge, home);
+
+    conference.within(5_000, () -> home.wordsOf(ana).contains("second"));
+  }
+
+  @Test
+  void itCrossesAChainOfGatewaysWithNoHomeServer() {
+    List<Host> chain = Stream.generate(() -> new Host(Role.GATEWAY)).limit(5).toList();
+    for (int i = 1; i < chain.size(); i++) connect(chain.get(i - 1), chain.get(i));
+    UserId ana = userWith(2, chain.get(0));
+    chain.get(0).write(ana, "x".repeat(100_000));
+    conference.pass(60_000);
+
+    chain.get(4).serve(ana);
+
+    conference.within(30_000, () -> chain.get(4).wordsOf(ana).equals(chain.get(0).wordsOf(ana)));
+  }
+
+  @Test
+  void herPhoneHasItOverWifiWhereNoOtherPhoneCanReadOrWriteIt() {
+    Host gateway = new Host(Role.GATEWAY);
+    PrintedBadge badge = conference.print("Ana", Role.ATTENDEE);
+    enrol(badge, gateway);
+    Host phone = new Host(enrol(badge, gateway));
+    Host bens = new Host(conference.enrol("Ben", Role.ATTENDEE));
+    UserId ana = phone.peer.device.user();
+    List<Wifi> wifi = new ArrayList<>();
+    for (Host each : List.of(gateway, phone, bens)) new Wifi(each, wifi);
+    conference.pass(60_000);
+
+    phone.write(ana, "secret of the phone");
+    gateway.write(ana, "secret of the laptop");
+    bens.write(ana, "forged");
+    conference.pass(60_000);
+
+    for (Host each : List.of(gateway, phone))
+      assertThat(each.wordsOf(ana)).containsExactly("secret of the laptop", "secret of the phone");
+    assertThat(bens.wordsOf(ana)).containsExactly("forged");
+    assertThat(overheard).doesNotContain("secret");
+  }
+
+  @Test
+  void nothingOfItGoesOverBluetooth() {
+    Host east = new Host(Role.GATEWAY);
+    Host west = new Host(Role.GATEWAY);
+    UserId ana = userWith(2, east);
+    conference.air.hall(east.peer, west.peer);
+    west.serve(ana);
+    east.write(ana, "read");
+
+    conference.pass(600_000);
+
+    assertThat(west.peer.held()).isEqualTo(east.peer.held());
+    assertThat(conference.air.said)
+        .noneMatch(said -> said.item() instanceof Item.Extension it && it.kind() == 70);
+  }
+
+  @Test
+  void aNodeThatCouldNotStoreAChangeAsksForItAgain() {
+    Host home = new Host(Role.HOME);
+    Host east = dialling(home);
+    UserId ana = userWith(2, home);
+    conference.pass(30_000);
+    home.isFull = true;
+    east.write(ana, "read");
+    conference.pass(100_000);
+
+    home.isFull = false;
+
+    conference.within(31_000, () -> home.wordsOf(ana).contains("read"));
+  }
+
+  @Test
+  void aGatewayCeasesToBeSentWhatItTookForANeighbourThatHasItsOwnLineAgain() {
+    Host home = new Host(Role.HOME);
+    Host east = dialling(home);
+    Host west = dialling(home);
+    connect(west, east);
+    UserId ana = userWith(2, home);
+    lines.get(1).cut();
+    west.serve(ana);
+    home.write(ana, "in the outage");
+    conference.within(60_000, () -> west.wordsOf(ana).contains("in the outage"));
+    lines.get(1).mend();
+    conference.pass(120_000);
+
+    home.write(ana, "after it");
+    conference.pass(10_000);
+
+    assertThat(west.wordsOf(ana)).contains("after it");
+    assertThat(east.wordsOf(ana)).containsExactly("in the outage");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void herHostsEndLevelAfterAnySplitsRestartsAndMoves(int seed) {
+    conference = new Conference(seed);
+    Random random = new Random(seed);
+    Host home = new Host(Role.HOME);
+    List<Host> hosts = new ArrayList<>(List.of(home));
+    List<Wifi> wifi = new ArrayList<>();
+    for (int i = 0; i < 3; i++) hosts.add(dialling(home));
+    List<Wifi> radios = hosts.stream().skip(1).map(each -> new Wifi(each, wifi)).toList();
+    UserId ana = userWith(2, home);
+    conference.pass(30_000);
+    Set<String> written = new TreeSet<>();
+    for (int step = 0; step < 60; step++) {
+      Host host = hosts.get(random.nextInt(hosts.size()));
+      Line line = lines.get(random.nextInt(lines.size()));
+      Wifi radio = radios.get(random.nextInt(radios.size()));
+      switch (random.nextInt(8)) {
+        case 0 -> line.cut();
+        case 1 -> line.mend();
+        case 2 -> host.restart(false);
+        case 3 -> {
+          if (!wifi.remove(radio)) wifi.add(radio);
+        }
+        default -> {
+          String word = step + "x".repeat(random.nextInt(3_000));
+          written.add(word);
+          host.write(ana, word);
+        }
+      }
+      conference.pass(random.nextInt(random.nextBoolean() ? 300 : 40_000));
+    }
+
+    lines.forEach(Line::mend);
+    conference.within(120_000, () -> home.wordsOf(ana).equals(written));
+    hosts.get(1).serve(ana);
+    conference.within(10_000, () -> hosts.get(1).wordsOf(ana).equals(written));
+    // A last gateway gets it with no home server, or else with no disk.
+    if (seed % 2 == 0) lines.forEach(Line::cut);
+    wifi.clear();
+    wifi.addAll(radios);
+    hosts.get(3).restart(seed % 2 == 1);
+    hosts.get(3).serve(ana);
+    conference.within(120_000, () -> hosts.get(3).wordsOf(ana).equals(written));
+  }
+
+  private Host dialling(Host home) {
+    Host gateway = new Host(Role.GATEWAY);
+    connect(gateway, home);
+    return gateway;
+  }
+
+  private void connect(Host dialler, Host listener) {
+    lines.add(new Line(conference, dialler.peer, listener.peer, Quality.GOOD));
+  }
+
+  private UserId userWith(int devices, Host at) {
+    PrintedBadge badge = conference.print("Ana", Role.ATTENDEE);
+    return Stream.generate(() -> enrol(badge, at)).limit(devices).toList().get(0).user();
+  }
+
+  private Device enrol(PrintedBadge badge, Host at) {
+    Device device = Device.enrol(badge, SigningKey.generate(conference.random));
+    at.peer.publish(device.enrolment());
+    return device;
+  }
+}
