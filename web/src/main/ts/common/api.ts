@@ -40,6 +40,8 @@ export async function call<T>(method: string, path: string, options: CallOptions
   const response = await fetch(path, {
     method,
     signal,
+    // What she has read last is sent as the page closes.
+    keepalive: path.endsWith("/chat.harbor.read"),
     headers: token === undefined ? {} : { Authorization: `Bearer ${token}` },
     body: body instanceof Uint8Array ? new Uint8Array(body) : JSON.stringify(body),
   });

@@ -32,14 +32,14 @@ export async function open(
 ) {
   let answerSync: (sync: any) => unknown;
   const paths: string[] = [];
-  const request = (async (_, path, _body, follower) => {
+  const request = (async (_, path, body, follower) => {
     paths.push(path);
     if (follower) {
       answerSync = follower.take;
       return new Promise((_, fail) => follower.signal.addEventListener("abort", fail));
     }
     const name = decodeURIComponent(path.split("?")[0]!.split("/").pop()!);
-    const answer = typeof others[name] === "function" ? others[name](path) : others[name];
+    const answer = typeof others[name] === "function" ? others[name](path, body) : others[name];
     if (answer instanceof Error) throw answer;
     return answer ?? { chunk: [] };
   }) as Request;

@@ -1,22 +1,197 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { type Choices, choose, merged } from "../../../main/ts/chat/model/choices";
-import { seeded } from "./fakes";
+import { type Choices, mergedChoices } from "../../../main/ts/chat/model/choices";
+import { orderOf } from "../../../main/ts/chat/model/events";
+import {
+  mergedMarks,
+  NOTHING_READ,
+  readMarks,
+  writeMarks,
+  type WrittenMarks,
+} from "../../../main/ts/chat/model/readMarks";
+import { shelfOf } from "../../../main/ts/chat/model/Session";
+import { open, whole } from "./app";
+import { ANA, BEN, eventAt, idAt, memoryStorage, roomSync, seeded, settle } from "./fakes";
 
-test("devices that choose and meet at random end with each member's last choice", () => {
-  for (let seed = 0; seed < 200; seed++) {
-    const random = seeded(seed);
-    const devices: Choices[] = [0, 1, 2].map(() => ({ chosen: [], times: {} }));
-    const expected = new Set<string>();
-    for (let time = 1; time < 40; time++) {
-      const [at, member] = [random(3), `m${random(5)}`];
-      const own = random(2) ? merged(devices[at]!, devices[random(3)]!) : devices[at]!;
-      const others = own.chosen.filter((each) => each !== member);
-      const isIn = own.chosen.includes(member);
-      devices[at] = choose(own, isIn ? others : [...others, member], time);
-      expected[isIn ? "delete" : "add"](member);
-    }
-    for (const all of [devices.reduce(merged), devices.reduceRight(merged)])
-      assert.deepEqual([...all.chosen].sort(), [...expected].sort(), `seed ${seed}`);
+const [CHOICES, READ] = ["chat.harbor.choices", "chat.harbor.read"];
+const told = (type: string, content: unknown) => ({
+  account_data: { events: [{ type, content }] },
+});
+const mergedWritten = (one: WrittenMarks, other: WrittenMarks) =>
+  writeMarks(mergedMarks(readMarks(one), readMarks(other)));
+
+const vectors = JSON.parse(readFileSync("../docs/own-state-vectors.json", "utf8"));
+for (const [part, merge] of Object.entries({ choices: mergedChoices, marks: mergedWritten }))
+  for (const { name, one, other, merged } of vectors[part])
+    test(`the vector "${name}" merges as on the node`, () => {
+      for (const each of [merge(one, other), merge(other, one), merge(merged, one)])
+        assert.deepEqual(each, merged);
+    });
+
+/** A host's messages, and what it has of Ana's own state. */
+class Host {
+  readonly places = new Set<number>();
+  choices: Choices = {};
+  marks = writeMarks(NOTHING_READ);
+
+  hear(other: Host) {
+    for (const place of other.places) this.places.add(place);
+    this.choices = mergedChoices(this.choices, other.choices);
+    this.marks = mergedWritten(this.marks, other.marks);
   }
+
+  /** As a first sync has it. */
+  get room() {
+    const events = [...this.places].sort((a, b) => a - b).map((place) => eventAt(place));
+    return { ...whole(events), ...told(READ, this.marks) };
+  }
+}
+
+class Device {
+  private readonly storage = memoryStorage();
+  app!: Awaited<ReturnType<typeof open>>;
+
+  constructor(public host: Host) {}
+
+  async start() {
+    this.app?.session.stop();
+    const node = {
+      [CHOICES]: (_: string, body: Choices) =>
+        void (this.host.choices = mergedChoices(this.host.choices, body)),
+      [READ]: (_: string, body: WrittenMarks) =>
+        void (this.host.marks = mergedWritten(this.host.marks, body)),
+    };
+    this.app = await open([], this.storage, node, this.host.room);
+    await this.sync();
+  }
+
+  async sync() {
+    const rest = { "chat.harbor.afresh": true, ...told(CHOICES, this.host.choices) };
+    await this.app.sync(this.host.room, rest);
+    this.app.session.account.upload();
+    await settle();
+  }
+
+  get unread() {
+    const { passed, fresh } = this.app.room.reading;
+    return [...passed.value, ...fresh.value].map(({ time }) => time);
+  }
+}
+
+test("two devices end with her last choices, and with just what neither has shown unread", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let now = 1_000;
+  t.mock.method(Date, "now", () => now);
+  for (let seed = 1; seed <= 40; seed++) {
+    const random = seeded(seed);
+    const hosts = [new Host(), new Host()];
+    const devices = hosts.map((host) => new Device(host));
+    for (const device of devices) await device.start();
+    const [unread, blocked] = [new Set<number>(), new Set<string>()];
+    for (let place = 10; place < 130; place++, now++) {
+      const [host, device, move] = [hosts[random(2)]!, devices[random(2)]!, random(12)];
+      if (move < 5) {
+        host.places.add(place);
+        unread.add(place);
+      } else if (move === 5) host.hear(hosts[random(2)]!);
+      else if (move === 6) device.host = host;
+      else if (move === 7) await device.start();
+      else if (move === 8) {
+        const [user, blocks] = [`@u${5 + random(3)}:harbor`, random(2) === 0];
+        device.app.session.blocked[blocks ? "block" : "unblock"](user);
+        blocked[blocks ? "add" : "delete"](user);
+      } else {
+        const messages = device.app.room.messages.value;
+        const screen = messages.slice(random(messages.length + 1)).slice(0, 4);
+        device.app.room.reading.saw(screen);
+        for (const { time } of screen) unread.delete(time);
+      }
+      if (move === 6 || random(2) === 0) await device.sync();
+    }
+    for (let round = 0; round < 3; round++) {
+      for (const device of devices) await device.sync();
+      for (const host of hosts) for (const other of hosts) host.hear(other);
+    }
+    const newcomer = new Device(hosts[0]!);
+    await newcomer.start();
+    for (const device of [...devices, newcomer]) {
+      assert.deepEqual(device.unread, [...unread], `seed ${seed}`);
+      assert.deepEqual(new Set(device.app.session.blocked.all()), blocked, `seed ${seed}`);
+      device.app.session.stop();
+    }
+  }
+});
+
+test("what is read is uploaded within a second, and then ever more rarely", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  const { sync, paths, readAll } = await open([]);
+  const uploadedAt: number[] = [];
+  for (let second = 1; second <= 40; second++) {
+    await sync(roomSync([eventAt(10 + second)]));
+    readAll();
+    t.mock.timers.tick(1_000);
+    if (paths.filter((path) => path.endsWith(READ)).length > uploadedAt.length)
+      uploadedAt.push(second);
+  }
+  assert.deepEqual(uploadedAt, [1, 3, 7, 15, 25, 35]);
+});
+
+test("a choice is later than the last, even if the clock was ahead then", async (t) => {
+  const { session } = await open([]);
+  t.mock.method(Date, "now", () => 2_000_000);
+  session.choices.setInterest("nothing");
+  t.mock.method(Date, "now", () => 1_000_000);
+  session.choices.setInterest("everything");
+
+  assert.equal(session.choices.interest.value, "everything");
+});
+
+test("an earlier release's choices stay, and beat an older list at another host", async () => {
+  const storage = memoryStorage();
+  const shelf = shelfOf(ANA, storage);
+  const ignored_users = { "@u3:harbor": { name: "Cy" } };
+  shelf.put("blocked", { ignored_users, "chat.harbor.changed_at": 9 });
+  shelf.put("muted", ["!own"]);
+  shelf.put("mutedAt", { "!own": 3, "!room": 8 });
+  shelf.put("notify", "nothing");
+  shelf.put("notifyChosenAt", 9);
+  await open([], storage);
+  const { session, sync } = await open([], storage);
+
+  const older = { [`block ${BEN}`]: [5, true], "mute !room": [5, true], "mute !other": [5, true] };
+  await sync(undefined, told(CHOICES, older));
+
+  assert.deepEqual(session.blocked.all(), ["@u3:harbor"]);
+  assert.deepEqual(session.muted.value, ["!own", "!other"]);
+  assert.equal(session.choices.interest.value, "nothing");
+  assert.equal(shelf.get("blocked"), undefined);
+});
+
+test("an earlier release's bookmark keeps what was skipped, late, or has come since", async () => {
+  const storage = memoryStorage();
+  const shelf = shelfOf(ANA, storage).within("!room");
+  const key = (place: number) => orderOf(eventAt(place));
+  const known = ["10", "11", "13", "15", "16"];
+  shelf.put("read", { upTo: key(16), since: key(10), known, skipped: [[key(13), key(16)]] });
+  shelf.put("late", [[idAt(11), key(11)]]);
+  const events = [10, 11, 12, 13, 15, 16, 17].map((place) => eventAt(place));
+
+  for (let visit = 0; visit < 2; visit++) {
+    const { passed, fresh } = (await open(events, storage)).room.reading;
+    const unread = [...passed.value, ...fresh.value].map(({ time }) => time);
+    assert.deepEqual(unread, [11, 12, 15, 17]);
+  }
+});
+
+test("talk that she read beyond a split is not late on a device that was idle", async () => {
+  const { room, sync, readAll } = await open([eventAt(10)]);
+  readAll();
+  const key = (place: number) => orderOf(eventAt(place));
+  const marks = writeMarks({ ...NOTHING_READ, upTo: key(90), since: key(80) });
+
+  await sync({ ...roomSync([]), ...told(READ, marks) });
+  await sync(roomSync([eventAt(20), eventAt(30)]));
+
+  assert.equal(room.reading.unread.value, 0);
 });

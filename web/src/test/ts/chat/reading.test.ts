@@ -52,14 +52,18 @@ test("a room that was empty when joined is unread from the join, and older talk 
   assert.deepEqual(unreadIn(room), range(21, 80));
 });
 
-test("other browsers are told only of what was read without a gap", async () => {
-  const { room } = await open(range(10, 50).map((place) => eventAt(place)));
+test("other browsers are told what was skipped, and what one reads of it is read in both", async () => {
+  const events = range(10, 50).map((place) => eventAt(place));
+  const [{ room }, other] = [await open(events), await open(events)];
   show(room, 40, 50);
-  room.reading.readElsewhere(room.reading.readThrough);
-  assert.deepEqual(unreadIn(room), range(10, 40));
-  room.reading.readElsewhere(orderOf(eventAt(29)));
+  other.room.reading.readElsewhere(room.reading.shared);
+  assert.deepEqual(unreadIn(other.room), range(10, 40));
+  show(other.room, 10, 30);
+  room.reading.readElsewhere(other.room.reading.shared);
   assert.deepEqual(unreadIn(room), range(30, 40));
   room.reading.dismissPassed();
+  other.room.reading.readElsewhere(room.reading.shared);
+  assert.deepEqual(unreadIn(other.room), []);
   assert.equal(room.reading.readThrough, orderOf(eventAt(49)));
 });
 

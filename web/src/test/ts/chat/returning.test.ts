@@ -2,8 +2,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { RoomEvent } from "../../../main/ts/chat/model/events";
 import type { Request } from "../../../main/ts/chat/model/requests";
-import { shelfOf } from "../../../main/ts/chat/model/Session";
-import { chooseInterest, shareSettings } from "../../../main/ts/chat/roaming/sharedSettings";
 import { Finder } from "../../../main/ts/chat/rooms/Finder";
 import { historyToSave } from "../../../main/ts/chat/roaming/savedHistory";
 import { MEMBERS, open, whole } from "./app";
@@ -48,32 +46,4 @@ test("a search at a host that is behind goes by the edits and deletions that the
 
   assert.deepEqual(await find("message", said), ["message 12"]);
   assert.deepEqual(await find("hall", []), ["hall 9"]);
-});
-
-test("an earlier release's unblocking and unmuting beat an older list at another host", async (t) => {
-  t.mock.timers.enable({ apis: ["setTimeout"] });
-  const storage = memoryStorage();
-  const shelf = shelfOf(ANA, storage);
-  shelf.put("blocked", { ignored_users: {}, "chat.harbor.changed_at": 9 });
-  shelf.put("notifyChosenAt", 9);
-  const atHost = { "chat.harbor.app": { notify: { muted: ["!room"], chosenAt: 5 } } };
-  const { session, sync } = await open([], storage, atHost);
-  const content = { ignored_users: { [BEN]: {} }, "chat.harbor.changed_at": 5 };
-
-  t.after(shareSettings(session));
-  await sync(undefined, { account_data: { events: [{ type: "m.ignored_user_list", content }] } });
-
-  assert.deepEqual([session.blocked.all(), session.muted.value], [[], []]);
-});
-
-test("a choice of notifications on a new device unmutes nothing", async (t) => {
-  t.mock.timers.enable({ apis: ["setTimeout"] });
-  const notify = { muted: ["!room"], mutedAt: { "!room": 5 }, chosenAt: 0 };
-  const { session, sync } = await open([], memoryStorage(), { "chat.harbor.app": { notify } });
-  chooseInterest(session, "everything");
-
-  t.after(shareSettings(session));
-  await sync(undefined);
-
-  assert.deepEqual(session.muted.value, ["!room"]);
 });

@@ -1,7 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { gistOf } from "../../../main/ts/chat/conversation/useMessage";
-import { chooseInterest, setMuted } from "../../../main/ts/chat/roaming/sharedSettings";
 import { followUse } from "../../../main/ts/chat/shell/tabs";
 import { MEMBERS, open, whole } from "./app";
 import {
@@ -117,9 +116,14 @@ test("a delivery never moves back, and a sync afresh forgets the rooms that it l
 
 test("a block holds at once, follows the user to a new host, and its end has the history read again", async () => {
   const { session, sync, room, paths } = await open([eventAt(10)]);
-  const uploads = () => paths.filter((path) => path.endsWith("m.ignored_user_list")).length;
-  const told = (content: unknown) => ({
-    account_data: { events: [{ type: "m.ignored_user_list", content }] },
+  const uploads = () => paths.filter((path) => path.endsWith("chat.harbor.choices")).length;
+  const told = (ignored_users: object, choice: [number, boolean]) => ({
+    account_data: {
+      events: [
+        { type: "m.ignored_user_list", content: { ignored_users } },
+        { type: "chat.harbor.choices", content: { [`block ${BEN}`]: choice } },
+      ],
+    },
   });
   session.blocked.block(BEN);
   assert.deepEqual([room.messages.value.length, uploads()], [0, 1]);
@@ -128,8 +132,8 @@ test("a block holds at once, follows the user to a new host, and its end has the
   assert.deepEqual([room.messages.value.length, uploads()], [0, 2]);
 
   const later = Date.now() + 60_000;
-  await sync(undefined, told({ ignored_users: { [BEN]: {} }, "chat.harbor.changed_at": later }));
-  await sync(undefined, told({ ignored_users: {}, "chat.harbor.changed_at": later + 1 }));
+  await sync(undefined, told({ [BEN]: {} }, [later, true]));
+  await sync(undefined, told({}, [later + 1, false]));
   assert.deepEqual([room.messages.value.length, uploads()], [1, 2]);
   assert.doesNotMatch(paths.filter((path) => path.includes("/sync")).at(-1)!, /since=/);
 });
@@ -148,52 +152,11 @@ test("an edit counts even if a false clock puts it before its message, or before
   );
 });
 
-test("a choice of notifications is later than the last, even if the clock was ahead then", async (t) => {
-  const { session } = await open([]);
-  const stamps = [2_000_000, 1_000_000].map((now) => {
-    t.mock.method(Date, "now", () => now);
-    chooseInterest(session, "nothing");
-    return session.shelf.get<number>("notifyChosenAt")!;
-  });
-
-  assert.ok(stamps[1]! > stamps[0]!);
-});
-
 test("a message that the next node only lacks is not called withdrawn", async () => {
   const { room, sync } = await open([eventAt(10), eventAt(11)]);
   await sync(whole([eventAt(10)]), { "chat.harbor.afresh": true });
 
   assert.equal(gistOf(room.message(idAt(11)), room), "Not available");
-});
-
-test("a block on another device unblocks nobody, and an unblock there only that person", async () => {
-  const { session, sync } = await open([]);
-  const [CY, later] = ["@u3:harbor", Date.now() + 60_000];
-  const blockedAfter = async (times: object) => {
-    const content = {
-      ignored_users: { [CY]: {} },
-      "chat.harbor.changed_at": later,
-      "chat.harbor.times": times,
-    };
-    await sync(undefined, { account_data: { events: [{ type: "m.ignored_user_list", content }] } });
-    return session.blocked.all();
-  };
-  session.blocked.block(BEN);
-
-  assert.deepEqual(await blockedAfter({ [CY]: later }), [BEN, CY]);
-  assert.deepEqual(await blockedAfter({ [CY]: later, [BEN]: later }), [CY]);
-});
-
-test("rooms that two devices have muted apart are all muted, until one is unmuted", async () => {
-  const notify = { muted: ["!theirs"], chosenAt: 5 };
-  const { session } = await open([], memoryStorage(), { "chat.harbor.app": { notify } });
-  setMuted(session, "!own", true);
-  await settle();
-  assert.deepEqual(session.muted.value, ["!own", "!theirs"]);
-
-  setMuted(session, "!theirs", false);
-  await settle();
-  assert.deepEqual(session.muted.value, ["!own"]);
 });
 
 test("of six tabs only the three that were used last keep a stream, and the others ask", async (t) => {

@@ -1,4 +1,5 @@
 import type { Room } from "../model/Room";
+import { unreadInWords } from "../rooms/counts";
 import { Icon } from "../ui/Icon";
 import { counted } from "./words";
 
@@ -11,13 +12,14 @@ export function PassedPointer({ room, viewFrom }: { room: Room; viewFrom: string
   if (!first) return null;
   const areAllLate = passed.length === reading.late.value.length && passed.length > 0;
   const areAllLoaded = timeline.covers(reading.readThrough);
+  const count = unreadInWords(Math.max(passed.length, mentions.length));
   return (
     <div class="late-pointer">
       <button onClick={() => room.jumpTo(first.id)}>
         <Icon name={first.order < viewFrom ? "up" : "down"} size={18} />
         {areAllLate
           ? `${counted(passed.length, "earlier message")} arrived`
-          : `${Math.max(passed.length, mentions.length).toLocaleString()}${areAllLoaded ? "" : "+"} unread`}
+          : `${count.endsWith("+") || areAllLoaded ? count : `${count}+`} unread`}
       </button>
       {mentions[0] && (
         <button

@@ -1,55 +1,79 @@
-import { batch, computed, signal, type ReadonlySignal } from "@preact/signals";
+import { computed, signal, type ReadonlySignal } from "@preact/signals";
+import { earlierReading } from "./earlierState";
 import { firstFrom, orderOf, verdictOf, type RoomEvent } from "./events";
-import { isMessage, isReadable, loneMessage, type Message } from "./messages";
+import { isMessage, isReadable, type Message } from "./messages";
+import {
+  areSame,
+  type Marks,
+  mergedMarks,
+  NOTHING_READ,
+  printOf,
+  readMarks,
+  REMEMBERED_MAX,
+  timeOf,
+  unreadStretches,
+  writeMarks,
+  type WrittenMarks,
+} from "./readMarks";
 import type { Shelf } from "./Shelf";
-import { common, holds, without, type Stretch } from "./stretches";
-
-const REMEMBERED_MAX = 500;
-const STRETCHES_MAX = 200;
-
-/** What outlives a reload. Any message from `since` to `upTo` that is not `known` came after it. */
-interface Bookmark {
-  upTo: string;
-  since: string;
-  known: string[];
-  skipped?: Stretch[];
-}
+import { holds, without, type Stretch } from "./stretches";
 
 interface Source {
   user: string;
   messages: ReadonlySignal<readonly Message[]>;
   event(id: string): RoomEvent | undefined;
+  /** An event by itself, unless the conversation would leave it out. */
+  shown(event: RoomEvent): Message | undefined;
   /** Whether all from this key on is loaded. */
   covers(order: string): boolean;
   mentionsUser(message: Message): boolean;
   earlierMentions: ReadonlySignal<readonly Message[]>;
+  /** The marks have changed by something that this page has done or found. */
+  marked(): void;
 }
 
-const brief = (id: string) => id.slice(1, 11);
+/** What outlives a reload. */
+type Kept = WrittenMarks & { readHere: string };
+
 const byOrder = (a: Message, b: Message) => (a.order < b.order ? -1 : 1);
+const printsOf = (messages: readonly Pick<Message, "order">[]) =>
+  new Set(messages.map(({ order }) => printOf(order)));
 
 /**
- * What the user has read: only what has been on the screen. One marker is not enough. A message can
- * arrive behind it, and is then *late*; and a jump leaves a *skipped* stretch behind it.
+ * What the user has read: only what has been on the screen of one of her devices. One marker is not
+ * enough. A message can arrive behind it, and is then *late*; and a jump leaves a *skipped* stretch
+ * behind it.
  */
 export class Reading {
-  /** The order key of the last message that has been on the screen, or else of where the user joined. */
-  readonly upTo = signal("");
-  private readonly lateOrders = signal<ReadonlyMap<string, string>>(new Map());
-  private readonly skipped = signal<readonly Stretch[]>([]);
-  private readonly arrivals: [id: string, order: string][] = [];
-  private readonly bookmark: Bookmark | undefined;
-  private readonly known: Set<string>;
-  private saved: { messages: readonly Message[]; unseen: string } | undefined;
+  private readonly stored = signal(NOTHING_READ);
+  /** Stands in until she has read something, here or elsewhere. */
+  private readonly atJoin = signal(NOTHING_READ);
+  private readonly marks = computed(() =>
+    this.stored.value.upTo ? this.stored.value : this.atJoin.value,
+  );
+  /** The order key of the last message that has been on a screen, or else of where the user joined. */
+  readonly upTo = computed(() => this.marks.value.upTo);
+  /** How far this browser itself has come. Beyond that, she may have had a message elsewhere. */
+  private readHere = "";
+  private readonly seenHere = new Set<string>();
+  private readonly idsByPrint = new Map<string, string>();
+  private readonly lateArrivals: Pick<Message, "order">[] = [];
+  /** Tells the timeline's changes apart from none, since its events are no signal. */
+  private readonly changes = signal(0);
+  private readonly earlier: ReturnType<typeof earlierReading>;
 
+  private readonly latePrints = computed(() => {
+    const { late, seen } = this.marks.value;
+    return new Set([...late].filter((each) => !seen.has(each)));
+  });
   /** In order. Some may lie before what is loaded. */
   readonly late = computed(() => {
-    const held = this.source.messages.value;
-    return [...this.lateOrders.value.keys()]
-      .flatMap((id) => this.source.event(id) ?? [])
-      .map((event) => {
+    const [held] = [this.source.messages.value, this.changes.value];
+    return [...this.latePrints.value]
+      .flatMap((print) => this.source.event(this.idsByPrint.get(print) ?? "") ?? [])
+      .flatMap((event) => {
         const message = held[firstFrom(held, orderOf(event), (each) => each.order)];
-        return message?.id === event.event_id ? message : loneMessage(event);
+        return message?.id === event.event_id ? message : (this.source.shown(event) ?? []);
       })
       .filter(isReadable)
       .sort(byOrder);
@@ -58,9 +82,8 @@ export class Reading {
   readonly fresh = computed(() => this.unreadIn([this.upTo.value, "~"]));
   /** The unread messages behind the marker, late or skipped, in order. */
   readonly passed = computed(() => {
-    const skipped = this.skipped.value.flatMap((stretch) => this.unreadIn(stretch));
-    const late = this.lateOrders.value;
-    return [...this.late.value, ...skipped.filter(({ id }) => !late.has(id))].sort(byOrder);
+    const skipped = this.marks.value.skipped.flatMap((stretch) => this.unreadIn(stretch));
+    return [...this.late.value, ...skipped.filter((each) => !this.isLate(each))].sort(byOrder);
   });
   /** It is also the count in the page's title, and what was restored is to notify nobody. */
   readonly unread = computed(
@@ -69,7 +92,7 @@ export class Reading {
   /** The unread messages that mention the user, loaded or not, in order. */
   readonly mentioning = computed(() => [
     ...this.source.earlierMentions.value.filter(
-      ({ id, order }) => this.isUnseen(order) && !this.lateOrders.value.has(id),
+      (each) => this.isUnseen(each.order) && !this.late.value.some(({ id }) => id === each.id),
     ),
     ...[...this.passed.value, ...this.fresh.value].filter((each) => this.source.mentionsUser(each)),
   ]);
@@ -79,25 +102,32 @@ export class Reading {
     private readonly source: Source,
     private readonly shelf: Shelf,
   ) {
-    this.bookmark = shelf.get<Bookmark>("read");
-    this.known = new Set(this.bookmark?.known);
-    this.upTo.value = this.bookmark?.upTo ?? "";
-    this.skipped.value = this.bookmark?.skipped ?? [];
-    this.lateOrders.value = new Map(shelf.get<[string, string][]>("late"));
+    this.reload();
+    this.earlier = this.stored.peek().upTo ? undefined : earlierReading(shelf);
+    if (!this.earlier) return;
+    this.stored.value = this.earlier.marks;
+    this.readHere = this.earlier.marks.upTo;
+  }
+
+  /** What her other devices are to know. */
+  get shared(): Marks {
+    return this.stored.peek();
   }
 
   /** How far back to load, to have what was late, and to find what came late while the app was closed. */
   get rememberedFrom(): string | undefined {
-    return [...this.lateOrders.peek().values(), this.bookmark?.since].sort()[0];
+    const { upTo, since } = this.stored.value;
+    const late = [...this.latePrints.value].filter((print) => !this.idsByPrint.has(print));
+    return upTo ? [...late.map(timeOf), this.earlier?.since ?? since].sort()[0] : undefined;
   }
 
   /** All up to this key has been read, but for what came late. */
   get readThrough(): string {
-    return this.skipped.value[0]?.[0] ?? this.upTo.value;
+    return unreadStretches(this.marks.value)[0]![0];
   }
 
   isUnseen(order: string): boolean {
-    return holds(this.unseen, order);
+    return holds(unreadStretches(this.marks.value), order);
   }
 
   /** What was said before the user first joined is history, and not unread. */
@@ -105,70 +135,89 @@ export class Reading {
     if (this.upTo.peek()) return;
     const messages = this.source.messages.peek();
     // What comes after the last of that history is new and not late, whatever its sender's clock.
-    this.upTo.value =
-      messages[firstFrom(messages, order, (each) => each.order) - 1]?.order ?? order;
+    const upTo = messages[firstFrom(messages, order, (each) => each.order) - 1]?.order ?? order;
+    this.atJoin.value = { ...NOTHING_READ, upTo, since: upTo };
+    this.readHere = upTo;
   }
 
   given(event: RoomEvent) {
-    const [id, order, { bookmark }] = [brief(event.event_id), orderOf(event), this];
-    if (!bookmark || order < bookmark.since || order > bookmark.upTo || this.known.has(id)) return;
-    this.known.add(id);
+    if (!isMessage(event) || event.sender === this.source.user) return;
+    const order = orderOf(event);
+    this.idsByPrint.set(printOf(order), event.event_id);
+    const isNew = order > this.marks.value.since || this.earlier?.cameLate(event.event_id, order);
     // In a stretch that was skipped, it may only have been left unloaded.
-    if (!this.isUnseen(order)) this.arrived(event);
+    if (isNew && !this.isUnseen(order)) this.noteIfBehind(event);
   }
 
   arrived(event: RoomEvent) {
-    if (!isMessage(event) || verdictOf(event) || event.sender === this.source.user) return;
-    if (orderOf(event) < this.upTo.value) this.arrivals.push([event.event_id, orderOf(event)]);
+    if (!isMessage(event) || event.sender === this.source.user) return;
+    const order = orderOf(event);
+    if (order > this.marks.value.since || order < this.readHere) this.noteIfBehind(event);
   }
 
   /** Takes in the arrivals of a whole sync or page at once. */
   changed() {
-    if (this.arrivals.length > 0)
-      this.keepLate([...this.lateOrders.value, ...this.arrivals.splice(0)]);
+    if (this.latePrints.value.size > 0) this.changes.value++;
+    if (this.lateArrivals.length > 0) this.mark({ late: printsOf(this.lateArrivals.splice(0)) });
   }
 
   /** Each of these has been on the screen, with no message left out between its first and last. */
   saw(...screens: (readonly Pick<Message, "id" | "order">[])[]) {
-    const seen = new Set(screens.flat().map(({ id }) => id));
-    const late = [...this.lateOrders.value].filter(([id]) => !seen.has(id));
-    let { unseen } = this;
+    const before = this.marks.value;
+    const seen = printsOf(screens.flat());
+    const isNews = (print: string) => !this.seenHere.has(print) || this.latePrints.value.has(print);
+    if (![...seen].some(isNews) && screens.flat().every(({ order }) => !this.isUnseen(order)))
+      return;
+    for (const print of seen) this.seenHere.add(print);
+    let unread = unreadStretches(before);
     for (const screen of screens.filter((each) => each.length > 0))
-      unseen = without(unseen, screen[0]!.order, screen[screen.length - 1]!.order);
-    batch(() => {
-      if (late.length < this.lateOrders.value.size) this.keepLate(late);
-      this.narrow(unseen);
-    });
-    this.saveBookmark();
-  }
-
-  /** Another of the user's browsers has read all up to here. */
-  readElsewhere(through: string) {
-    if (through <= this.readThrough) return;
-    this.narrow(common(this.unseen, [[through, "~"]]));
-    this.saveBookmark();
+      unread = without(unread, screen[0]!.order, screen[screen.length - 1]!.order);
+    const [upTo] = unread.pop()!;
+    // A stretch that is known to be empty is dropped: whatever comes there will be late.
+    const skipped = unread.filter(
+      (stretch) => !this.source.covers(stretch[0]) || this.unreadIn(stretch).length > 0,
+    );
+    if (upTo > before.upTo) this.readHere = upTo;
+    this.mark({ upTo, skipped, seen, since: this.windowBefore(upTo, upTo > before.upTo) });
   }
 
   /** Marks all behind the marker as read. Nobody should have to scroll through thousands. */
   dismissPassed() {
-    batch(() => {
-      this.keepLate([]);
-      this.skipped.value = [];
-    });
-    this.saveBookmark();
+    const seen = new Set([...this.latePrints.value, ...printsOf(this.passed.value)]);
+    this.mark({ skipped: [], seen, since: this.windowBefore(this.upTo.value, true) });
+  }
+
+  /** Takes in what her other devices have read. */
+  readElsewhere(marks: Marks) {
+    const merged = mergedMarks(this.stored.peek(), marks);
+    if (!merged.upTo || areSame(merged, this.stored.peek())) return;
+    this.keep(merged);
+    // Another device cannot know that this one has had a message, once that is no longer remembered.
+    const seen = new Set([...this.latePrints.peek()].filter((each) => this.seenHere.has(each)));
+    const unseen = this.unreadIn([merged.since, merged.upTo]).filter(
+      ({ order }) => !merged.seen.has(printOf(order)) && !this.isUnseen(order),
+    );
+    if (seen.size + unseen.length > 0) this.mark({ seen, late: printsOf(unseen) });
   }
 
   /** Another tab may have read on. */
   reload() {
-    const { upTo = "", skipped = [] } = this.shelf.get<Bookmark>("read") ?? {};
-    this.narrow(common(this.unseen, [...skipped, [upTo, "~"]]));
-    const late = new Map(this.shelf.get<[string, string][]>("late"));
-    if (late.size < Math.min(REMEMBERED_MAX, this.lateOrders.value.size))
-      this.lateOrders.value = late;
+    const kept = this.shelf.get<Kept>("marks");
+    if (!kept) return;
+    if (kept.readHere > this.readHere) this.readHere = kept.readHere;
+    const merged = mergedMarks(this.stored.peek(), readMarks(kept));
+    if (!areSame(merged, this.stored.peek())) this.stored.value = merged;
   }
 
-  private get unseen(): Stretch[] {
-    return [...this.skipped.value, [this.upTo.value, "~"]];
+  private isLate({ order }: Message): boolean {
+    return this.latePrints.value.has(printOf(order));
+  }
+
+  private noteIfBehind(event: RoomEvent) {
+    const [order, { upTo, seen }] = [orderOf(event), this.marks.value];
+    if (order >= upTo || verdictOf(event) || seen.has(printOf(order))) return;
+    const message = this.source.shown(event);
+    if (message && isReadable(message)) this.lateArrivals.push(message);
   }
 
   private unreadIn([after, before]: Stretch): Message[] {
@@ -179,35 +228,32 @@ export class Reading {
       .filter((message) => message.sender !== this.source.user && isReadable(message));
   }
 
-  /** A stretch that is known to be empty is dropped: whatever comes there will be late. */
-  private narrow(unseen: Stretch[]) {
-    const [upTo] = unseen.pop()!;
-    const skipped = unseen
-      .filter((stretch) => !this.source.covers(stretch[0]) || this.unreadIn(stretch).length > 0)
-      .slice(-STRETCHES_MAX);
-    batch(() => {
-      this.upTo.value = upTo;
-      if (`${skipped}` !== `${this.skipped.value}`) this.skipped.value = skipped;
-    });
-  }
-
-  private keepLate(late: [id: string, order: string][]) {
-    this.lateOrders.value = new Map(late);
-    this.shelf.put("late", late.slice(-REMEMBERED_MAX));
-  }
-
-  private saveBookmark() {
-    const [messages, upTo, unseen] = [
-      this.source.messages.value,
-      this.upTo.value,
-      `${this.unseen}`,
-    ];
-    if (this.saved?.messages === messages && this.saved.unseen === unseen) return;
-    this.saved = { messages, unseen };
+  /**
+   * From where late messages are to be sought. Each device loads all from there.
+   *
+   * @param passesOver whether what is not loaded is being left behind
+   */
+  private windowBefore(upTo: string, passesOver: boolean): string {
+    const messages = this.source.messages.value;
     const end = firstFrom(messages, `${upTo}+`, (each) => each.order);
-    const read = messages.slice(Math.max(0, end - REMEMBERED_MAX), end);
-    const known = read.map(({ id }) => brief(id));
-    const [since, skipped] = [read[0]?.order ?? upTo, [...this.skipped.value]];
-    this.shelf.put("read", { upTo, since, known, skipped } satisfies Bookmark);
+    if (end > REMEMBERED_MAX) return messages[end - REMEMBERED_MAX - 1]!.order;
+    const from = upTo > this.upTo.value ? this.upTo.value : this.readThrough;
+    return passesOver && !this.source.covers(from) ? (messages[0]?.order ?? upTo) : "";
+  }
+
+  private mark(change: Partial<Marks>) {
+    this.reload();
+    const before = this.marks.peek();
+    const merged = mergedMarks(before, { ...before, ...change });
+    if (areSame(merged, before)) return;
+    this.keep(merged);
+    this.source.marked();
+  }
+
+  private keep(marks: Marks) {
+    this.stored.value = marks;
+    const kept: Kept = { ...writeMarks(marks), readHere: this.readHere };
+    if (!this.shelf.put("marks", kept) || !this.earlier) return;
+    for (const name of ["read", "late"]) this.shelf.remove(name);
   }
 }

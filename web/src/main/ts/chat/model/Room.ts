@@ -162,7 +162,9 @@ export class Room {
       {
         user: session.user,
         messages: this.messages,
-        event: (id) => this.screened([this.timeline.get(id) ?? []].flat())[0],
+        event: (id) => this.timeline.get(id),
+        shown: (event) => this.shownAlone(event),
+        marked: () => session.account.uploadSoon(),
         covers: (order) => this.timeline.covers(order),
         mentionsUser: (message) => this.mentionsUser(message),
         earlierMentions: this.earlierMentions.messages,
@@ -303,6 +305,11 @@ export class Room {
         this.watched().filter(([each]) => each !== id),
       );
     }
+  }
+
+  private shownAlone(event: RoomEvent): Message | undefined {
+    const [message, reporter] = [this.lone(event), this.reporter.value];
+    return reporter ? asConversation([message], reporter)[0] : message;
   }
 
   private fateOf(id: string): Fate {

@@ -1,21 +1,21 @@
-import { batch, signal } from "@preact/signals";
+import { batch, type ReadonlySignal, signal } from "@preact/signals";
 import { Files, type Unsent } from "../files/Files";
 import { Refusal, StreamEnded } from "../../common/api";
 import { ENDED } from "../roaming/ending";
 import type { Hosts } from "../roaming/Hosts";
 import { historyToSave, type SavedHistory } from "../roaming/savedHistory";
-import { setMuted } from "../roaming/sharedSettings";
 import type { SealedRooms } from "../sealing/opening";
 import { Readers } from "../sealing/Readers";
 import { unsealing } from "../sealing/unsealing";
 import { Absences } from "./Absences";
-import { BlockList } from "./BlockList";
+import { AccountSync } from "./AccountSync";
 import { Deliveries } from "./Deliveries";
 import type { RoomEvent, Status, Sync } from "./events";
 import { joiningFirst } from "./following";
 import { Mentions } from "./Mentions";
 import { isMessage, isReadable, type Message } from "./messages";
 import { fileOf, type Kept, Outbox } from "./Outbox";
+import { OwnChoices } from "./OwnChoices";
 import { pause, pauseAfter, type Request } from "./requests";
 import { Roll } from "./Roll";
 import { Room } from "./Room";
@@ -51,10 +51,12 @@ export class Session {
   readonly rooms = signal<readonly Room[]>([]);
   /** Its answers have plain text in place of what was sealed to this browser. */
   readonly request: Request;
-  readonly blocked: BlockList;
+  readonly account = new AccountSync(this);
+  readonly choices: OwnChoices;
+  readonly blocked: OwnChoices["blocked"];
   readonly screening: Screening;
   /** The rooms of which the user is told nothing, but for urgent announcements. */
-  readonly muted = signal<readonly string[]>([]);
+  readonly muted: ReadonlySignal<readonly string[]>;
   readonly deliveries: Deliveries;
   /** Why the login no longer holds. */
   refusal: Refusal | undefined;
@@ -94,8 +96,8 @@ export class Session {
     this.deliveries = hosts?.signer.log.deliveries ?? new Deliveries();
     this.shelf = shelfOf(user, storage);
     this.lease = new StreamLease(new Shelf(storage, "harbor."));
-    this.blocked = new BlockList(user, request, this.shelf);
-    this.muted.value = this.shelf.get("muted") ?? [];
+    this.choices = new OwnChoices(this.shelf, () => this.account.uploadChoices());
+    ({ blocked: this.blocked, muted: this.muted } = this.choices);
     this.screening = new Screening((user) => this.blocked.has(user), request, this.shelf);
     this.absentRemovals = new Absences([this.screening]);
     this.urgent = new UrgentNews(this);
@@ -124,7 +126,7 @@ export class Session {
   }
 
   setMuted(room: string, isMuted: boolean) {
-    setMuted(this, room, isMuted);
+    this.choices.setMuted(room, isMuted);
   }
 
   get isStopped(): boolean {
@@ -178,7 +180,7 @@ export class Session {
       const removals = line["chat.harbor.removals"];
       if (removals) this.screening.noteHosts(removals);
       void this.absentRemovals.askWhatIsDue();
-      const unblocked = sync && this.blocked.apply(sync);
+      const unblocked = sync && this.account.apply(sync);
       batch(() => {
         if (sync) this.apply(sync);
         if (!line.next_batch || Math.abs(Date.now() - accountedAt) < ECHO_MILLIS) return;
@@ -206,6 +208,7 @@ export class Session {
     [this.stopped, this.keepsStream] = [true, false];
     this.stream.abort();
     this.lease.release();
+    this.account.stop();
     this.outbox.stop();
     this.files.stop();
     this.hosts?.stop();
@@ -230,8 +233,7 @@ export class Session {
   /** Another tab has changed the storage. */
   reload() {
     if (this.keepsStream && !this.lease.hold()) this.reconnect();
-    this.blocked.reload();
-    this.muted.value = this.shelf.get("muted") ?? [];
+    this.choices.reload();
     this.screening.reload();
     this.urgent.reload();
     for (const readers of this.readers.values()) readers.reload();
@@ -272,6 +274,7 @@ export class Session {
     for (const [id, part] of Object.entries({ ...join, ...leave })) {
       const room = this.open(id);
       if (sync["chat.harbor.afresh"]) room.remember(saved?.rooms[id]);
+      this.account.applyIn(id, part, sync["chat.harbor.afresh"]);
       for (const event of room.apply(part)) {
         if (event.redacts && this.files.unsent.value.size > 0)
           this.files.forget(event.redacts).catch(() => {});

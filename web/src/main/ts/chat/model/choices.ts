@@ -1,43 +1,37 @@
-/** A set that several devices change apart. For each member, the latest choice wins. */
-export interface Choices {
-  chosen: readonly string[];
-  /** When each was last put in or taken out. */
-  times: Record<string, number>;
-}
+/**
+ * Whom the user has blocked, what she has muted, and what she is to be told of: a map in which the
+ * last write of each key wins. The node has the same merge in `Choices.java`, and both pass
+ * docs/own-state-vectors.json.
+ */
+export type Entry = [time: number, value: boolean | string];
+export type Choices = Readonly<Record<string, Entry>>;
 
-const TAKEN_OUT_MAX = 100;
+/** In a key, each is followed by an id, or by `*` to undo all earlier choices of its kind. */
+export type Kind = "block " | "mute ";
 
-export function choose(before: Choices, chosen: readonly string[], time: number): Choices {
-  const changed = [...before.chosen, ...chosen].filter(
-    (each) => before.chosen.includes(each) !== chosen.includes(each),
+const isLater = ([time, value]: Entry, other?: Entry) =>
+  !other || (time === other[0] ? `${value}` > `${other[1]}` : time > other[0]);
+
+const floorOf = (choices: Choices, key: string) =>
+  choices[`${/^(block |mute )?/.exec(key)![0]}*`]?.[0] ?? 0;
+
+/** Those entries of the first that would change the second. */
+export const laterIn = (some: Choices, others: Choices) =>
+  Object.entries(some).filter(
+    ([key, entry]) => isLater(entry, others[key]) && entry[0] >= floorOf(others, key),
   );
-  const times = Object.entries({ ...before.times, ...allAt(changed, time) });
-  const takenOut = times.filter(([each]) => !chosen.includes(each)).sort(([, a], [, b]) => b - a);
-  const forgotten = new Set(takenOut.slice(TAKEN_OUT_MAX));
-  return { chosen, times: Object.fromEntries(times.filter((each) => !forgotten.has(each))) };
+
+export function mergedChoices(some: Choices, others: Choices): Choices {
+  const all = { ...some, ...Object.fromEntries(laterIn(others, some)) };
+  return Object.fromEntries(Object.entries(all).filter(([key, [at]]) => at >= floorOf(all, key)));
 }
 
-/** Those on which the first has the later word. At the same time, putting in wins. */
-export const laterIn = (one: Choices, other: Choices) =>
-  Object.keys(one.times).filter((each) => rankOf(one, each) > rankOf(other, each));
+/** A write that beats all that it has seen, even if a clock was ahead then. */
+export const writeOf = (choices: Choices, key: string, value: Entry[1], now: number): Choices => ({
+  [key]: [Math.max(now, (choices[key]?.[0] ?? 0) + 1, floorOf(choices, key) + 1), value],
+});
 
-export function merged(own: Choices, theirs: Choices): Choices {
-  const taken = laterIn(theirs, own);
-  return {
-    chosen: [
-      ...own.chosen.filter((each) => !taken.includes(each)),
-      ...theirs.chosen.filter((each) => taken.includes(each)),
-    ],
-    times: {
-      ...own.times,
-      ...Object.fromEntries(taken.map((each) => [each, theirs.times[each]!])),
-    },
-  };
-}
-
-/** For a list of an earlier release, which has one time for all. */
-export const allAt = (members: readonly string[], time: number) =>
-  Object.fromEntries(members.map((each) => [each, time]));
-
-const rankOf = ({ chosen, times }: Choices, member: string) =>
-  2 * (times[member] ?? -1) + Number(chosen.includes(member));
+export const chosenIn = (choices: Choices, kind: Kind) =>
+  Object.keys(choices)
+    .filter((key) => key.startsWith(kind) && choices[key]![1] === true)
+    .map((key) => key.slice(kind.length));

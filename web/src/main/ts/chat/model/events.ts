@@ -71,6 +71,7 @@ export interface Gap {
 }
 
 export interface RoomSync {
+  account_data?: Sync["account_data"];
   /** Null when it has closed. */
   "chat.harbor.gap"?: Gap | null;
   summary?: { "m.joined_member_count": number; "chat.harbor.official": boolean };

@@ -303,12 +303,6 @@ export class Hosts {
     for (const address of this.addresses()) void fitnessAt(address);
   }
 
-  /** Signs in at a host to read something there, without moving to it. */
-  async visitBriefly(address: string): Promise<Request> {
-    const token = await this.knock(address, ASKING_PATIENCE_MILLIS);
-    return joining({ address, token: token ?? (await this.logInAt(address)) });
-  }
-
   /** Of all the venue's hosts. */
   addresses(): string[] {
     return addressesOn(this.options.shelf);

@@ -7,7 +7,6 @@ import { Shelf } from "../model/Shelf";
 import { toast } from "../ui/Toasts";
 import { dropErased } from "./erasing";
 import { Hosts } from "./Hosts";
-import { shareSettings } from "./sharedSettings";
 import { logTablesOf } from "./SignedLog";
 import { Signer } from "./Signer";
 import type { DeviceKey } from "./signing";
@@ -43,7 +42,6 @@ export function followRoaming(session: Session, hosts: Hosts): () => void {
   const erase = () => void dropErased(hosts.signer.log, hosts.request).catch(() => {});
   const eraser = setInterval(erase, ERASE_EVERY_MILLIS);
   const firstErasure = setTimeout(erase, FIRST_ERASURE_MILLIS);
-  const stopSharing = shareSettings(session);
   const stopTelling = effect(() => {
     const host = hosts.current.value;
     if (!host) return;
@@ -70,7 +68,6 @@ export function followRoaming(session: Session, hosts: Hosts): () => void {
     document.removeEventListener("visibilitychange", changeHeartbeat);
     document.removeEventListener("visibilitychange", save);
     removeEventListener("pagehide", save);
-    stopSharing();
     stopTelling();
   };
 }

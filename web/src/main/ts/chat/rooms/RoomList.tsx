@@ -10,7 +10,7 @@ import { Blank, IconLink } from "../ui/Pane";
 import { hrefOf, openRoomId } from "../ui/route";
 import { Icon } from "../ui/Icon";
 import { briefTime, counted } from "../ui/words";
-import { UNREAD_SHOWN_MAX, unsentIn } from "./counts";
+import { unreadInWords, unsentIn } from "./counts";
 import { listedRooms, venueSetting } from "./order";
 import { RoomAvatar } from "./RoomAvatar";
 
@@ -107,8 +107,8 @@ function Row({ room }: { room: Room }) {
               </span>
             )}
             {unread > 0 && (
-              <span class="count" role="img" aria-label={`${unread} unread`}>
-                {unread > UNREAD_SHOWN_MAX ? `${UNREAD_SHOWN_MAX}+` : unread}
+              <span class="count" role="img" aria-label={`${unreadInWords(unread)} unread`}>
+                {unreadInWords(unread)}
               </span>
             )}
             {room.membership.value === "invite" && <span class="count">New</span>}

@@ -3,9 +3,13 @@ import { pauseAfter } from "../model/requests";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
 
-export const UNREAD_SHOWN_MAX = 99;
+const UNREAD_SHOWN_MAX = 99;
 const PAGE = 250;
 const LOADED_MAX = 4_000;
+
+/** Beyond this a count depends on how much is loaded, so no screen gives it. */
+export const unreadInWords = (count: number) =>
+  count > UNREAD_SHOWN_MAX ? `${UNREAD_SHOWN_MAX}+` : `${count}`;
 
 /** How many of the user's messages are still only in this browser, or on its node. */
 export function unsentIn(room: Room): number {

@@ -7,7 +7,7 @@ import { followRestorable } from "../model/restorable";
 import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { isQueued } from "../reports/queue";
-import { chooseInterest } from "../roaming/sharedSettings";
+import { unreadInWords } from "../rooms/counts";
 import { shortened } from "../text/scripts";
 import { toast } from "../ui/Toasts";
 import { hrefOf, openRoomId } from "../ui/route";
@@ -18,11 +18,11 @@ export type Interest = "everything" | "mentions" | "nothing";
 const GAP_MILLIS = 5_000;
 const TEXT_MAX = 140;
 
-export const interestOf = (session: Session) => session.shelf.get<Interest>("notify") ?? "mentions";
+export const interestOf = (session: Session) =>
+  (session.choices.interest.value ?? "mentions") as Interest;
 
 export function setInterest(session: Session, it: Interest) {
-  chooseInterest(session, it);
-  android?.setInterest(it);
+  session.choices.setInterest(it);
 }
 
 /** Undefined where the browser has none to give, as over plain HTTP. */
@@ -52,11 +52,16 @@ export function notify(session: Session): () => void {
     if (document.hidden || openRoomId() !== room.id)
       tell(room.state.name.value, words, room, hrefOf("room", room.id));
   });
+  // She may have chosen on another device.
+  const stopPassingOn = effect(() => {
+    if (session.choices.interest.value) android?.setInterest(interestOf(session));
+  });
   const stopTitling = effect(() => void (document.title = titleOf(session)));
   return () => {
     stopTelling();
     stopWatching();
     stopAsking();
+    stopPassingOn();
     stopTitling();
     document.title = "Harbor";
   };
@@ -145,5 +150,5 @@ function titleOf(session: Session): string {
     if (membership.value === "invite" && !unwanted.value) count++;
   }
   const open = session.room(openRoomId() ?? "")?.state.name.value;
-  return `${count > 0 ? `(${count}) ` : ""}${open ? `${open} · ` : ""}Harbor`;
+  return `${count > 0 ? `(${unreadInWords(count)}) ` : ""}${open ? `${open} · ` : ""}Harbor`;
 }

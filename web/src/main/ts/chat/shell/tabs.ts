@@ -8,6 +8,9 @@ export function followUse(session: Session): () => void {
   for (const use of ["visibilitychange", "pointerdown", "keydown"])
     addEventListener(use, seize, options);
   addEventListener("pagehide", () => session.lease.release(), options);
+  // She may be turning to another device, or closing the page.
+  const upload = () => session.isStopped || session.account.upload();
+  for (const leave of ["visibilitychange", "pagehide"]) addEventListener(leave, upload, options);
   const freezeOrResume = ({ type }: Event) => {
     session.lease.isFrozen = type === "freeze";
     session.lease.release();

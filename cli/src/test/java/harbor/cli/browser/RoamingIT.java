@@ -17,7 +17,6 @@ import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A browser that keeps its own key, and outlives its hosts. */
 class RoamingIT extends BrowserTest {
@@ -162,7 +161,6 @@ class RoamingIT extends BrowserTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/ap27-a-second-device-counts-everything-unread.md")
   void aPageThatStaysOpenHearsWhatSheReadsAtAnotherGateway() throws Exception {
     List<Host> gateways = startGateways();
     Chat ana = arrive(gateways.get(0), "u3");
@@ -190,7 +188,7 @@ class RoamingIT extends BrowserTest {
     ana.tab().button("^Back$").click();
     ben.send("Not this");
     assertThat(ana.tab().find(IMG, "^1 unread")).isVisible();
-    ana.page().waitForResponse("**/account_data/chat.harbor.app", () -> ana.page().reload());
+    ana.page().reload();
 
     Tab laptop = browsers.open(linkOf(gateways.get(1), "u3"));
     laptop.button("Start chatting").click();
@@ -200,15 +198,7 @@ class RoamingIT extends BrowserTest {
 
     ana.tab().find(LINK, "^Hall").click();
     assertThat(ana.page()).hasTitle("Hall · Harbor");
-    ana.page().waitForResponse("**/account_data/chat.harbor.app", () -> ana.page().reload());
-    Shell.await(
-        "her laptop has heard of that too",
-        () -> {
-          laptop.page().reload();
-          laptop.find(LINK, "^Hall").getByText("Not this").waitFor();
-          laptop.page().waitForTimeout(3_000);
-          return laptop.find(IMG, "^1 unread").count() == 0;
-        });
+    assertThat(laptop.find(IMG, "^1 unread")).isHidden();
   }
 
   @Test

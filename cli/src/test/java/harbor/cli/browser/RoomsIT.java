@@ -101,7 +101,7 @@ class RoomsIT extends BrowserTest {
     tab.audit("rooms-alone");
     tab.find(LINK, "^Hall").click();
     assertThat(tab.find(LOG, "Messages").getByText("Note 59")).isInViewport();
-    tab.page().waitForCondition(() -> keysKept(tab).contains("/read"));
+    tab.page().waitForCondition(() -> keysKept(tab).contains("/marks"));
     tab.button("Back").click();
 
     ben.enterHall();

@@ -118,7 +118,7 @@ class TruthfulScreensIT extends BrowserTest {
     toMention.click();
     assertThat(ana.message("Ask @Ana")).hasClass(Pattern.compile("mentioning"));
     assertThat(toMention).hasCount(0);
-    assertThat(ana.page()).hasTitle(Pattern.compile("^\\(5\\d\\d\\)"));
+    assertThat(ana.page()).hasTitle("(99+) Hall · Harbor");
     ana.tab().button("Mark them as read").click();
     assertThat(ana.page()).hasTitle("Hall · Harbor");
   }

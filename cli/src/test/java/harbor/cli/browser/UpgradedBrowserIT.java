@@ -48,8 +48,10 @@ class UpgradedBrowserIT extends BrowserTest {
     ana.page().evaluate("location.hash = '#/settings'");
     ana.tab().button("Unblock Cy").scrollIntoViewIfNeeded();
     ana.tab().photograph("upgraded-blocked");
-    assertThat(ana.page().evaluate("localStorage['harbor/@u2:harbor/blocked']").toString())
+    assertThat(ana.page().evaluate("localStorage['harbor/@u2:harbor/choices']").toString())
+        .contains("block @")
         .doesNotContain("Cy");
+    assertThat(ana.page().evaluate("'harbor/@u2:harbor/blocked' in localStorage")).isEqualTo(false);
   }
 
   private Chat reopen(String name, Host host) throws Exception {
