@@ -58,6 +58,26 @@ A key of her own would keep them out too, and was not built. A browser forgets t
 - That any message which arrives behind the marker is late. A device that was idle beyond a split gets the marker first and the talk after, and would have marked all of it unread on both. It now counts only what is behind its own reading, or within the window.
 - That a new device may share the place where she joined. It may have just signed a later join, so that place counts only until something is read.
 
+## What real processes showed
+
+Two home servers and two gateways kept every block and unblock through a split with kills, old backups, lost stores, a full disk and a clock that was an hour ahead. A revoked gateway neither got nor gave a change, and the event's end left no record on any disk. Two things were wrong.
+
+| Steps | What happened | The mend |
+| --- | --- | --- |
+| A stock client reads 300 messages beyond a split, which heals over a line of 64 kbit/s | 242 were unread at her other host. The receipt had overtaken the talk, which then counted as late | A receipt holds from its own arrival or its message's, whichever is later, and the count is made anew when that message comes |
+| A person is erased | Her record stayed, and now on more disks than before | The eraser removes it after the same day, and a restore leaves it out |
+
+For the cost, 1,000 people at two gateways, a third of them signed in at both, each had 400 marks in each of three rooms and sent three more every 10 s. It is one run on a busy machine. Talk is the time from one gateway to the other.
+
+| Lines | Readers | Both lines, both ways | The home server's processor | Talk, median and worst |
+| --- | --- | --- | --- | --- |
+| Unlimited | None | 8 kbit/s | 9% of a core | 56 and 109 ms |
+| Unlimited | 1,000 | 821 kbit/s | 26% | 56 and 209 ms |
+| 128 kbit/s each way | None | 8 kbit/s | 3% | 78 and 114 ms |
+| 128 kbit/s each way | 1,000 | 213 kbit/s | 19% | 114 and 197 ms |
+
+That is four times the estimate, and the hosts were level only 26 s after the reading stopped. The first marks had left a backlog, and a partner with a backlog is sent whole items in the place of writes, which keeps it behind. A block waits in the same backlog.
+
 ## Limits
 
 - Between nodes that only Bluetooth joins, nothing crosses until a browser moves or a network returns.

@@ -3,9 +3,12 @@ package harbor.matrix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import harbor.matrix.session.AccountData;
 import harbor.node.Node;
+import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.event.JoinRule;
+import harbor.room.identity.Role;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,6 +126,41 @@ class OwnStateTest {
     JsonNode part = west.ana.get("/sync").at("/rooms/join").path(room);
     assertThat(Client.bodies(part.at("/timeline/events"))).containsExactly("Read", "Unread");
     assertThat(part.at("/unread_notifications/notification_count").asInt()).isOne();
+  }
+
+  @Test
+  void aReceiptThatOvertakesTheTalkCoversItWhenItComes() {
+    Attendee ben = new Attendee(18, "Ben");
+    String room = ben.creates(JoinRule.PUBLIC);
+    ben.tells(east.phone);
+    east.ana.post("/join/" + room, "");
+    ben.hears(east.phone, room);
+    ben.tells(west.phone);
+    ben.says(room, "Read first");
+    String read = ben.says(room, "Read last");
+    ben.says(room, "Unread");
+    west.ana.post("/rooms/" + room + "/receipt/m.read/" + read, "{}");
+    String count = "/rooms/join/" + room + "/unread_notifications/notification_count";
+    assertThat(west.ana.get("/sync").at(count).asInt(-1)).isZero();
+
+    ben.tells(west.phone);
+
+    assertThat(west.ana.get("/sync").at(count).asInt()).isOne();
+  }
+
+  @Test
+  void aBackupBringsBackNothingOfAnErasedPerson() {
+    Attendee ben = new Attendee(18, "Ben");
+    Attendee olga = new Attendee(5, Role.ORGANISER, "Olga");
+    ben.tells(east.phone);
+    olga.erases(ben.user());
+    olga.tells(east.phone);
+
+    new AccountData(east.phone.node(), Clock.SYSTEM)
+        .restore("account/u18", "{\"\": {\"one\": {}}}")
+        .join();
+
+    assertThat(east.phone.node().ask(it -> AccountData.of(it, ben.user())).join()).isEmpty();
   }
 
   @ParameterizedTest

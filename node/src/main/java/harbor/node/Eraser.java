@@ -2,6 +2,7 @@ package harbor.node;
 
 import static java.util.Objects.requireNonNull;
 
+import harbor.node.accounts.Records;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.node.time.Clock;
@@ -12,6 +13,7 @@ import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
+import harbor.room.identity.UserId;
 import harbor.sync.lane.Arrival;
 import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
@@ -169,6 +171,8 @@ public final class Eraser implements BackgroundWriter {
       List<EventId> ordered = erasures().orderedBy(event, isFetched);
       if (ordered == null) enqueue(event);
       else underway.addAll(ordered);
+      if (ordered != null && event.kind() != Kind.REDACTION)
+        ordered.stream().map(EventId::author).distinct().forEach(this::eraseRecordOf);
     } else if (erasures().isDeleted(event.id())) {
       underway.add(event.id());
     } else if (event.isStub()) {
@@ -185,6 +189,12 @@ public final class Eraser implements BackgroundWriter {
       stubs.add(id);
       purges.owe();
     }
+  }
+
+  private void eraseRecordOf(UserId user) {
+    if (storage.store.note(Records.noteOf(user)) == null) return;
+    storage.store.putNote(Records.noteOf(user), null);
+    purges.owe();
   }
 
   /** Whoever is erased keeps what never left their own phone, until it has. */

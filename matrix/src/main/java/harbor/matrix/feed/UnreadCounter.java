@@ -29,6 +29,7 @@ import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -219,6 +220,9 @@ final class UnreadCounter {
     /** What has arrived after each number that was asked for. Only while counting anew. */
     private final Map<Long, Set<EventId>> arrivedAfter = new HashMap<>();
 
+    /** A receipt from another host can come before its event, and holds once that is here. */
+    private final Set<String> awaited = new HashSet<>();
+
     private long position = feed.end();
 
     Tally(Reader reader, PushEvaluator rules, RoomView view) {
@@ -233,8 +237,12 @@ final class UnreadCounter {
               AccountData.of(replica, user), Ids.room(view.room().id()), Receipts.TYPE);
       for (Receipt receipt : Receipts.in(receipts)) {
         OrderKey key = receipt.key(replica.history());
-        if (key == null) continue;
-        ReadUpTo read = new ReadUpTo(key, receipt.arrival());
+        if (key == null) {
+          awaited.add(receipt.event());
+          continue;
+        }
+        long arrival = Math.max(receipt.arrival(), replica.arrivals().arrivalOf(key.id()));
+        ReadUpTo read = new ReadUpTo(key, arrival);
         if (receipt.thread() == null) readEverywhere = readEverywhere.or(read);
         else readInThread.merge(receipt.thread(), read, ReadUpTo::or);
       }
@@ -311,6 +319,7 @@ final class UnreadCounter {
         if (news.before() != null
             || placed.kind() == Kind.REDACTION
             || isOwn(placed)
+            || awaited.contains(Ids.event(placed.id()))
             || bytes > BYTES_MAX) return false;
         add(entry, view);
       }

@@ -10,6 +10,7 @@ import harbor.matrix.http.MatrixError;
 import harbor.matrix.own.Choices;
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.node.accounts.Records;
 import harbor.node.accounts.Replicator;
 import harbor.node.time.Clock;
 import harbor.room.identity.Badge;
@@ -39,7 +40,7 @@ public final class AccountData {
   private static final Pattern ROOM = Pattern.compile("![0-9a-f]{40}:harbor");
 
   /** What the name of each user's note begins with. */
-  public static final String NOTES = "account/";
+  public static final String NOTES = Records.NOTES;
 
   /** Stands for a room, in what belongs to none. */
   public static final String GLOBAL = "";
@@ -219,6 +220,7 @@ public final class AccountData {
   private static boolean isKeptFor(Replica replica, UserId user) {
     Badge host = replica.device().enrolment().badge();
     return replica.history().end() == null
+        && !replica.history().erasures().isErased(user)
         && (host.user().equals(user) || !BadgeSignIn.isPersonal(host));
   }
 
@@ -275,6 +277,6 @@ public final class AccountData {
   }
 
   public static String noteOf(UserId user) {
-    return NOTES + user;
+    return Records.noteOf(user);
   }
 }

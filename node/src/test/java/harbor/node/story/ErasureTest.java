@@ -3,6 +3,7 @@ package harbor.node.story;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.accounts.Records;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.event.Cut;
@@ -119,6 +120,24 @@ class ErasureTest {
     for (String words : List.of("alrus", "Benedikt"))
       assertThat(List.of(ana, ben, gateway)).noneMatch(each -> has(each, words));
     assertThat(has(ben, "unsent")).isTrue();
+  }
+
+  @Test
+  void anErasedPersonsOwnStateGoesAfterTheSameDay() {
+    String anas = Records.noteOf(ana.device.user());
+    String bens = Records.noteOf(ben.device.user());
+    ana.act(new Action.Redact(ana.post("walrus").id()));
+    venue.meet(ana, ben, gateway, olga);
+    for (String each : List.of(anas, bens)) gateway.replica().putNote(each, "{}", refusal -> {});
+    olga.actIn(EventId.VENUE, new Action.Retire(ben.device.user(), Reason.ERASED));
+    venue.meet(gateway, olga);
+
+    pass(23, gateway);
+    assertThat(gateway.replica().note(bens)).isNotNull();
+    pass(1, gateway);
+
+    assertThat(gateway.replica().note(bens)).isNull();
+    assertThat(gateway.replica().note(anas)).isNotNull();
   }
 
   @Test
