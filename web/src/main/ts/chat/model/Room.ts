@@ -73,7 +73,6 @@ export class Room {
     () =>
       this.membership.value === "join" &&
       !this.state.archived.value &&
-      !this.partnersRemoval.value &&
       this.state.may(this.session.user, "events_default"),
   );
   /** Why nobody else reads it, if it is a direct conversation with someone who is gone for good. */
