@@ -15,17 +15,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
- * The gateways that a home server knows of, and with which it has been level since a break. They
- * are counted by badge, since a badge also has devices that never ran or were replaced. If the
- * store knows which device last served, only that one counts: any other may be an empty stand-in.
+ * The gateways that a home server knows of, and whose logs it has read to the end since a break.
+ * They are counted by badge, since a badge also has devices that never ran or were replaced. After
+ * a loss, an empty stand-in does not count for its badge.
  */
 final class AwaitedGateways {
   private static final String NOTE = "gateway/";
-
-  /** By then a gateway that has dialled has said how much it holds. */
-  private static final long GREETING_MILLIS = 5_000;
 
   /** A device that is silent for so long gives way to another of its badge. */
   private static final long SUCCESSION_MILLIS = 30_000;
@@ -33,7 +31,7 @@ final class AwaitedGateways {
   private final StoredHistory storage;
   private final Set<UserId> known = new HashSet<>();
   private final Set<UserId> met = new TreeSet<>();
-  private final Map<DeviceId, Long> inReachSince = new HashMap<>();
+  private long beganAt = Timers.NEVER;
   private long awaitedSince = Timers.NEVER;
 
   AwaitedGateways(StoredHistory storage) {
@@ -41,10 +39,10 @@ final class AwaitedGateways {
   }
 
   /** While no loss is open, notes which device serves each badge. */
-  static void noteServing(StoredHistory storage, List<Neighbour> neighbours) {
+  static void noteServing(StoredHistory storage, List<Neighbour> neighbours, GatewayLogs logs) {
     Map<UserId, Set<String>> tags = new HashMap<>();
     for (Neighbour each : neighbours)
-      if (each.saysServer()
+      if ((each.saysServer() || logs.isLevelWith(each.device))
           && each.silentMillis() < SUCCESSION_MILLIS
           && storage.history().enrolments(each.device).stream()
               .anyMatch(AwaitedGateways::isGateways))
@@ -57,27 +55,35 @@ final class AwaitedGateways {
         });
   }
 
-  /** Must be called for every group from the first call on. */
-  void review(Iterable<Neighbour> neighbours, CatchUpState state, long now) {
+  /**
+   * Must be called for every group from the first call on.
+   *
+   * @param hasLost whether this server is known to have lost events
+   */
+  void review(GatewayLogs logs, boolean hasLost, long now) {
     if (awaitedSince == Timers.NEVER) {
+      beganAt = now;
       awaitedSince = now;
       storage.history().users().forEach(this::note);
     }
     for (Placed each : storage.group().placed)
       if (each.kind() == Kind.ENROLMENT) note(each.id().author());
 
-    Set<DeviceId> ahead = state.serversAhead();
-    if (ahead.stream().anyMatch(this::isAwaited)) awaitedSince = now;
-    Set<DeviceId> inReach = new HashSet<>();
-    // Only a summary says so, and that also says how much its sender holds.
-    for (Neighbour each : neighbours)
-      if (each.saysServer() && isAwaited(each.device)) inReach.add(each.device);
-    inReachSince.keySet().retainAll(inReach);
-    for (DeviceId each : inReach) {
-      long since = inReachSince.computeIfAbsent(each, same -> now);
-      if (now - since >= GREETING_MILLIS && !ahead.contains(each) && !state.knowsOfLoss())
-        met.add(each.user());
+    for (GatewayLogs.Peer each : logs.peers()) {
+      if (!isAwaited(each.device().user()) || (hasLost && !isWitness(each))) continue;
+      if (each.reader().isLevel()) met.add(each.device().user());
+      else if (logs.isAhead(each, now)) awaitedSince = now;
     }
+  }
+
+  /** Whether no other device of its badge can hold more of what was lost. */
+  private boolean isWitness(GatewayLogs.Peer gateway) {
+    DeviceId device = gateway.device();
+    return !gateway.logs().source.isAskerUntried()
+        || Integer.toString(device.tag()).equals(storage.store.note(NOTE + device.user()))
+        || storage.store.events().enrolmentsOf(device.user()).stream()
+            .map(Enrolment::device)
+            .allMatch(each -> each.equals(device) || storage.history().isRevoked(each));
   }
 
   /** This server holds all that another did, which had been level with these. */
@@ -92,14 +98,6 @@ final class AwaitedGateways {
 
   private static boolean isGateways(Enrolment enrolment) {
     return enrolment.badge().role() == Role.GATEWAY;
-  }
-
-  private boolean isAwaited(DeviceId device) {
-    if (!isAwaited(device.user()) || storage.history().isRevoked(device)) return false;
-    String tag = storage.store.note(NOTE + device.user());
-    if (tag == null) return true;
-    DeviceId served = new DeviceId(device.user(), Integer.parseInt(tag));
-    return served.equals(device) || storage.history().isRevoked(served);
   }
 
   private boolean isAwaited(UserId badge) {
@@ -119,8 +117,16 @@ final class AwaitedGateways {
     return met;
   }
 
+  List<UserId> unheard() {
+    return known.stream().filter(this::isAwaited).sorted().collect(Collectors.toList());
+  }
+
   boolean hasMetAll() {
     return known.stream().noneMatch(this::isAwaited);
+  }
+
+  long beganAt() {
+    return beganAt;
   }
 
   /** When the wait began, or one that is awaited last showed that it holds more. */

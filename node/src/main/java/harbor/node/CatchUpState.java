@@ -74,6 +74,7 @@ final class CatchUpState {
   private final OrderMarks marks;
   private final Timekeeper time;
   private final HomeCount homeCount;
+  private final GatewayLogs logs;
   private final UnfilledGaps unfilledGaps = new UnfilledGaps();
   private final long startedAt;
   private final boolean startedEmpty;
@@ -119,7 +120,8 @@ final class CatchUpState {
       Recovery recovery,
       OrderMarks marks,
       Timekeeper time,
-      HomeCount homeCount) {
+      HomeCount homeCount,
+      GatewayLogs logs) {
     this.sync = sync;
     this.progress = sync.progress();
     this.self = device.id();
@@ -137,6 +139,7 @@ final class CatchUpState {
     this.marks = marks;
     this.time = time;
     this.homeCount = homeCount;
+    this.logs = logs;
     this.storeAge =
         recovery.isRestored()
             ? StoreAge.OLD
@@ -231,7 +234,7 @@ final class CatchUpState {
         hasWaitedForHomeLongEnough() || (gaveUpOnHome && !progress.homeLag().hearsHome());
     if (hasWaitedForHomeLongEnough() && !recovery.isUnderway() && storeAge != StoreAge.OLD)
       progress.homeLag().clear();
-    homeCount.review(time);
+    homeCount.review(time, logs.wasLevelWhenItsLineFailed());
     wasLevelWithHome |= progress.homeLag().hearsHome() && !awaitsHome();
     boolean fed =
         group.stored.stream().anyMatch(each -> each.bulk() && each.cameBy(Link.Medium.INTERNET));
@@ -341,7 +344,7 @@ final class CatchUpState {
     return !doubtsStore() && !recovery.isUnderway() && !recovery.isRestored();
   }
 
-  /** It holds all that another home server does which has lost nothing, and so is as good. */
+  /** It holds all that a whole home server does, or all that the gateways do. */
   void provedWhole() {
     recovery.end();
     levelOnce = true;
@@ -439,8 +442,14 @@ final class CatchUpState {
     return startedEmpty || lostDisk;
   }
 
+  /** How many events others are known to hold, and this node lacks. There may be more. */
+  int missingCount() {
+    return Math.max(progress.missingCount(), homeCount.missingCount());
+  }
+
   boolean isCatchingUp() {
     return isHolding()
+        || logs.isBehind()
         || recovery.isRestored()
         || backlog
         || recovery.isUnderway()
@@ -508,7 +517,7 @@ final class CatchUpState {
 
   /** Whether other servers may hold what this one has yet to take. */
   boolean isGathering(DiskProbe disk) {
-    return !disk.canStore() || !isWhole() || !serversAhead().isEmpty();
+    return !disk.canStore() || !isWhole() || logs.isBehind() || !serversAhead().isEmpty();
   }
 
   StoreAge storeAge() {

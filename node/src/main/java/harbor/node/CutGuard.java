@@ -33,6 +33,7 @@ final class CutGuard {
   }
 
   private final StoredHistory storage;
+  private final Standing standing;
   private final CatchUpState state;
   private final LossNote loss;
   private final Sync sync;
@@ -53,15 +54,16 @@ final class CutGuard {
       Recovery recovery,
       TipPoll poll) {
     this.storage = storage;
-    this.state = standing.state();
-    this.loss = standing.loss();
+    this.standing = standing;
+    this.state = standing.state;
+    this.loss = standing.loss;
     this.sync = sync;
     this.progress = sync.progress();
     this.clock = clock;
     this.recovery = recovery;
     this.poll = poll;
     this.wholeVenue = new WholeVenueNote(storage, progress);
-    this.siblings = standing.siblings();
+    this.siblings = standing.siblings;
     this.cutsWait = new Stopwatch(clock);
     if (!storage.isHost) storage.backfill.blindCuts.load(storage);
   }
@@ -73,7 +75,7 @@ final class CutGuard {
   boolean awaitsProof(Request request, long sinceMillis) {
     CutScope scope = scopeOf(request);
     if (scope == null && !mayUndoWhatWasLost(request)) return false;
-    boolean awaitsHome = progress.homeLag().hearsHome() && state.awaitsHome();
+    boolean awaitsHome = progress.homeLag().hearsHome() && standing.completeness().awaitsHome();
     if (scope == null || !scope.isOpenTo(request.author().user(), history())) return awaitsHome;
     CutProof proof = proofOf(scope);
     proof.seek(sinceMillis);
@@ -84,20 +86,21 @@ final class CutGuard {
   @Nullable Doubt doubtAbout(Request request) {
     CutScope scope = scopeOf(request);
     if (scope == null && !mayUndoWhatWasLost(request)) return null;
+    Completeness own = standing.completeness();
     boolean isCutOff =
-        scope != null && !scope.isFinal() && state.awaitsHome() && state.isHomeBeyondASplit();
-    if (awaitsBacklog(scope) || (state.awaitsHome() && !isCutOff)) return Doubt.CATCHING_UP;
+        scope != null && !scope.isFinal() && own.awaitsHome() && state.isHomeBeyondASplit();
+    if (awaitsBacklog(scope) || (own.awaitsHome() && !isCutOff)) return Doubt.CATCHING_UP;
     if (mayWithdrawWhatItShowed() && !(isCutOff && storage.isHost && !state.hasSomebodyToAsk()))
       return Doubt.CATCHING_UP;
     // The rules refuse whoever it is not open to.
     if (scope == null || !scope.isOpenTo(request.author().user(), history())) return null;
-    if (scope.isFinal() && loss.awaitsAServer()) return Doubt.CATCHING_UP;
+    if (scope.isFinal() && own.isRecovering()) return Doubt.CATCHING_UP;
 
     CutProof proof = proofOf(scope);
     TipPoll.Round round = proof.best();
     boolean hasEveryRoom = wholeVenue.holdsEveryRoom() && history().windows().isEmpty();
     if (scope.spansVenue() && !hasEveryRoom && (round == null || !round.isVouchedFor()))
-      return state.isCatchingUp() || proof.isAsking() ? Doubt.CATCHING_UP : Doubt.OTHER_ROOMS;
+      return own.isBehind() || proof.isAsking() ? Doubt.CATCHING_UP : Doubt.OTHER_ROOMS;
     if (lacksRoom(scope, round)
         || (round == null && !proof.hasWaitedLongEnough(storage.isHost, state.progressAt())))
       return Doubt.CATCHING_UP;
@@ -126,14 +129,14 @@ final class CutGuard {
 
   /** A disk that is rolled back as a whole leaves no sign, so any start is in doubt. */
   private boolean mayLackOwnGuestsEvents() {
-    if (!state.awaitsHome() && state.serversAhead().isEmpty()) return false;
+    if (!standing.completeness().awaitsHome() && state.serversAhead().isEmpty()) return false;
     boolean hasAServerToAsk = progress.homeLag().hearsHome() || sync.outlook().hasGateway();
     boolean isInDoubt = storage.isHome ? state.doubtsHostedChains() : !state.wasLevelWithHome();
     return hasLostEvents() || (isInDoubt && hasAServerToAsk);
   }
 
   private boolean hasLostEvents() {
-    return state.knowsOfLoss() || loss.awaitsAServer();
+    return state.knowsOfLoss() || standing.completeness().isRecovering();
   }
 
   private CutProof proofOfAuthor(Request request) {

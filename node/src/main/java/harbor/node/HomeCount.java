@@ -53,7 +53,10 @@ final class HomeCount {
     if (isUnmet()) sync.progress().homeLag().resume(count.tally());
   }
 
-  void review(Timekeeper time) {
+  /**
+   * @param hasReadLog it holds all that the home server's log had shown when the line failed
+   */
+  void review(Timekeeper time, boolean hasReadLog) {
     HomeLag lag = sync.progress().homeLag();
     if (lag.isBehind()) {
       Tally tally = lag.tally().events() == 0 ? UNCOUNTED : lag.tally();
@@ -61,7 +64,8 @@ final class HomeCount {
         count = new Count(tally, time.venueMillis());
         triedAtHeldCount = -1;
       }
-      if (holdsAll() && !lag.lacksNamedEvents()) lag.clear();
+      boolean isMet = (hasReadLog && sync.heldCount() >= tally.events()) || holdsAll();
+      if (isMet && !lag.lacksNamedEvents()) lag.clear();
     }
     if (!lag.isBehind()) count = Count.NONE;
   }

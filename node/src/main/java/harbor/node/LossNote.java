@@ -35,12 +35,18 @@ final class LossNote {
   private final CatchUpState state;
   private final HomeLag homeLag;
   private final HomeStanding home;
+  private final StoredLog log;
+  private final GatewayLogs logs;
   private AwaitedGateways gateways;
   private @Nullable String noted;
   private boolean isNew;
   private boolean wasCounted;
   private boolean isRefilled;
   private boolean isMadeGood;
+
+  /** A peer had read further in its log than that now goes. */
+  private boolean isShown;
+
   private long servingNotedAt = Timers.LONG_AGO;
 
   /** What the home server last said of itself. */
@@ -52,11 +58,19 @@ final class LossNote {
   /** A venue needs only one server, and that one waits for none. */
   private boolean expectsAnother;
 
-  LossNote(StoredHistory storage, CatchUpState state, HomeLag homeLag, HomeStanding home) {
+  LossNote(
+      StoredHistory storage,
+      CatchUpState state,
+      HomeLag homeLag,
+      HomeStanding home,
+      StoredLog log,
+      GatewayLogs logs) {
     this.storage = storage;
     this.state = state;
     this.homeLag = homeLag;
     this.home = home;
+    this.log = log;
+    this.logs = logs;
     this.gateways = new AwaitedGateways(storage);
     this.noted = storage.store.note(NOTE);
     this.isRefilled = REFILLED.equals(noted) && !state.knowsOfLoss();
@@ -90,7 +104,7 @@ final class LossNote {
   }
 
   private boolean isOpen() {
-    return !isMadeGood && (noted != null || isNew || state.knowsOfLoss());
+    return !isMadeGood && (noted != null || isNew || isShown || state.knowsOfLoss());
   }
 
   Continuity continuity() {
@@ -99,7 +113,12 @@ final class LossNote {
   }
 
   private boolean isCertain() {
-    return state.knowsOfLoss() || (noted != null && !noted.equals(NEW));
+    return isShown || state.knowsOfLoss() || (noted != null && !noted.equals(NEW));
+  }
+
+  /** The gateways that may hold what a home server has lost. */
+  List<UserId> unheardGateways() {
+    return awaitsAServer() ? gateways.unheard() : List.of();
   }
 
   /** Those with which a home server has been level since its last break. */
@@ -124,22 +143,29 @@ final class LossNote {
     // Once the home server has given its count, anybody may fill that.
     wasCounted |= homeLag.isBehind();
     boolean vouches = ofHome == Continuity.UNBROKEN || (!isOpen() && ofHome != Continuity.LOST);
+    if (homeLag.hearsHome() && ofHome != Continuity.LOST && logs.isLevelWithHome())
+      log.noteFilled();
     isMadeGood |= vouches && (wasCounted || homeLag.hearsHome()) && !state.awaitsHome();
   }
 
   private void reviewAtHome(Siblings siblings, SideChannel side, long now) {
     isNew |= siblings.areExpected() && state.storeAge() == StoreAge.NEW;
+    if (log.takeLoss() && !(isOpen() && isCertain())) {
+      isShown = true;
+      isMadeGood = false;
+      gateways = new AwaitedGateways(storage);
+    }
     if (siblings.state() == Siblings.State.JOINING && !wasAway) {
       wasAway = true;
       gateways = new AwaitedGateways(storage);
     }
     if (!isOpen() && now - servingNotedAt >= SERVING_GAP_MILLIS) {
       servingNotedAt = now;
-      AwaitedGateways.noteServing(storage, side.neighbours());
+      AwaitedGateways.noteServing(storage, side.neighbours(), logs);
     }
     if (!isOpen() && !wasAway) return;
 
-    gateways.review(side.neighbours(), state, now);
+    gateways.review(logs, isOpen() && isCertain(), now);
     gateways.addMet(siblings.gatewaysMet());
     expectsAnother = siblings.areExpected() || gateways.areAnyValid();
     List<Continuity> others = siblings.continuities();
@@ -147,7 +173,8 @@ final class LossNote {
     isRefilled |=
         isOpen()
             && !state.knowsOfLoss()
-            && (!gateways.met().isEmpty()
+            && (logs.peers().stream().anyMatch(each -> each.reader().isLevel())
+                || !gateways.met().isEmpty()
                 || hasMetAllHomes
                 || others.contains(Continuity.RESTARTED));
     // Servers that all start together, with what they had, have missed nothing of one another.
@@ -157,10 +184,13 @@ final class LossNote {
     boolean isVouchedFor =
         (areAlike || others.contains(Continuity.UNBROKEN)) && !siblings.isBehind();
     boolean hasHeardAll = (hasMetAllHomes || !gateways.met().isEmpty()) && gateways.hasMetAll();
+    // On a gateway's word alone, that gateway must not be able to renew the wait.
+    long since = isShown ? gateways.beganAt() : gateways.awaitedSince();
     boolean givesUp =
-        (isRefilled || !isOpen() || !siblings.areExpected())
-            && now - gateways.awaitedSince() >= GATEWAY_WAIT_MILLIS;
+        (isRefilled || !isOpen() || !siblings.areExpected()) && now - since >= GATEWAY_WAIT_MILLIS;
     if (!givesUp && (state.knowsOfLoss() || !(isVouchedFor || hasHeardAll))) return;
+    // Or a restart in the next minutes would pass for another loss.
+    if (isOpen() && isCertain() && !givesUp) state.provedWhole();
     isMadeGood |= isOpen();
     wasAway &= siblings.state() == Siblings.State.JOINING;
   }

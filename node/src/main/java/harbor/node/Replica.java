@@ -68,6 +68,7 @@ public final class Replica {
   private final Readiness readiness;
   private final ContactTracker contactTracker;
   private final Siblings siblings;
+  private final GatewayLogs logs;
   private final Standing standing;
   private final TipChannel servers;
   private final ClockInquiry inquiry;
@@ -111,15 +112,18 @@ public final class Replica {
     cargoNote = new CargoNote(store, sync);
     carrying = storage.isHost ? null : new Carrying(storage, device.user(), sync, clock);
     inquiry = new ClockInquiry(storage, device, clock, recovery.isRestored(), sync);
+    StoredLog log = new StoredLog(storage, sync.heldCount() == 0);
+    logs = new GatewayLogs(storage, log, device, sync.sideChannel(), sync.progress(), clock);
     CatchUpState state =
-        new CatchUpState(sync, device, clock, recovery, marks, storage.time, homeCount);
+        new CatchUpState(sync, device, clock, recovery, marks, storage.time, homeCount, logs);
     HomeStanding home =
         new HomeStanding(sync.sideChannel(), sync.progress().homeLag(), storage.isHome);
-    LossNote loss = new LossNote(storage, state, sync.progress().homeLag(), home);
+    LossNote loss = new LossNote(storage, state, sync.progress().homeLag(), home, log, logs);
     siblings =
         new Siblings(
-            new SiblingsHost(storage, sync, state, loss, disk, chores::add), clock::steadyMillis);
-    standing = new Standing(state, siblings, home, loss, disk);
+            new SiblingsHost(storage, log, sync, state, loss, disk, chores::add),
+            clock::steadyMillis);
+    standing = new Standing(storage, state, siblings, home, loss, disk, clock);
     servers = new TipChannel(storage, device, sync.sideChannel());
     readiness = guards(random);
     requests = new RequestQueue(readiness, clock);
@@ -136,7 +140,7 @@ public final class Replica {
   }
 
   private Readiness guards(Random random) {
-    CatchUpState state = standing.state();
+    CatchUpState state = standing.state;
     TipPoll poll = new TipPoll(storage, servers, standing, sync.sideChannel().timers, random);
     return new Readiness(
         standing,
@@ -190,9 +194,8 @@ public final class Replica {
         && !sync.progress().homeLag().isComparing();
   }
 
-  /** Whether it or its home server knows of a gap, or is in no state to learn of one. */
-  public boolean mayLackEvents() {
-    return history().end() == null && standing.mayLackEvents();
+  public Completeness completeness() {
+    return standing.completeness();
   }
 
   /** When it last heard its company, by {@link Clock#steadyMillis}. */
@@ -212,21 +215,14 @@ public final class Replica {
     return clock.steadyMillis() - OVERSLEPT_MILLIS > dueAt;
   }
 
-  /**
-   * Whether it has only just started, and may yet refuse messages for what it could lack, or is one
-   * of several home servers and has yet to be filled by another server.
-   */
+  /** See {@link Completeness#isStarting}. */
   public boolean isStarting() {
-    return readiness.state.isStarting()
-        || (siblings.areExpected() && standing.loss().awaitsItsFirstServer());
+    return completeness().isStarting();
   }
 
-  /**
-   * Whether it is a gateway with an empty or old disk that is still being filled. It lacks most
-   * people's joins, and so refuses their talk.
-   */
+  /** See {@link Completeness#isFilling}. */
   public boolean isFilling() {
-    return storage.isHost && !storage.isHome && history().end() == null && standing.isFilling();
+    return completeness().isFilling();
   }
 
   /**
@@ -244,7 +240,7 @@ public final class Replica {
 
   public void attach(Link link) {
     sync().attach(link);
-    if (link.medium() == Link.Medium.INTERNET) standing.loss().noteLineToHome();
+    if (link.medium() == Link.Medium.INTERNET) standing.loss.noteLineToHome();
   }
 
   /** What a node is taken to run on, until it is told otherwise. */
@@ -281,7 +277,7 @@ public final class Replica {
 
   public void peerCame(Link link, long peer) {
     sync().peerCame(link, peer);
-    standing.home().streamOpened();
+    standing.home.streamOpened();
   }
 
   public void sightedOtherPartition(Link link) {
@@ -394,14 +390,17 @@ public final class Replica {
   /** Does what is due. Returns the {@link Clock#steadyMillis} by which it must be called again. */
   public long advance() {
     sync();
+    standing.expire();
     long wokeAt = clock.steadyMillis();
     if (hasOverslept()) noteFreeze();
     if (disk.failsAgain()) storage.store.withReserve(() -> commit(List.of(), this::eraseWhileFull));
     if (canStore() && storeWiper.dueAt() <= wokeAt) commit(List.of(), storeWiper::runIfDue);
     List<Write> writes = takeWrites();
     commit(writes, () -> write(writes));
-    if (storage.isHome) standing.home().tell(standing::notice);
+    long logsDueAt = logs.advance();
+    if (storage.isHome) standing.home.tell(standing::notice);
     dueAt = Math.min(Math.min(sync().advance(), siblings.advance()), nextOwnDeadline());
+    dueAt = Math.min(dueAt, logsDueAt);
     contactTracker.review();
     if (recovery.isUnderway())
       dueAt = Math.min(dueAt, clock.steadyMillis() + RECOVERY_REVIEW_MILLIS);
@@ -410,11 +409,13 @@ public final class Replica {
       noteFreeze();
       dueAt = Math.min(dueAt, clock.steadyMillis());
     }
+    standing.expire();
     return dueAt;
   }
 
   private void noteFreeze() {
     readiness.overslept();
+    logs.overslept();
     contactTracker.lose();
   }
 
@@ -503,6 +504,7 @@ public final class Replica {
     if (canStore()) homeCount.write(storage);
     if (canStore()) cargoNote.write(storage);
     if (canStore()) readiness.write();
+    if (canStore()) logs.write();
     deliveries.takeEarlyReceipts();
   }
 
@@ -523,6 +525,7 @@ public final class Replica {
     group.deliveries.forEach(this::track);
     heldAtHome.note(group);
     if (carrying != null) carrying.note(group);
+    logs.note(group);
     inquiry.note(group);
     readiness.note(group);
     readers.run(beforeAnswers);
@@ -642,7 +645,7 @@ public final class Replica {
         online,
         sync.outlook().hasNeighbourOnline(),
         catchingUp,
-        catchingUp ? Math.max(sync.progress().missingCount(), homeCount.missingCount()) : 0,
+        completeness().missing(),
         !canStore(),
         sync.heldCount(),
         rulesVersion.needsUpgrade());

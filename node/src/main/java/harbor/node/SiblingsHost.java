@@ -1,21 +1,18 @@
 package harbor.node;
 
+import harbor.node.replication.Log;
+import harbor.node.replication.Mark;
 import harbor.node.siblings.Continuity;
 import harbor.node.siblings.Siblings;
-import harbor.room.History;
-import harbor.room.event.EventId;
-import harbor.room.graph.ArrivalOrder;
-import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.sync.Sync;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /** A node, as {@link Siblings} sees it. */
 record SiblingsHost(
     StoredHistory archive,
+    Log log,
     Sync sync,
     CatchUpState state,
     LossNote loss,
@@ -25,46 +22,31 @@ record SiblingsHost(
   private static final String NOTE = "sibling/";
 
   @Override
-  public ArrivalOrder arrivals() {
-    return archive.store.events();
-  }
-
-  @Override
-  public List<EventId> idsAfter(long arrival, int limit) {
-    return arrivals().placedAfter(arrival, limit).stream()
-        .map(Placed::id)
-        .collect(Collectors.toList());
-  }
-
-  @Override
-  public boolean hasSettled(EventId id) {
-    History history = archive.history();
-    return history.placed(id) != null || history.isOverdrawn(id) || history.end() != null;
-  }
-
-  @Override
   public Set<UserId> gateways() {
     return sync.outlook().gateways();
   }
 
   @Override
-  public long markOf(UserId sibling) {
-    String note = archive.store.note(NOTE + sibling);
-    return note == null ? ArrivalOrder.START : Long.parseLong(note);
+  public Mark markOf(UserId sibling) {
+    return Mark.parse(archive.store.note(NOTE + sibling));
   }
 
   /** If the disk is full, the next start only has more to check. */
   @Override
-  public void saveMark(UserId sibling, long mark) {
+  public void saveMark(UserId sibling, Mark mark) {
     chores.accept(
-        new UnsignedWrite(
-            () -> archive.store.putNote(NOTE + sibling, Long.toString(mark)), refusal -> {}));
+        new UnsignedWrite(() -> archive.store.putNote(NOTE + sibling, mark.note()), refusal -> {}));
   }
 
   @Override
   public void provedWhole() {
     sync.recall().waive();
     state.provedWhole();
+  }
+
+  @Override
+  public void noteLevelWith(UserId sibling, long sinceMillis) {
+    sync.progress().forgetGaps(each -> each.user().equals(sibling), sinceMillis);
   }
 
   @Override

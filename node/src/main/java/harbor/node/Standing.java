@@ -2,35 +2,83 @@ package harbor.node;
 
 import harbor.node.HomeStanding.Word;
 import harbor.node.siblings.Siblings;
+import harbor.node.time.Clock;
 import harbor.room.identity.DeviceId;
+import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Whether a node is behind the other servers, by all that it knows and has been told. */
-record Standing(
-    CatchUpState state, Siblings siblings, HomeStanding home, LossNote loss, DiskProbe disk)
-    implements TipPoll.Host {
+/** Works out the node's {@link Completeness}, when it is first asked for after a change. */
+final class Standing implements TipPoll.Host {
+  /** Some of its causes end by the clock alone, between turns. */
+  private static final long FRESH_MILLIS = 50;
 
-  /** Whether it knows that it lacks events, or that its home server does. */
-  boolean isCatchingUp() {
-    return state.isCatchingUp()
-        || siblings.isBehind()
-        || home.heard() == Word.BEHIND
-        || home.heard() == Word.FULL;
+  final CatchUpState state;
+  final Siblings siblings;
+  final HomeStanding home;
+  final LossNote loss;
+
+  private final StoredHistory storage;
+  private final DiskProbe disk;
+  private final Clock clock;
+  private @Nullable Completeness completeness;
+  private long computedAt;
+
+  Standing(
+      StoredHistory storage,
+      CatchUpState state,
+      Siblings siblings,
+      HomeStanding home,
+      LossNote loss,
+      DiskProbe disk,
+      Clock clock) {
+    this.storage = storage;
+    this.state = state;
+    this.siblings = siblings;
+    this.home = home;
+    this.loss = loss;
+    this.disk = disk;
+    this.clock = clock;
   }
 
-  /** See {@link Replica#isFilling}. */
-  boolean isFilling() {
-    return state.isFilling() || loss.lacksWhatItLost();
+  /** The node has taken inputs, or committed. */
+  void expire() {
+    completeness = null;
   }
 
-  /** A full node asks for nothing, and so learns of no gap. */
+  Completeness completeness() {
+    if (completeness == null || clock.steadyMillis() - computedAt >= FRESH_MILLIS) {
+      completeness = compute();
+      computedAt = clock.steadyMillis();
+    }
+    return completeness;
+  }
+
+  private Completeness compute() {
+    boolean isStarting =
+        state.isStarting() || (siblings.areExpected() && loss.awaitsItsFirstServer());
+    // After the end a store is empty by design.
+    if (storage.history().end() != null)
+      return new Completeness(false, 0, false, false, List.of(), false, isStarting, false);
+    Word word = home.heard();
+    boolean isBehind =
+        state.isCatchingUp() || siblings.isBehind() || word == Word.BEHIND || word == Word.FULL;
+    boolean isGateway = storage.isHost && !storage.isHome;
+    return new Completeness(
+        isBehind,
+        isBehind ? state.missingCount() : 0,
+        state.awaitsHome(),
+        loss.awaitsAServer(),
+        loss.unheardGateways(),
+        // A full node asks for nothing, and so learns of no gap.
+        !disk.canStore() || siblings.areGathering() || word == Word.GATHERING,
+        isStarting,
+        isGateway && (state.isFilling() || loss.lacksWhatItLost()));
+  }
+
   @Override
   public boolean mayLackEvents() {
-    return isCatchingUp()
-        || !disk.canStore()
-        || loss.awaitsAServer()
-        || siblings.areGathering()
-        || home.heard() == Word.GATHERING;
+    return completeness().mayLackEvents();
   }
 
   @Override

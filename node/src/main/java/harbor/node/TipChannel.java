@@ -1,16 +1,13 @@
 package harbor.node;
 
 import harbor.room.event.Device;
-import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
-import harbor.room.wire.Malformed;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import harbor.sync.SideChannel;
 import harbor.sync.custody.PairwiseMac;
-import harbor.sync.frame.Item;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
@@ -22,9 +19,8 @@ import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
-/** Carries {@link TipMessage}s between neighbours, sealed as receipts are: names can be forged. */
+/** Carries {@link TipMessage}s between neighbours. */
 final class TipChannel {
   private static final String PURPOSE = "tips";
 
@@ -39,26 +35,22 @@ final class TipChannel {
       new TipMessage.Question(0, new CutScope(CutScope.Extent.CHAINS, EventId.VENUE, List.of()));
 
   private final StoredHistory storage;
-  private final DeviceId self;
   private final SideChannel side;
-  private final PairwiseMac mac;
+  private final SealedChannel channel;
   private long probedAt = Timers.LONG_AGO;
   private long vouchedAt = Timers.LONG_AGO;
 
   TipChannel(StoredHistory storage, Device device, SideChannel side) {
     this.storage = storage;
-    this.self = device.id();
     this.side = side;
-    this.mac = new PairwiseMac(device);
+    this.channel =
+        new SealedChannel(
+            storage, device.id(), new PairwiseMac(device), side, SideChannel.Topic.TIPS, PURPOSE);
   }
 
   void receiveWith(BiConsumer<TipMessage, Neighbour> receiver) {
-    side.receiveWith(
-        SideChannel.Topic.TIPS,
-        (datagram, from) -> {
-          TipMessage message = open(datagram, from);
-          if (message != null) receiver.accept(message, from);
-        });
+    channel.receiveWith(
+        (body, from) -> receiver.accept(TipMessage.read(new WireReader(body)), from));
   }
 
   /** The gateways and home servers among the neighbours, as heard on each lane. */
@@ -122,9 +114,7 @@ final class TipChannel {
   }
 
   boolean isServer(DeviceId device) {
-    return keysOf(device).stream()
-        .map(each -> each.badge().role())
-        .anyMatch(role -> role == Role.GATEWAY || role == Role.HOME);
+    return channel.hasRole(device, Role.GATEWAY) || channel.hasRole(device, Role.HOME);
   }
 
   static int hintsMaxFor(Neighbour to) {
@@ -135,31 +125,6 @@ final class TipChannel {
   void send(TipMessage message, Neighbour to) {
     WireWriter content = new WireWriter();
     message.write(content);
-    byte[] body = content.toBytes();
-    for (Enrolment key : keysOf(to.device)) {
-      WireWriter out = new WireWriter();
-      to.device.write(out);
-      out.fixed(Item.Receipt.SEAL_BYTES, mac.issue(PURPOSE, key, body)).bytes(body);
-      SideChannel.send(SideChannel.Topic.TIPS, to.lane, out.toBytes());
-    }
-  }
-
-  private @Nullable TipMessage open(byte[] datagram, Neighbour from) {
-    try {
-      WireReader in = new WireReader(datagram);
-      if (!DeviceId.read(in).equals(self)) return null;
-      long seal = in.fixed(Item.Receipt.SEAL_BYTES);
-      byte[] body = in.bytes(in.remaining());
-      if (storage.history().enrolments(from.device).isEmpty()) from.askWhoItIs();
-      boolean isGenuine =
-          keysOf(from.device).stream().anyMatch(key -> mac.isFrom(PURPOSE, key, body, seal));
-      return isGenuine ? TipMessage.read(new WireReader(body)) : null;
-    } catch (Malformed damaged) {
-      return null;
-    }
-  }
-
-  private List<Enrolment> keysOf(DeviceId device) {
-    return storage.history().isRevoked(device) ? List.of() : storage.history().keysOf(device);
+    channel.send(content.toBytes(), to);
   }
 }

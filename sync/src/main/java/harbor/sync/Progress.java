@@ -1,6 +1,7 @@
 package harbor.sync;
 
 import harbor.room.event.EventId;
+import harbor.room.identity.DeviceId;
 import harbor.sync.fetch.Fetcher;
 import harbor.sync.held.HeldSet;
 import harbor.sync.pull.Pull;
@@ -9,6 +10,7 @@ import harbor.sync.reconcile.HomeLag;
 import harbor.sync.reconcile.ReconciliationPolicy;
 import harbor.sync.reconcile.Tally;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /** How far a node is behind its neighbours, as far as its {@link Sync} knows. */
 public final class Progress {
@@ -57,6 +59,11 @@ public final class Progress {
   /** When others last spoke of them, if it {@link #knowsOfGaps}. */
   public OptionalLong gapsSpokenOfAt() {
     return later(pull.gapsSpokenOfAt(), antiEntropy.gapsSpokenOfAt());
+  }
+
+  /** The owner has proof that it holds all that these did then, whatever they had said before. */
+  public void forgetGaps(Predicate<DeviceId> speakers, long untilMillis) {
+    antiEntropy.forgetGaps(speakers, untilMillis);
   }
 
   /** See {@link ReconciliationPolicy#isPartial}. */

@@ -22,7 +22,9 @@ public final class SideChannel {
     /** What the servers hold that a cut must keep. */
     TIPS(65, Priority.CONTROL),
     /** Whether a home server is level itself. */
-    STANDING(66, Priority.CONTROL);
+    STANDING(66, Priority.CONTROL),
+    /** A gateway and a home server read each other's logs. */
+    LOGS(67, Priority.CONTROL);
 
     private final int kind;
     private final Priority priority;

@@ -52,7 +52,7 @@ public final class LagFile implements AutoCloseable {
     }
 
     public static Lag of(Replica replica) {
-      if (replica.status().catchingUp() || replica.mayLackEvents()) return BEHIND;
+      if (replica.status().catchingUp() || replica.completeness().mayLackEvents()) return BEHIND;
       return replica.isInTouch() ? LEVEL : ALONE;
     }
 

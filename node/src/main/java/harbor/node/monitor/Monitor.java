@@ -8,6 +8,7 @@ import harbor.node.link.Inbox;
 import harbor.node.link.Network;
 import harbor.node.store.Space;
 import harbor.node.time.Clock;
+import harbor.room.History;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.Kind;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +60,7 @@ public final class Monitor {
 
   private final Set<DeviceId> refused = new HashSet<>();
   private boolean isServer;
+  private List<UserId> unheard = List.of();
 
   private @Nullable CompletableFuture<Reading> latest;
   private long askedAt;
@@ -162,6 +165,7 @@ public final class Monitor {
   private Reading take(Replica replica) {
     starting = replica.isStarting();
     filling = replica.isFilling();
+    logUnheard(replica.completeness().unheardGateways(), replica.history());
     List<Reading.Traffic> links = new ArrayList<>();
     for (MeteredLink link : inbox.links()) {
       Reading.Traffic traffic = link.traffic(replica.neighboursOn(link));
@@ -200,6 +204,15 @@ public final class Monitor {
           replica.device().user(), () -> words.apply(reading), Reports.rolesIn(replica.history()));
     if (reading.canStore()) serverRoster.save(replica);
     return reading;
+  }
+
+  private void logUnheard(List<UserId> gateways, History history) {
+    if (gateways.equals(unheard)) return;
+    unheard = gateways;
+    if (gateways.isEmpty()) return;
+    LOG.info(
+        "Waiting for gateways that may hold what this server lacks: {}",
+        gateways.stream().map(history::displayName).collect(Collectors.joining(", ")));
   }
 
   private Reading.MissingHomes missingHomes(Replica replica) {

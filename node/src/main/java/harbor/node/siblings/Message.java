@@ -1,16 +1,13 @@
 package harbor.node.siblings;
 
-import harbor.room.event.EventId;
 import harbor.room.identity.UserId;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What home servers tell each other beside sync: see docs/links.md. */
+/** What home servers tell each other beside sync and their logs: see docs/links.md. */
 interface Message {
-  int IDS_MAX = 750;
-
   /**
    * Sent twice a second.
    *
@@ -47,26 +44,10 @@ interface Message {
     }
   }
 
-  /** Asks for a page. The sender holds all that each of these arrival numbers stands for. */
-  record Ask(long mark, long latest) implements Message {
-    @Override
-    public byte[] encode() {
-      return new WireWriter().u8(1).fixed(Long.BYTES, mark).fixed(Long.BYTES, latest).toBytes();
-    }
-  }
-
-  /** The sender's next events in order of arrival, and the arrival number that they lead to. */
-  record Page(long through, List<EventId> ids) implements Message {
-    @Override
-    public byte[] encode() {
-      return new WireWriter().u8(2).fixed(Long.BYTES, through).list(ids, EventId::write).toBytes();
-    }
-  }
-
   byte[] encode();
 
   /**
-   * Returns null for a kind that a later release has added, and ignores fields that it has.
+   * Returns null for another kind, and ignores fields that a later release has added.
    *
    * @throws harbor.room.wire.Malformed if it is cut short, or past a limit
    */
@@ -82,8 +63,6 @@ interface Message {
               in.bool(),
               Continuity.of(in.u8()),
               in.list(Report.GATEWAYS_MAX, UserId::read));
-      case 1 -> new Ask(in.fixed(Long.BYTES), in.fixed(Long.BYTES));
-      case 2 -> new Page(in.fixed(Long.BYTES), in.list(IDS_MAX, EventId::read));
       default -> null;
     };
   }

@@ -1,7 +1,7 @@
 package harbor.node.siblings;
 
-import harbor.room.event.EventId;
-import harbor.room.graph.ArrivalOrder;
+import harbor.node.replication.Log;
+import harbor.node.replication.Mark;
 import harbor.room.identity.UserId;
 import harbor.sync.custody.OwnEventQuery;
 import harbor.sync.time.Timers;
@@ -41,20 +41,14 @@ public final class Siblings {
 
   /** What this needs of its node. */
   public interface Host {
-    ArrivalOrder arrivals();
-
-    /** Of all rooms, in order of arrival. */
-    List<EventId> idsAfter(long arrival, int limit);
-
-    /** Whether the event is placed, or need never be. */
-    boolean hasSettled(EventId id);
+    Log log();
 
     Set<UserId> gateways();
 
     /** The last that was saved. It must be lost with the events that it stands for. */
-    long markOf(UserId sibling);
+    Mark markOf(UserId sibling);
 
-    void saveMark(UserId sibling, long mark);
+    void saveMark(UserId sibling, Mark mark);
 
     /** Whether it has no reason to think that it has lost events. */
     boolean isWhole();
@@ -74,6 +68,9 @@ public final class Siblings {
 
     /** The node holds all that a home server does which is whole. */
     void provedWhole();
+
+    /** The node holds all that this one has had since that time. */
+    default void noteLevelWith(UserId sibling, long sinceMillis) {}
 
     /** It is told every ten seconds which others take clients. */
     default void noteServing(Set<UserId> siblings) {}
@@ -130,7 +127,7 @@ public final class Siblings {
    * @param out sends a message on the sibling's stream
    */
   public void opened(long peer, UserId user, Consumer<byte[]> out) {
-    byPeer.put(peer, new Sibling(user, host.markOf(user), host, out, clock.getAsLong()));
+    byPeer.put(peer, new Sibling(user, host, out, clock.getAsLong()));
     reportAt = Timers.LONG_AGO;
   }
 
@@ -147,8 +144,7 @@ public final class Siblings {
    */
   public void heard(long peer, byte[] bytes) {
     Sibling sibling = byPeer.get(peer);
-    Message message = Message.decode(bytes);
-    if (sibling != null && message != null) sibling.heard(message, clock.getAsLong());
+    if (sibling != null) sibling.heard(bytes, clock.getAsLong());
   }
 
   /** Call it after each commit. Returns when it must be called again. */
@@ -160,7 +156,11 @@ public final class Siblings {
     if (now >= reportAt) report(now);
 
     long dueAt = reportAt;
-    for (Sibling each : byPeer.values()) dueAt = Math.min(dueAt, each.advance(now));
+    for (Sibling each : byPeer.values()) {
+      boolean wasLevel = each.wasLevel();
+      dueAt = Math.min(dueAt, each.advance(now));
+      if (!wasLevel && each.wasLevel()) host.noteLevelWith(each.user, each.openedAt);
+    }
     reviewLost(now);
     if (state == State.JOINING) tryToJoin(now);
     if (now >= saveAt) {
@@ -183,7 +183,7 @@ public final class Siblings {
     reportAt = now + REPORT_GAP_MILLIS;
     Message report =
         new Message.Report(
-            host.arrivals().latestArrival(),
+            host.log().arrivals().latestArrival(),
             state == State.SERVING && host.canStore(),
             host.isWhole(),
             listOf(host.gateways()),
@@ -211,7 +211,8 @@ public final class Siblings {
   }
 
   private void save(Sibling sibling) {
-    if (sibling.mark() != host.markOf(sibling.user)) host.saveMark(sibling.user, sibling.mark());
+    if (!sibling.mark().equals(host.markOf(sibling.user)))
+      host.saveMark(sibling.user, sibling.mark());
   }
 
   /** Begins to send clients away. Returns false, and does not, if no other would take them. */
@@ -223,7 +224,7 @@ public final class Siblings {
   /** After {@link #leave}. Returns the arrival number that covers all that it has confirmed. */
   public long close() {
     state = State.CLOSED;
-    return host.arrivals().latestArrival();
+    return host.log().arrivals().latestArrival();
   }
 
   /** Any thread may ask, and may wake from a freeze before the node's does. */
@@ -312,7 +313,7 @@ public final class Siblings {
   public LongStream marksOfThoseWhoHold(long arrival) {
     return byPeer.values().stream()
         .filter(each -> each.acknowledged() >= arrival)
-        .mapToLong(Sibling::mark);
+        .mapToLong(each -> each.mark().arrival());
   }
 
   /** Those that have a stream to another home server. */

@@ -2,10 +2,12 @@ package harbor.node.siblings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.replication.Log;
+import harbor.node.replication.Mark;
+import harbor.node.replication.MemoryLog;
 import harbor.node.siblings.Siblings.State;
 import harbor.room.event.EventId;
 import harbor.room.graph.ArrivalOrder;
-import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.wire.Malformed;
 import java.util.ArrayDeque;
@@ -14,10 +16,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,27 +29,18 @@ class SiblingsTest {
   private final Deque<Runnable> inFlight = new ArrayDeque<>();
   private long now;
 
-  private final class Home implements Siblings.Host, ArrivalOrder {
+  private final class Home extends MemoryLog implements Siblings.Host {
     final Siblings siblings = new Siblings(this, () -> now);
     final UserId user = new UserId(homes.size());
-    final NavigableMap<Long, EventId> log = new TreeMap<>();
-    final Map<EventId, Long> numbers = new HashMap<>();
-    final Map<UserId, Long> marks = new HashMap<>();
+    final Map<UserId, Mark> marks = new HashMap<>();
     Set<UserId> gateways = Set.of();
     boolean isProved;
     boolean knowsOfLoss;
-    int idsGiven;
 
     Home(int expected, List<EventId> events) {
       homes.add(this);
       siblings.expect(expected);
       events.forEach(this::place);
-    }
-
-    void place(EventId id) {
-      if (numbers.containsKey(id)) return;
-      numbers.put(id, latestArrival() + ArrivalOrder.step(id));
-      log.put(numbers.get(id), id);
     }
 
     void meet(Home other) {
@@ -65,13 +56,8 @@ class SiblingsTest {
     }
 
     @Override
-    public ArrivalOrder arrivals() {
+    public Log log() {
       return this;
-    }
-
-    @Override
-    public boolean hasSettled(EventId id) {
-      return numbers.containsKey(id);
     }
 
     @Override
@@ -80,12 +66,12 @@ class SiblingsTest {
     }
 
     @Override
-    public long markOf(UserId sibling) {
-      return marks.getOrDefault(sibling, START);
+    public Mark markOf(UserId sibling) {
+      return marks.getOrDefault(sibling, Mark.START);
     }
 
     @Override
-    public void saveMark(UserId sibling, long mark) {
+    public void saveMark(UserId sibling, Mark mark) {
       marks.put(sibling, mark);
     }
 
@@ -122,38 +108,6 @@ class SiblingsTest {
     @Override
     public void provedWhole() {
       isProved = true;
-    }
-
-    @Override
-    public long latestArrival() {
-      return log.isEmpty() ? START : log.lastKey();
-    }
-
-    @Override
-    public boolean hasArrival(long number) {
-      return number == START || log.containsKey(number);
-    }
-
-    @Override
-    public long arrivalOf(EventId id) {
-      return numbers.getOrDefault(id, START);
-    }
-
-    @Override
-    public List<EventId> arrivedAfter(EventId room, long number, int limit) {
-      throw new AssertionError("rooms do not matter here");
-    }
-
-    @Override
-    public List<Placed> placedAfter(long number, int limit) {
-      throw new AssertionError("only ids matter here");
-    }
-
-    @Override
-    public List<EventId> idsAfter(long number, int limit) {
-      List<EventId> ids = log.tailMap(number, false).values().stream().limit(limit).toList();
-      idsGiven += ids.size();
-      return ids;
     }
   }
 
@@ -319,7 +273,7 @@ class SiblingsTest {
 
       long mark = one.siblings.marksOfThoseWhoHold(ArrivalOrder.START).sum();
       assertThat(other.hasArrival(mark)).isTrue();
-      assertThat(other.log.headMap(mark, true).values()).allMatch(one::hasSettled);
+      assertThat(other.log.headMap(mark, true).values()).allMatch(one.numbers::containsKey);
       assertThat(other.log.tailMap(mark).size()).isLessThan(250);
     }
     assertThat(one.siblings.isBehind()).isFalse();
@@ -329,7 +283,8 @@ class SiblingsTest {
   @Test
   void anyBytesAreAMessageOrMalformed() {
     Home home = new Home(0, events(5));
-    home.siblings.opened(0, new UserId(5), bytes -> assertThat(Message.decode(bytes)).isNotNull());
+    home.siblings.opened(
+        0, new UserId(5), bytes -> assertThat(bytes[0]).isBetween((byte) 0, (byte) 2));
     int malformed = 0;
     for (int i = 0; i < 20_000; i++) {
       byte[] bytes = new byte[1 + random.nextInt(60)];

@@ -82,6 +82,12 @@ final class Backbone {
       peer.tell(replica -> replica.siblings().expect(listeners.size() - 1));
   }
 
+  /** The number of the stream between them, which no other stream has had, or -1. */
+  long streamBetween(Peer one, Peer other) {
+    for (long id : streams.keySet()) if (peersOf(id).equals(Set.of(one, other))) return id;
+    return -1;
+  }
+
   /** With the peer itself. */
   Set<Peer> connectedTo(Peer peer) {
     Set<Peer> found = new LinkedHashSet<>(List.of(peer));

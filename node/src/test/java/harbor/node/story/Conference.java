@@ -77,6 +77,11 @@ final class Conference implements Clock {
     return new Peer(this, enrol(name, Role.GATEWAY));
   }
 
+  /** A gateway whose badge was issued after the venue was made, and so is not on the roll. */
+  Peer spare() {
+    return new Peer(this, Device.enrol(issue("spare", Role.GATEWAY), SigningKey.generate(random)));
+  }
+
   Peer home() {
     Peer home = new Peer(this, enrol("home", Role.HOME));
     internet.serve(home);
@@ -147,12 +152,16 @@ final class Conference implements Clock {
   }
 
   PrintedBadge print(String name, Role role) {
-    PrintedBadge badge = PrintedBadge.issue(venueKey, new UserId(++badges), role, name, random);
+    PrintedBadge badge = issue(name, role);
     if (role == Role.GATEWAY) {
       Event enrolment = Device.enrol(badge, SigningKey.generate(new Random(badges))).enrolment();
       roll.add(enrolment);
       for (Peer home : homes) home.importAll(List.of(enrolment));
     }
     return badge;
+  }
+
+  private PrintedBadge issue(String name, Role role) {
+    return PrintedBadge.issue(venueKey, new UserId(++badges), role, name, random);
   }
 }

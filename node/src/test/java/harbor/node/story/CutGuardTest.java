@@ -363,7 +363,7 @@ class CutGuardTest {
     Peer gateway = venue.gateway("gateway");
     venue.meet(home, gateway);
     loseAMessage(venue, home, gateway);
-    Peer spare = venue.gateway("spare");
+    Peer spare = venue.spare();
 
     venue.internet.connect(spare);
     venue.pass(5 * MINUTE);

@@ -3,7 +3,6 @@ package harbor.node.story;
 import static harbor.room.Refused.Reason.CATCHING_UP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Replica;
 import harbor.node.siblings.Siblings;
 import harbor.node.store.MemoryStore;
 import harbor.node.story.TwoHalls.Act;
@@ -70,7 +69,7 @@ class LostTogetherTest {
     restore(story.north);
     restore(story.south);
 
-    Peer spare = story.venue.gateway("spare");
+    Peer spare = story.venue.spare();
     story.lines.connect(spare, story.north);
 
     story.venue.pass(5 * MINUTE);
@@ -110,10 +109,7 @@ class LostTogetherTest {
   }
 
   private void restore(Peer home) {
-    MemoryStore backup = backups.getOrDefault(home, home.disk);
-    Replica.noteRestore(backup);
-    home.loseOrderMarks();
-    story.lines.restart(home, () -> home.restartWith(backup));
+    story.lines.restart(home, () -> home.restore(backups.getOrDefault(home, home.disk)));
   }
 
   private void expectToWaitForTheEast(Peer... servers) {

@@ -9,6 +9,8 @@ import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers that hold everything, and must not go on saying that they are catching up. */
 class NeedlessWaitsTest {
@@ -29,6 +31,39 @@ class NeedlessWaitsTest {
     restoreBeside(startGateway());
 
     assertThat(home.replica().status().catchingUp()).isFalse();
+  }
+
+  @Test
+  void aRestoredHomeServerIsLevelThoughItsGatewayWasReplacedAfterTheBackup() {
+    Peer gateway = startGateway();
+    venue.internet.connect(gateway);
+    venue.pass(60_000);
+    MemoryStore backup = home.disk.copy();
+    venue.internet.stall();
+    gateway.replace(hall);
+    venue.pass(120_000);
+
+    home.restore(backup);
+    venue.pass(150_000);
+
+    assertThat(home.replica().status().catchingUp()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 500})
+  void aGatewayWhoseLineFailsJustAfterAnEnrolmentIsNotBehind(int millis) {
+    Peer gateway = startGateway();
+    venue.internet.connect(gateway);
+    venue.pass(120_000);
+    Peer newcomer = venue.bystander("newcomer");
+    venue.internet.connect(newcomer);
+    while (!gateway.holds(newcomer.device.enrolment())) venue.pass(1);
+    venue.pass(millis);
+
+    venue.internet.cut();
+    venue.pass(120_000);
+
+    assertThat(gateway.replica().status().catchingUp()).isFalse();
   }
 
   private Peer startGateway() {

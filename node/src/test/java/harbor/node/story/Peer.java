@@ -20,7 +20,9 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.Notary;
 import harbor.room.event.RoomEvent;
+import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
+import harbor.room.identity.SigningKey;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.link.Link;
@@ -57,7 +59,7 @@ final class Peer implements Clock {
     }
   }
 
-  final Device device;
+  Device device;
   final Air.Radio radio;
   MemoryStore disk = new MemoryStore();
 
@@ -139,6 +141,22 @@ final class Peer implements Clock {
   /** As when only the keys are saved from a device: what lay beside them is gone too. */
   void loseOrderMarks() {
     marks = new Marks();
+  }
+
+  /** The whole data folder is lost, and it is set up again from its badge. */
+  void replace(PrintedBadge badge) {
+    device = Device.enrol(badge, SigningKey.generate(conference.random));
+    starts = 0;
+    loseOrderMarks();
+    restartWith(new MemoryStore());
+  }
+
+  /** As {@code harbor restore} into an empty folder. */
+  void restore(MemoryStore backup) {
+    MemoryStore restored = backup.copy();
+    Replica.noteRestore(restored);
+    loseOrderMarks();
+    restartWith(restored);
   }
 
   void restartWith(MemoryStore otherDisk) {

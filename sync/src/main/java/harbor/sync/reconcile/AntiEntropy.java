@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,6 +120,10 @@ public final class AntiEntropy {
 
   public OptionalLong gapsSpokenOfAt() {
     return knownGaps.spokenOfAt();
+  }
+
+  public void forgetGaps(Predicate<DeviceId> speakers, long untilMillis) {
+    knownGaps.forget(speakers, untilMillis);
   }
 
   public HomeLag homeLag() {

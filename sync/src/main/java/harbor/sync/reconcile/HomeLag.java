@@ -75,6 +75,11 @@ public final class HomeLag {
     return home != null && home.lane.isOpen();
   }
 
+  /** Whether the last stream led there and has closed, and that server was not behind another. */
+  public boolean hasLostTheLineTo(Neighbour server) {
+    return server == home && !hearsHome() && !homeIsBehind;
+  }
+
   /** For how long the home server has not been heard, in this run. */
   public long silentMillis() {
     return home == null ? context.timers.since(context.startedAt) : home.silentMillis();

@@ -8,6 +8,7 @@ import harbor.sync.time.BoundedMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -79,6 +80,23 @@ final class KnownGaps {
         .entrySet()
         .removeIf(each -> each.getValue() == speaker && each.getKey().atMillis <= untilMillis);
     counts.computeIfPresent(speaker, (key, last) -> last.atMillis <= untilMillis ? null : last);
+  }
+
+  /** The same for all that these devices have said, on any lane. */
+  void forget(Predicate<DeviceId> speakers, long untilMillis) {
+    namings
+        .values()
+        .removeIf(
+            each ->
+                each.onlyBy != null && speakers.test(each.onlyBy) && each.atMillis <= untilMillis);
+    replaced
+        .entrySet()
+        .removeIf(
+            each -> speakers.test(each.getValue().device) && each.getKey().atMillis <= untilMillis);
+    counts
+        .entrySet()
+        .removeIf(
+            each -> speakers.test(each.getKey().device) && each.getValue().atMillis <= untilMillis);
   }
 
   /** Whether a neighbour has just counted more events in some range than this node now holds. */

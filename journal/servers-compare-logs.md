@@ -1,0 +1,49 @@
+# Gateways and home servers read each other's logs
+
+**The problem.** A gateway and its home server inferred from counts, sweeps and timers whether either was behind, while home servers exchanged exact positions. Three bugs came of that ([vf1](bugs/vf1-spare-gateway-levels-an-emptied-home.md), [vd7](bugs/vd7-enrolment-then-outage-blocks-bans.md), [wc4](bugs/wc4-replaced-gateway-is-awaited.md)). `UpToDateTest` restores, rolls back, wipes, replaces and splits servers at random, and an oracle reads every disk. Before this change a server claimed to be up to date while a connected one held more on 6 of 40 seeds.
+
+**The decision.** One protocol, `LogExchange`, runs between home servers and between a gateway and a home server. It knows nothing of streams: it takes datagrams that may be lost, repeated or reordered, in pages of any size. `Completeness` is the one value that the status, the guard, the health checks and the `behind` file read.
+
+| Step | Seeds that fail the oracle |
+| --- | --- |
+| Before | 6 of 40 |
+| Gateways read logs | 2 of 40, both between home servers, which allowed 3 s of lag on a new stream too |
+| No such allowance before the first time level | 0 of 40, and 5 of 160, all for not being level within 30 s |
+| A log that is read to its end cancels what that server had counted earlier, since it may have lost that. A loss that is made good no longer passes for a new one at the next restart. The serving device is noted from its log too | 0 of 1,000 |
+
+## Bytes
+
+One gateway with a tenth of the speakers, messages of 62 characters, frames in both directions for a minute of virtual time. Each is one run.
+
+| Messages a second | Before | After | |
+| --- | --- | --- | --- |
+| 0 | 638 | 1,144 | |
+| 5 | 61,087 | 65,623 | +7.4% |
+| 50 | 614,856 | 623,847 | +1.5% |
+
+The home servers' form, with ids of 20 bytes, a question every 100 ms and a report twice a second, was not tried on such a line: by arithmetic its ids alone add 10% at 50 a second. Four things make it cheaper, and they were not measured apart.
+
+- An id takes 8 bytes, of which two name the author, since nothing waits for an overdrawn badge's event.
+- A question is held until there is news that is 2 s old. That is also what ends vd7.
+- What the other has sent or named is left out.
+- An arrival number is a *sum* over the events, so equal sets have equal numbers in any order. The asker gives its own, and if the log has it, nothing before is named. Two stores with the same 10,000 events and no marks, as after an upgrade or a restore, compare with no ids at all.
+
+## What was chosen against
+
+| Option | Why not |
+| --- | --- |
+| A random id for each store, and a witness shows a mark from before the loss | A gateway has marks only of the home servers that it has dialled, and none after an upgrade. One flag at the gateway, that no whole home server has filled it yet, says the same for all of them |
+| Only a witness's own store counts, so an emptied gateway never does | If it is the very device that served, nobody else is left to wait for |
+| Let sync's proofs move the marks | It ties the protocol to one transport, and the checksum does the same unless the sets differ for good |
+| Believe every mark that shows a loss | A stolen gateway could then hold up closings, and its own revocation at the desk, without end. One is believed in each run, and that wait is 15 minutes at most |
+| Run it between gateways too | Each would name every event to every other |
+
+**A wrong turn.** A page first looked up the arrival number of every id. The store in memory finds those by a scan, so a test that copies 50,000 events took five times as long. Only the last id is looked up now.
+
+## What is left
+
+- Sync's `HomeLag`, `ServerLeads` and the count in `HomeCount` stay. Phones need them, and so do gateways among themselves and a gateway that catches up through phones. So this added more lines than it removed.
+- If two stores differ for good, by an overdrawn badge's void events, the checksum never matches. With no mark, each then reads the other's whole log: 16 MB and 7,800 round trips for two million events, during which it says that it is catching up. That was not run.
+- A home server that has lost events cannot tell a gateway that was emptied at the same time from a stand-in, unless its store knows that device. It then waits for 15 minutes, and the oracle allows that. Of 2,100 rounds, 254 had such a pair of faults and 88 of those took over 30 s. No other took over 23 s.
+- A disk that once served, was set aside and is put back as a stand-in counts for its badge.
+- A gateway that a home server hears only by broadcasts is not counted.

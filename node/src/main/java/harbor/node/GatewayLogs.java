@@ -1,0 +1,236 @@
+package harbor.node;
+
+import harbor.node.replication.LogExchange;
+import harbor.node.replication.LogReader;
+import harbor.node.replication.Mark;
+import harbor.node.replication.ShortId;
+import harbor.node.time.Clock;
+import harbor.room.event.Device;
+import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
+import harbor.room.identity.Role;
+import harbor.sync.Progress;
+import harbor.sync.SideChannel;
+import harbor.sync.custody.PairwiseMac;
+import harbor.sync.lane.Arrival;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.reconcile.HomeLag;
+import harbor.sync.time.Timers;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a {@link LogExchange} on every connection between a gateway and a home server, at either
+ * end. The gateway begins it.
+ */
+final class GatewayLogs {
+  private static final String NOTE = "log/";
+  private static final String PURPOSE = "logs";
+  private static final long SAVE_GAP_MILLIS = 10_000;
+  private static final long SEARCH_GAP_MILLIS = 2_000;
+
+  /** While a stream has no exchange yet. */
+  private static final long EAGER_GAP_MILLIS = 200;
+
+  /** A stolen gateway can name what does not exist, and must not hold up the venue for good. */
+  private static final long STALL_MILLIS = 60_000;
+
+  /** The server at the other end. */
+  record Peer(Neighbour neighbour, LogExchange logs, long openedAt) {
+    DeviceId device() {
+      return neighbour.device;
+    }
+
+    LogReader reader() {
+      return logs.reader;
+    }
+  }
+
+  private final StoredHistory storage;
+  private final StoredLog log;
+  private final SealedChannel channel;
+  private final Progress progress;
+  private final HomeLag homeLag;
+  private final Clock clock;
+  private final Map<DeviceId, Peer> peers = new LinkedHashMap<>();
+
+  /** The marks that have moved since the last save, by their notes' keys. */
+  private final Map<String, Mark> unsaved = new HashMap<>();
+
+  /** At a gateway, the home server that it last dialled, though the line may have failed since. */
+  private @Nullable Peer dialled;
+
+  private long searchedAt = Timers.LONG_AGO;
+  private long savedAt = Timers.LONG_AGO;
+
+  GatewayLogs(
+      StoredHistory storage,
+      StoredLog log,
+      Device device,
+      SideChannel side,
+      Progress progress,
+      Clock clock) {
+    this.storage = storage;
+    this.log = log;
+    this.channel =
+        new SealedChannel(
+            storage, device.id(), new PairwiseMac(device), side, SideChannel.Topic.LOGS, PURPOSE);
+    this.progress = progress;
+    this.homeLag = progress.homeLag();
+    this.clock = clock;
+    if (storage.isHost) channel.receiveWith(this::heard);
+  }
+
+  private void heard(byte[] datagram, Neighbour from) {
+    Peer peer = peers.get(from.device);
+    boolean isOnItsLane = peer != null && peer.neighbour().lane == from.lane;
+    if (!isOnItsLane)
+      peer =
+          storage.isHome && !from.lane.isBroadcast() && isOfTheOtherRole(from) ? open(from) : null;
+    if (peer != null) peer.logs().heard(datagram, clock.steadyMillis());
+  }
+
+  private boolean isOfTheOtherRole(Neighbour other) {
+    return channel.hasRole(other.device, storage.isHome ? Role.GATEWAY : Role.HOME);
+  }
+
+  private Peer open(Neighbour other) {
+    String key = keyOf(other.device);
+    int bytesMax = SideChannel.datagramBytesMax(other.lane) - SealedChannel.OVERHEAD_BYTES;
+    LogExchange logs =
+        new LogExchange(
+            log,
+            unsaved.getOrDefault(key, Mark.parse(storage.store.note(key))),
+            LogExchange.Pace.thrifty(bytesMax),
+            datagram -> channel.send(datagram, other),
+            clock.steadyMillis());
+    Peer peer = new Peer(other, logs, clock.steadyMillis());
+    peers.put(other.device, peer);
+    if (!storage.isHome && other.lane.isStream()) dialled = peer;
+    return peer;
+  }
+
+  /** A home server that has lost its whole folder has a new device, and must be shown the mark. */
+  private String keyOf(DeviceId other) {
+    return NOTE + (storage.isHome ? other : other.user());
+  }
+
+  /** For each group, once it is committed. */
+  void note(Group group) {
+    if (peers.isEmpty()) return;
+    for (Arrival each : group.stored) {
+      Neighbour from = each.from();
+      Peer peer = from == null ? null : peers.get(from.device);
+      // Off a stream, anyone may have spoken in its name.
+      if (from != null
+          && peer != null
+          && from.lane == peer.neighbour().lane
+          && from.lane.isStream()) peer.logs().source.noteTheirs(ShortId.of(each.event().id()));
+    }
+    for (Placed each : group.placed) {
+      long arrival = log.arrivals().arrivalOf(each.id());
+      for (Peer peer : peers.values())
+        peer.logs().source.notePlaced(ShortId.of(each.id()), arrival);
+    }
+  }
+
+  /** Call it after each commit. Returns when it must be called again. */
+  long advance() {
+    if (!storage.isHost) return Timers.NEVER;
+    long now = clock.steadyMillis();
+    peers.values().removeIf(each -> !each.neighbour().lane.isOpen());
+    long dueAt = storage.isHome ? Timers.NEVER : searchIfDue(now);
+    for (Peer each : peers.values()) {
+      Mark before = each.reader().mark();
+      boolean wasLevel = each.reader().wasLevel();
+      dueAt = Math.min(dueAt, each.logs().advance(now));
+      if (!wasLevel && each.reader().wasLevel()) forgetEarlierWord(each);
+      if (!before.equals(each.reader().mark()))
+        unsaved.put(keyOf(each.device()), each.reader().mark());
+    }
+    if (dialled != null) dialled.reader().review(now);
+    return dueAt;
+  }
+
+  /** It may have lost what it once counted. A home server speaks for the others too. */
+  private void forgetEarlierWord(Peer peer) {
+    progress.forgetGaps(
+        each ->
+            storage.isHome
+                ? each.user().equals(peer.device().user())
+                : channel.hasRole(each, Role.HOME),
+        peer.openedAt());
+  }
+
+  private long searchIfDue(long now) {
+    if (now - searchedAt >= (seeksHome() ? EAGER_GAP_MILLIS : SEARCH_GAP_MILLIS)) {
+      searchedAt = now;
+      for (Neighbour each : channel.side().neighbours()) consider(each);
+    }
+    return seeksHome() ? searchedAt + EAGER_GAP_MILLIS : Timers.NEVER;
+  }
+
+  private boolean seeksHome() {
+    return homeLag.hearsHome() && (dialled == null || !dialled.neighbour().lane.isOpen());
+  }
+
+  private void consider(Neighbour other) {
+    if (other.lane.isBroadcast()) return;
+    boolean isStream = other.lane.isStream();
+    // What an earlier stream showed says nothing of this one.
+    if (isStream && dialled != null && dialled.neighbour().lane != other.lane) dialled = null;
+    if (isStream && storage.history().enrolments(other.device).isEmpty()) other.askWhoItIs();
+    Peer known = peers.get(other.device);
+    boolean isBetter = known == null || (isStream && !known.neighbour().lane.isStream());
+    if (isBetter && isOfTheOtherRole(other)) open(other);
+  }
+
+  void overslept() {
+    for (Peer each : peers.values()) each.reader().doubt(clock.steadyMillis());
+  }
+
+  /** If the commit fails, a later exchange only has more to read. */
+  void write() {
+    log.write();
+    if (unsaved.isEmpty() || clock.steadyMillis() - savedAt < SAVE_GAP_MILLIS) return;
+    savedAt = clock.steadyMillis();
+    unsaved.forEach((key, mark) -> storage.store.putNote(key, mark.note()));
+    unsaved.clear();
+  }
+
+  Collection<Peer> peers() {
+    return peers.values();
+  }
+
+  /** Whether a server has named an event that this one lacks, or has ids that it has not read. */
+  boolean isBehind() {
+    long now = clock.steadyMillis();
+    for (Peer each : peers.values()) if (isAhead(each, now)) return true;
+    return dialled != null && dialled.reader().lacksNamedEvents() && dialled.reader().isBehind(now);
+  }
+
+  boolean isLevelWith(DeviceId other) {
+    Peer peer = peers.get(other);
+    return peer != null && peer.reader().isLevel();
+  }
+
+  boolean isAhead(Peer peer, long now) {
+    return peer.reader().isBehind(now)
+        && (!storage.isHome || now - peer.reader().progressAt() < STALL_MILLIS);
+  }
+
+  /** Whether a gateway has a stream, and holds all that the home server has told it of. */
+  boolean isLevelWithHome() {
+    return dialled != null && dialled.neighbour().lane.isOpen() && dialled.reader().isLevel();
+  }
+
+  /** The same of a stream that has closed. What was lacking then may have come since. */
+  boolean wasLevelWhenItsLineFailed() {
+    return dialled != null
+        && homeLag.hasLostTheLineTo(dialled.neighbour())
+        && dialled.reader().isLevel();
+  }
+}

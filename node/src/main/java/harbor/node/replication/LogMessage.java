@@ -1,0 +1,70 @@
+package harbor.node.replication;
+
+import harbor.room.wire.WireReader;
+import harbor.room.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What two servers say to compare their logs: see docs/links.md. */
+interface LogMessage {
+  int IDS_MAX = 750;
+
+  /** More than a page has besides its ids. */
+  int OVERHEAD_BYTES = 24;
+
+  /**
+   * Asks for the page after a mark. A repeat has the same serial number.
+   *
+   * @param latest the asker's own latest arrival number. Equal numbers stand for equal sets, so the
+   *     other may skip to it
+   * @param isFirst the asker knows nothing of the present, so the answer must not wait
+   * @param isUntried see {@link Log#isUntried}
+   */
+  record Ask(int serial, Mark mark, long latest, boolean isFirst, boolean isUntried)
+      implements LogMessage {
+    @Override
+    public byte[] encode() {
+      WireWriter out = start(1, serial, mark);
+      return out.fixed(Long.BYTES, latest).bool(isFirst).bool(isUntried).toBytes();
+    }
+  }
+
+  /**
+   * The {@link ShortId}s that lead to a mark, but for those that the asker is known to hold.
+   *
+   * @param hasMore the sender has had later events for some time
+   */
+  record Page(int serial, Mark through, boolean hasMore, List<Long> ids) implements LogMessage {
+    @Override
+    public byte[] encode() {
+      WireWriter out = start(2, serial, through).bool(hasMore);
+      return out.list(ids, (id, each) -> each.fixed(Long.BYTES, id)).toBytes();
+    }
+  }
+
+  byte[] encode();
+
+  private static WireWriter start(int kind, int serial, Mark mark) {
+    return new WireWriter()
+        .u8(kind)
+        .fixed(Integer.BYTES, Integer.toUnsignedLong(serial))
+        .varint(mark.generation())
+        .fixed(Long.BYTES, mark.arrival());
+  }
+
+  /**
+   * Returns null for another kind.
+   *
+   * @throws harbor.room.wire.Malformed if it is cut short, or past a limit
+   */
+  static @Nullable LogMessage decode(byte[] bytes) {
+    WireReader in = new WireReader(bytes);
+    int kind = in.u8();
+    if (kind != 1 && kind != 2) return null;
+    int serial = (int) in.fixed(Integer.BYTES);
+    Mark mark = new Mark(in.varint(), in.fixed(Long.BYTES));
+    return kind == 1
+        ? new Ask(serial, mark, in.fixed(Long.BYTES), in.bool(), in.bool())
+        : new Page(serial, mark, in.bool(), in.list(IDS_MAX, each -> each.fixed(Long.BYTES)));
+  }
+}

@@ -1,0 +1,141 @@
+package harbor.node.replication;
+
+import harbor.sync.time.Timers;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the ids of another server's events in their order of arrival, a page at a time, and moves
+ * its {@link Mark} past a page once they are all placed here. Sync brings the events themselves.
+ */
+public final class LogReader {
+  /** Events are always on their way, so to be level is to hold what the other held this lately. */
+  public static final long LAG_MILLIS_MAX = 3_000;
+
+  private static final long RETRY_MILLIS_MIN = 1_000;
+
+  /** The other does not answer until it has news, so silence mostly means that there is none. */
+  private static final long RETRY_MILLIS_MAX = 30_000;
+
+  private final Log log;
+  private final Consumer<LogMessage> out;
+  private Mark mark;
+  private int serial;
+  private long askAt;
+  private long retryMillis;
+  private boolean saidUntried;
+  private LogMessage.@Nullable Page page;
+  private int placedOfPage;
+  private boolean isAnswered;
+  private boolean wasLevel;
+
+  /** Since when it has known, without a pause, of events that it has not been shown to hold. */
+  private long owedSince = Timers.NEVER;
+
+  private long progressAt;
+  private long lackedAt = Timers.LONG_AGO;
+
+  LogReader(Log log, Mark mark, Consumer<LogMessage> out, long now) {
+    this.log = log;
+    this.mark = mark;
+    this.out = out;
+    this.serial = (int) now;
+    doubt(now);
+  }
+
+  /** What was proved before now counts for nothing, nor does an answer that is on its way. */
+  public void doubt(long now) {
+    wasLevel = false;
+    isAnswered = false;
+    page = null;
+    progressAt = now;
+    askNext(now, RETRY_MILLIS_MIN);
+  }
+
+  private void askNext(long now, long firstRetryMillis) {
+    serial++;
+    askAt = now;
+    retryMillis = firstRetryMillis;
+  }
+
+  /** The other has started again, and may have lost the question. */
+  void repeat(long now) {
+    if (page == null) askAt = now;
+  }
+
+  /** Returns whether it answers the open question. */
+  boolean take(LogMessage.Page next, long now) {
+    if (next.serial() != serial || page != null) return false;
+    page = next;
+    placedOfPage = 0;
+    isAnswered = true;
+    askAt = Timers.NEVER;
+    owedSince = Math.min(owedSince, now);
+    return true;
+  }
+
+  long advance(long now) {
+    review(now);
+    if (page == null && (now >= askAt || saidUntried != log.isUntried())) {
+      askAt = now + retryMillis;
+      retryMillis = Math.min(2 * retryMillis, RETRY_MILLIS_MAX);
+      saidUntried = log.isUntried();
+      out.accept(
+          new LogMessage.Ask(
+              serial, mark, log.arrivals().latestArrival(), !isAnswered, saidUntried));
+    }
+    return askAt;
+  }
+
+  /** Sends nothing. After the other has gone, what it had named may still come by way of others. */
+  public void review(long now) {
+    LogMessage.Page open = page;
+    if (open == null) return;
+    for (; placedOfPage < open.ids().size(); placedOfPage++) {
+      if (!log.hasSettled(open.ids().get(placedOfPage))) {
+        lackedAt = now;
+        return;
+      }
+      progressAt = now;
+    }
+    page = null;
+    mark = open.through();
+    progressAt = now;
+    askNext(now, open.hasMore() ? LAG_MILLIS_MAX : RETRY_MILLIS_MAX);
+    if (open.hasMore()) return;
+    wasLevel = true;
+    owedSince = Timers.NEVER;
+  }
+
+  public Mark mark() {
+    return mark;
+  }
+
+  /** Whether it has read to the end, of all that the other held when it was first asked. */
+  public boolean wasLevel() {
+    return wasLevel;
+  }
+
+  /** Whether it has read all that it has been told of, and holds all of that. */
+  public boolean isLevel() {
+    return wasLevel && owedSince == Timers.NEVER;
+  }
+
+  /** Whether the other has named an event that is lacking here, or has ids that are not read. */
+  public boolean isBehind(long now) {
+    return owedSince != Timers.NEVER && (!wasLevel || now - owedSince >= LAG_MILLIS_MAX);
+  }
+
+  public boolean lacksNamedEvents() {
+    return page != null;
+  }
+
+  public long progressAt() {
+    return progressAt;
+  }
+
+  /** When a named event was last found to be lacking. */
+  public long lackedAt() {
+    return lackedAt;
+  }
+}

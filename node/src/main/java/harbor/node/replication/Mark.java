@@ -1,0 +1,24 @@
+package harbor.node.replication;
+
+import harbor.room.graph.ArrivalOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far this server has read another's log: it holds every event up to that arrival number.
+ *
+ * @param generation the other's {@link Log#generation} at that time
+ */
+public record Mark(int generation, long arrival) {
+  public static final Mark START = new Mark(0, ArrivalOrder.START);
+
+  /** Earlier releases noted the arrival number alone. */
+  public static Mark parse(@Nullable String note) {
+    if (note == null) return START;
+    String[] fields = note.split(" ", -1);
+    return new Mark(fields.length > 1 ? Integer.parseInt(fields[1]) : 0, Long.parseLong(fields[0]));
+  }
+
+  public String note() {
+    return arrival + " " + generation;
+  }
+}
