@@ -90,17 +90,23 @@ public final class Custodian {
   }
 
   public void claimed(int hint, Neighbour claimant) {
+    claimed(hint, context.withHint(hint), claimant);
+  }
+
+  private void claimed(int hint, List<Event> held, Neighbour claimant) {
     pending.put(hint, claimant);
     // Only the claimant can tell which of two events with one hint it means.
-    for (Event event : context.withHint(hint)) {
+    for (Event event : held) {
       if (context.holdings.holdsWithItsPast(event.id())) answer(claimant, event.id());
     }
   }
 
   /** The claimant has had to ask, so nobody who had the event's past has answered. */
   public void pressed(int hint, Neighbour claimant) {
-    for (Event event : context.withHint(hint)) context.held.raise(event, HeldSet.Stage.CARGO);
-    claimed(hint, claimant);
+    List<Event> held = context.withHint(hint);
+    held.forEach(context::countLengthOf);
+    for (Event event : held) context.held.raise(event, HeldSet.Stage.CARGO);
+    claimed(hint, held, claimant);
     if (!pending.containsKey(hint) || !context.canStore()) return;
     Lane lane = claimant.lane;
     if (lane.isBroadcast() && !air.servesAllAtOnce(lane)) return;

@@ -16,6 +16,8 @@ import java.util.Random;
 
 /** What every part of one node's sync shares. */
 public final class SyncContext {
+  private static final int BYTES_PER_READ = 2_048;
+
   private static final int NODES_MET_MAX = 16_384;
 
   public final Device device;
@@ -132,6 +134,11 @@ public final class SyncContext {
     List<Event> events = holdings.withHint(hint);
     readCount += Math.max(1, events.size());
     return events;
+  }
+
+  /** A long event counts as several reads, where a frame may name it again and again. */
+  public void countLengthOf(Event event) {
+    readCount += event.bytes().length / BYTES_PER_READ;
   }
 
   public List<Enrolment> enrolments(DeviceId device) {
