@@ -113,7 +113,7 @@ final class Diagnosis {
     }
     for (String name : now.outdated()) {
       fault(
-          "“" + name + "” runs Harbor 97b06091 or older, and is refused.",
+          "“" + name + "” runs Harbor 7a7a5428 or older, and is refused.",
           "Install this release there. It keeps its messages, and sends them once it is upgraded.");
     }
   }

@@ -107,7 +107,7 @@ class DiagnosisTest {
     assertThat(findings())
         .containsExactly(
             "This node needs an upgrade, and may not show all that is said.",
-            "“East hall” runs Harbor 97b06091 or older, and is refused.");
+            "“East hall” runs Harbor 7a7a5428 or older, and is refused.");
   }
 
   @Test

@@ -235,7 +235,7 @@ public final class Monitor {
       String name = replica.history().displayName(device.user());
       if (name != null) names.add(name);
       if (refused.size() < LOGGED_REFUSALS_MAX && refused.add(device))
-        LOG.warn("Refusing {}, which runs Harbor 97b06091 or older: upgrade it", device);
+        LOG.warn("Refusing {}, which runs Harbor 7a7a5428 or older: upgrade it", device);
     }
     return names;
   }

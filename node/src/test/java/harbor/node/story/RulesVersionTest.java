@@ -13,6 +13,8 @@ import harbor.sync.frame.Frame;
 import harbor.sync.link.Link;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes of different releases say so, and do not just fall silent. */
 class RulesVersionTest {
@@ -81,11 +83,12 @@ class RulesVersionTest {
     return old.withSignature(venue.organiser.key().sign(statement));
   }
 
-  @Test
-  void aNodeOfTheLastReleaseIsRefusedAndNamed() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aNodeOfAnEarlierReleaseIsRefusedAndNamed(int version) {
     byte[] frame =
         new Frame(Frame.tagOf(ana.device.venue()), ana.device.id(), false, List.of()).encode();
-    frame[0] = 1 << 1;
+    frame[0] = (byte) (version << 1);
 
     gateway.tell(replica -> replica.heard(gateway.radio, Link.EVERYONE, frame));
 

@@ -28,10 +28,8 @@ public record Frame(int venueTag, DeviceId sender, boolean backlogged, List<Item
    */
   public static final DeviceId AS_BEFORE = new DeviceId(new UserId(0), 0);
 
-  private static final int VERSION = 2;
-
-  /** That of release 97b06091 and earlier, which cannot read today's events. */
-  private static final int OUTDATED_VERSION = 1;
+  /** Release 7a7a5428 has version 2, and its servers compare their histories in another way. */
+  private static final int VERSION = 3;
 
   private static final int UNNAMED = 0x80;
 
@@ -61,11 +59,12 @@ public record Frame(int venueTag, DeviceId sender, boolean backlogged, List<Item
     return new Frame(in.u8(), DeviceId.read(in), backlogged, new ArrayList<>());
   }
 
-  /** Who sent a frame of this venue in the outdated version; null for anything else. */
+  /** Who sent a frame of this venue in an earlier version; null for anything else. */
   public static @Nullable DeviceId outdatedSender(byte[] bytes, int venueTag) {
     try {
       WireReader in = new WireReader(bytes);
-      return in.u8() >>> 1 == OUTDATED_VERSION && in.u8() == venueTag ? DeviceId.read(in) : null;
+      int version = in.u8() >>> 1;
+      return version > 0 && version < VERSION && in.u8() == venueTag ? DeviceId.read(in) : null;
     } catch (Malformed cutShort) {
       return null;
     }
