@@ -23,8 +23,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a {@link LogExchange} on every connection between a gateway and a home server, at either
- * end. The gateway begins it.
+ * Runs a {@link LogExchange} between a gateway and each home server that it hears, at either end,
+ * on their stream if they have one.
  */
 final class GatewayLogs {
   private static final String NOTE = "log/";
@@ -37,6 +37,9 @@ final class GatewayLogs {
 
   /** A stolen gateway can name what does not exist, and must not hold up the venue for good. */
   private static final long STALL_MILLIS = 60_000;
+
+  /** A broadcast lane never closes. The other's reader asks twice in this time. */
+  private static final long GONE_MILLIS = 65_000;
 
   /** The server at the other end. */
   record Peer(Neighbour neighbour, LogExchange logs, long openedAt) {
@@ -87,9 +90,10 @@ final class GatewayLogs {
   private void heard(byte[] datagram, Neighbour from) {
     Peer peer = peers.get(from.device);
     boolean isOnItsLane = peer != null && peer.neighbour().lane == from.lane;
-    if (!isOnItsLane)
-      peer =
-          storage.isHome && !from.lane.isBroadcast() && isOfTheOtherRole(from) ? open(from) : null;
+    if (!isOnItsLane) {
+      boolean isStray = peer != null && peer.neighbour().lane.isStream() && !from.lane.isStream();
+      peer = storage.isHome && !isStray && isOfTheOtherRole(from) ? open(from) : null;
+    }
     if (peer != null) peer.logs().heard(datagram, clock.steadyMillis());
   }
 
@@ -141,8 +145,8 @@ final class GatewayLogs {
   long advance() {
     if (!storage.isHost) return Timers.NEVER;
     long now = clock.steadyMillis();
-    peers.values().removeIf(each -> !each.neighbour().lane.isOpen());
-    long dueAt = storage.isHome ? Timers.NEVER : searchIfDue(now);
+    peers.values().removeIf(each -> isGone(each.neighbour()));
+    long dueAt = searchIfDue(now);
     for (Peer each : peers.values()) {
       Mark before = each.reader().mark();
       boolean wasLevel = each.reader().wasLevel();
@@ -153,6 +157,10 @@ final class GatewayLogs {
     }
     if (dialled != null) dialled.reader().review(now);
     return dueAt;
+  }
+
+  private static boolean isGone(Neighbour other) {
+    return !other.lane.isOpen() || (other.lane.isBroadcast() && other.silentMillis() > GONE_MILLIS);
   }
 
   /** It may have lost what it once counted. A home server speaks for the others too. */
@@ -174,12 +182,16 @@ final class GatewayLogs {
   }
 
   private boolean seeksHome() {
-    return homeLag.hearsHome() && (dialled == null || !dialled.neighbour().lane.isOpen());
+    return !storage.isHome
+        && homeLag.hearsHome()
+        && (dialled == null || !dialled.neighbour().lane.isOpen());
   }
 
   private void consider(Neighbour other) {
-    if (other.lane.isBroadcast()) return;
     boolean isStream = other.lane.isStream();
+    // Whoever has dialled begins. Elsewhere neither can tell that the other has started again.
+    if (isGone(other) || (isStream && storage.isHome)) return;
+    if (other.lane.isBroadcast() && !storage.isHome && homeLag.hearsHome()) return;
     // What an earlier stream showed says nothing of this one.
     if (isStream && dialled != null && dialled.neighbour().lane != other.lane) dialled = null;
     if (isStream && storage.history().enrolments(other.device).isEmpty()) other.askWhoItIs();

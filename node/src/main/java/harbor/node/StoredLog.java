@@ -51,7 +51,7 @@ final class StoredLog implements Log {
   public boolean hasSettled(long shortId) {
     History history = storage.history();
     return history.end() != null
-        || history.isOverdrawn(new EventId(shortId, 0, ShortId.author(shortId).number()))
+        || history.isOverdrawn(ShortId.asEventId(shortId))
         || storage.store.events().placedWithHint(ShortId.hint(shortId)).stream()
             .anyMatch(each -> ShortId.of(each.id()) == shortId);
   }

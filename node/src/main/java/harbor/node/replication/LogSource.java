@@ -29,6 +29,8 @@ public final class LogSource {
   /** What the other has sent or named, and is not placed here yet. */
   private final Map<Long, Boolean> theirs = new BoundedMap<>(REMEMBERED_MAX);
 
+  private final LogTail tail = new LogTail();
+  private LogMessage.@Nullable Ask last;
   private long newsFrom;
   private LogMessage.@Nullable Ask held;
   private boolean mayWait;
@@ -61,11 +63,20 @@ public final class LogSource {
     if (!isKnown && mark.generation() >= log.generation()) log.foundLoss(mark.generation());
     acknowledged = isKnown ? mark.arrival() : ArrivalOrder.START;
     if (arrivals.hasArrival(ask.latest())) acknowledged = Math.max(acknowledged, ask.latest());
+    if (acknowledged < newsFrom) skipWhatItHeld(ask);
+    last = ask;
     // It may have another store now than the one that sent those.
     if (ask.isFirst()) forgetNews();
     isAskerUntried = ask.isUntried();
     held = ask;
     mayWait = isKnown && !ask.isFirst();
+  }
+
+  /** By its last question, since what it held when it asked this one may still be on its way. */
+  private void skipWhatItHeld(LogMessage.Ask ask) {
+    if (last == null || ask.isFirst() || last.serial() + 1 != ask.serial()) return;
+    long shared = tail.heldBy(last.latest());
+    if (log.arrivals().hasArrival(shared)) acknowledged = Math.max(acknowledged, shared);
   }
 
   /** The other holds this event, so it need not be named. */
@@ -75,7 +86,9 @@ public final class LogSource {
 
   /** If its pace leaves any out, it must be told of every event, in order of arrival. */
   public void notePlaced(long shortId, long arrival) {
-    if (theirs.remove(shortId) != null || arrival <= newsFrom) return;
+    boolean isTheirs = theirs.remove(shortId) != null;
+    tail.add(shortId, arrival, isTheirs);
+    if (isTheirs || arrival <= newsFrom) return;
     news.put(shortId, arrival);
     if (news.size() <= REMEMBERED_MAX) return;
     Iterator<Long> oldest = news.values().iterator();

@@ -1,7 +1,6 @@
 package harbor.node.replication;
 
 import harbor.room.event.EventId;
-import harbor.room.identity.UserId;
 
 /** An event's id in eight bytes: six of its hash, and its author's badge number. */
 public final class ShortId {
@@ -18,7 +17,8 @@ public final class ShortId {
     return (int) (shortId >>> Integer.SIZE);
   }
 
-  public static UserId author(long shortId) {
-    return new UserId((int) (shortId & AUTHOR_MASK));
+  /** It has the event's hint and author, and is good for nothing else. */
+  public static EventId asEventId(long shortId) {
+    return new EventId(shortId, 0, (int) (shortId & AUTHOR_MASK));
   }
 }

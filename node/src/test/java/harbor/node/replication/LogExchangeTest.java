@@ -129,6 +129,33 @@ class LogExchangeTest {
     assertThat(home.bytesSent + hall.bytesSent).isLessThan(6_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesTalkInBothDirectionsMakeThemReadWhatTheyShare(boolean lacksAnOldOne) {
+    List<EventId> all = events(100_000);
+    all.forEach(home::place);
+    all.stream().filter(id -> !lacksAnOldOne || id != all.get(2_000)).forEach(hall::place);
+    talkBothWays(10);
+    home.logs = home.open(Mark.START);
+    hall.logs = hall.open(Mark.START);
+
+    talkBothWays(500);
+
+    assertThat(hall.logs.reader.wasLevel()).isEqualTo(!lacksAnOldOne);
+    assertThat(home.idsGiven).isLessThan(3_000);
+  }
+
+  private void talkBothWays(int turns) {
+    for (int i = 0; i < turns; i++) {
+      List<EventId> two = events(2);
+      home.place(two.get(0));
+      hall.place(two.get(1));
+      tasks.add(new Task(now + 65, () -> hall.takeFromTheOther(two.get(0))));
+      tasks.add(new Task(now + 65, () -> home.takeFromTheOther(two.get(1))));
+      pass(10);
+    }
+  }
+
   @Test
   void aMarkThatTheLogHasLostShowsThatLossOnce() {
     events(10).forEach(home::place);

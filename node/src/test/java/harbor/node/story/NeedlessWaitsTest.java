@@ -26,6 +26,21 @@ class NeedlessWaitsTest {
   }
 
   @Test
+  void orOnceItHearsThatGatewayByBroadcastsAlone() {
+    Peer gateway = startGateway();
+    venue.air.hall(home, gateway);
+    venue.pass(60_000);
+    MemoryStore backup = home.disk.copy();
+    gateway.publish(venue.organisersMessage("After the backup", venue.wallMillis(), 0));
+    venue.pass(60_000);
+
+    home.restore(backup);
+
+    venue.within(30_000, () -> !home.replica().status().catchingUp());
+    assertThat(home.held()).isEqualTo(gateway.held());
+  }
+
+  @Test
   void thoughThatGatewaysDiskWasOnceReplaced() {
     venue.meet(home, startGateway());
     restoreBeside(startGateway());
