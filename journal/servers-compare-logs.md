@@ -45,15 +45,16 @@ The home servers' form, with ids of 20 bytes, a question every 100 ms and a repo
 | Trial | Found | Mended by |
 | --- | --- | --- |
 | Folders of `7a7a5428` with 6,000 events, upgraded during 70 messages a second, on a line with a round trip of 200 ms | No set at one end was ever a prefix of the other's log, since talk was always on its way in both directions. So the checksum did not match, and they read from the start at 256 ids a round trip: by arithmetic 26 minutes for two million events | `LogTail` tries the sums that differ only by the last few events of either side. A test with 100,000 shared events now names under 3,000 |
-| A restored home server that hears its gateway only by multicast | It had all events, and still waited after 40 s, as it did before this change. Logs were compared on connections alone | The exchange also runs on broadcast lanes while there is no stream, and there either end begins it |
+| A restored home server that hears its gateway only by multicast | It had all events, and still waited after 40 s, as it did before this change. Logs were compared on connections alone | The exchange also runs on broadcast lanes while there is no stream, and there either end begins it. That server is now level after 8 s |
 | A home server of `7a7a5428` beside a new one | Each hung up on the other's reports. Both said that they were well and up to date, and no log named the cause | Frames are of version 3, so an older node is refused and named |
 
-Steady talk at that rate did not make a level server say that it was catching up, and six bans in it were each signed within half a second.
+After that upgrade the servers stayed level during the talk, and six bans were each signed within half a second. Two equal stores of two million events, with no marks and no talk, were level within 5 s of their start.
 
 **The 15 minutes stay** for a home server and a gateway that lose their folders together. The new gateway has nothing that a stand-in lacks, so any rule that believes it would bring vf1 back.
 
 ## What is left
 
+- **Sync's own word can keep servers behind for as long as talk lasts.** With 16 speakers on a line of 200 ms, it began when the round trip rose from nothing after a burst, and when a new gateway joined. Both servers then said that about 14 events were missing, which were only on their way, and the gateway refused a ban. That lasted for all 30 to 45 s of each trial, and ended 2 s after the talk. `7a7a5428` does the same in the first case. The logs were level: what held were `Progress.isBehind`, `knowsOfGaps` and the home server's count. Probably each sweep names what is in flight, and so calls for the next. The cure is to let a level log overrule that peer's counts and namings, and `UpToDateTest` misses it since nobody talks while it heals.
 - Sync's `HomeLag`, `ServerLeads` and the count in `HomeCount` stay. Phones need them, and so do gateways among themselves and a gateway that catches up through phones. So this added more lines than it removed.
 - If two stores differ for good, by an overdrawn badge's void events, the checksum never matches. With no mark, each then reads the other's whole log: 16 MB and 7,800 round trips for two million events, during which it says that it is catching up. That was not run.
 - A home server that has lost events cannot tell a gateway that was emptied at the same time from a stand-in, unless its store knows that device. It then waits for 15 minutes, and the oracle allows that. Of 2,100 rounds, 254 had such a pair of faults and 88 of those took over 30 s. No other took over 23 s.
