@@ -1,10 +1,9 @@
 # P2. A kick or a demotion dropped what its target had said earlier across a split
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** the outside review that made the list of bugs
-- **Test:** `KeepTest.whatAGatewayHadBeforeTheActStaysAndWhatCameAfterwardsDoesNot`, `afterAKickALittleOfWhatMetNoServerComesBackHoweverManyServersThereAre`, `KicksTest`, `RestoreIT`; expected to fail: `KeepTest.talkFromBeforeADemotionThatMetNoServerIsNotDropped`
+- **Test:** `UnwitnessedTalkTest`, `TalkByDateTest`, `KeepTest.allThatMetNoServerBeforeTheActCanBeReadEverywhereAndNothingFromAfterIt`, `FoldTest`
 - **Cost:** a change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user. With a modified client, someone who is kicked from a closed room can have 32 backdated events restored within a day
-- **Known issue:** what someone said before a demotion, and that met no server in time, stays withdrawn until a moderator restores it. Her app asks her to, and tells the author. So does such talk after a kick, beyond 32 events or with no server.
 
 The part about public rooms is fixed. For a closed room and for a demotion, [no fix exists](#why-the-rest-has-no-fix).
 
@@ -54,3 +53,5 @@ The kicking device could have signed that `KEEP`, but it may be a browser that i
 A field in the sync would need no polling. But a room would have to be resolved again inside the commit of each withdrawn message, which is the cost that the servers' own search avoids by gathering.
 
 What is left is the proof above: no node can tell such talk from a backdated announcement, so a person decides. Nobody is told while the app is closed.
+
+**The last fix.** [Talk is now judged by its date](../talk-by-its-date.md), so all of it stays in its place, folded, with no server and no quota.

@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** [an attack on `KEEP`](../attacking-keep.md)
-- **Test:** `KeepTest.norDoesOneThatTheCutKeepsUnlessAFinderMayHaveDeletedIt`, `HostileKeepTest.aKickedUsersDeletionCountsThoughItGivesAReason`, `RestoreTest.nobodyGetsAVoiceThroughTheReasonOfARestoredDeletion`
+- **Test:** `UnwitnessedTalkTest.anAuthorsDeletionCountsWheneverItWasMadeAndIsNoLineOfTheRoom`, `KeepTest.aDeletionOfWhatTheCutKeepsCountsUnlessAFinderMayHaveMadeIt`, `RestoreTest.nobodyGetsAVoiceThroughTheReasonOfALateDeletion`; the limit: `UnwitnessedTalkTest.aLostDeviceDeletesOnlyWhatItsRevocationDoesNotKeep`
 - **Cost:** with a modified client, someone who was kicked can still delete up to 256 of her own messages at each server
 - **Known issue:** a message can show again if its author deleted it just after her badge was revoked.
 
@@ -17,3 +17,5 @@ Since [KB4](kb4-ban-withdraws-what-its-node-lacked.md) that holds after a ban to
 **A deletion that gives a reason** is now restored too. That had been the first design, and let a kicked user go on speaking through her reasons. So no client is given the reason of a restored deletion.
 
 **What has no fix.** If her badge was revoked as lost, the same deletion may be its finder's, who could then delete all that she had said. A moderator must delete the message then, and also while no server is in reach.
+
+**Since version 5 of the rules** such a deletion [counts by itself](../talk-by-its-date.md), and no server signs for it.

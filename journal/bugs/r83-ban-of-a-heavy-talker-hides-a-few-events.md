@@ -4,7 +4,7 @@
 - **Found by:** a developer, while fixing R81; a tester of the core showed that it can last for good
 - **Test:** `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesNoneOfThatMeanwhile`, `ListedSanctionsTest`, `BrowserKeyTest.aBrowserBringsItsHostsListsAlongWithItsBanOfAHeavyTalker`, `KeepTest.soIsABanThatOvertookTheTalkOfAGatewayWhichThenLostItsDisk`; the limit: `ListedSanctionsTest.aBanOfMoreHidesSomeOnANodeThatIsBehindUntilItCatchesUp`
 - **Cost:** a ban, kick or mute of a heavy talker waits for 10 bytes of each message, 48 kB at most, and so does every phone that opens the room. If the talk that an act names is lost, its subject can have up to 128 backdated events restored in the 15 minutes after it
-- **Known issue:** a revocation, or an act against someone with over 4,800 events in the room, can hide up to a thirtieth of that talk on a node that is far behind, until it catches up. If the later ones are lost for good, the home server restores up to 128, and a moderator the rest.
+- **Known issue:** a ban of someone with over 4,800 events in the room, or the revocation of a stolen badge, can hide up to a thirtieth of that talk on a node that is far behind, until it catches up. If the later ones are lost for good, the home server restores up to 128 under a ban, and a moderator the rest.
 
 **How it showed.** It was what was left of [P25](p25-ban-before-its-tip.md) and of the deletions in [R81](r81-ban-is-inexact-until-its-tips-come.md). Then a ban overtook 600 messages on a slow uplink, and was called "reached home".
 The gateway lost its disk, and up to 14 messages that the home server held were withdrawn on every node, for good.
@@ -73,3 +73,5 @@ To keep only what a node held before the ban came would pass both tests of the r
 **The lists are back** (`KeptListBuilder`, `KeptListSigner`), and the hall's test and the browser's are as strict as at `97b06091` again. Kicks from a closed room, mutes and bans from the venue have them too, and so does the demotion of a moderator who has deleted much. A first form left out the events that the cut names. But paying for the lists lowers the number of tips that an attendee can afford, so the second cut named others.
 
 **Why three lists, and not nine.** Two tests have since come to hold floods to a budget: three bans of 5,000 messages each must cross an uplink in 20 kB, and a new phone must read a room with four bans of 8,000 in 80 kB. By the argument above no exact ban meets those. So the line was drawn just below them, at 4,800 events of one person in one room, which is one every 18 s through three days of eight hours. Above it an act has no lists, since a part of them would delay it and still hide some.
+
+**Kicks, mutes and lost badges** hide nothing any more. [Talk is now judged by its date](../talk-by-its-date.md), so it is folded meanwhile.

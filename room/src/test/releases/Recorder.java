@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Random;
 
 /**
- * Prints random histories of release 97b06091, with what its engine made of each, as the JSON lines
+ * Prints random histories of an earlier release, with what its engine made of each, as the JSON lines
  * that OldHistoriesTest reads. It is compiled against that release: see {@code record}.
  */
 public final class Recorder {

@@ -383,7 +383,7 @@ class VenueCommandTest {
     assertThat(
             Stream.of(kept, later)
                 .map(each -> west.verdict(requireNonNull(west.placed(each.id())))))
-        .containsExactly(Verdict.ACCEPTED, Verdict.REVOKED);
+        .containsExactly(Verdict.ACCEPTED, Verdict.UNWITNESSED);
     assertThat(venue(0, "list")).containsOnlyOnce("room ");
   }
 

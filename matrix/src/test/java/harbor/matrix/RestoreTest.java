@@ -8,6 +8,7 @@ import harbor.room.Action;
 import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,15 +82,14 @@ class RestoreTest {
     olga.does(room, new Action.Unban(ben.user()));
     olga.tells(phone);
 
-    JsonNode offered = offered();
-    assertThat(offered.findValuesAsText("kind")).containsExactly("redaction", "message");
-    restore(offered.findValuesAsText("event_id").toArray(String[]::new)).ok();
-
-    assertThat(offered + "" + ana.history(room, "f", 100)).doesNotContain("regretted");
+    assertThat(offered()).isEmpty();
+    assertThat(ana.history(room, "f", 100).toString())
+        .contains(regretted)
+        .doesNotContain("regretted");
   }
 
   @Test
-  void nobodyGetsAVoiceThroughTheReasonOfARestoredDeletion() {
+  void nobodyGetsAVoiceThroughTheReasonOfALateDeletion() {
     String regretted = ben.says(room, "regretted");
     ben.tells(phone);
     olga.hears(phone, room);
@@ -97,16 +97,16 @@ class RestoreTest {
     ben.setClock(start + 180_000);
     String deletion = ben.does(room, new Action.Redact(Ids.parseEvent(regretted), "Hear me"));
     olga.tells(phone);
-    ben.tells(phone);
     Follower app = new Follower(ana, 10);
-    String before = offered() + "" + ana.history(room, "f", 100);
-    assertThat(before).contains("regretted").doesNotContain("Hear me");
+    assertThat(app.sync().toString()).contains("regretted");
+    String since = ana.get("/sync").path("next_batch").asText();
 
-    restore(deletion).ok();
+    ben.tells(phone);
 
     assertThat(
             List.of(
                 app.sync(),
+                ana.get("/sync?since=" + since),
                 ana.get("/sync"),
                 ana.history(room, "f", 100),
                 ana.event(room, regretted),
@@ -144,10 +144,13 @@ class RestoreTest {
 
   private JsonNode offered() {
     JsonNode chunk = ana.get(path + "/restorable").path("chunk");
+    List<String> hidden = new ArrayList<>();
+    for (JsonNode each : chunk)
+      if (!each.path("unwitnessed").asBoolean()) hidden.add(each.path("event_id").asText());
     assertThat(ana.get(Client.HARBOR + "/restorable").path("rooms").path(room))
         .as("without opening the room")
         .extracting(JsonNode::asText)
-        .isEqualTo(chunk.findValuesAsText("event_id"));
+        .isEqualTo(hidden);
     return chunk;
   }
 

@@ -57,13 +57,6 @@ final class KeepSigner {
   private static final int RESTING_MAX = 1_024;
 
   /**
-   * Talk that is restored only because its author may post again.
-   *
-   * @param knownActs the last acts against that author which this server holds
-   */
-  record Pardon(Set<EventId> talk, List<EventId> knownActs) {}
-
-  /**
    * @param keepsBefore how many the account had paid for until then
    */
   private record Paid(int keepsBefore, int events) {}
@@ -92,12 +85,10 @@ final class KeepSigner {
    *
    * @param sanctions all against the author that this server holds
    */
-  void restore(
-      EventId room, UserId author, List<EventId> talk, Pardon pardon, List<EventId> sanctions) {
-    announceRules();
+  void restore(EventId room, UserId author, List<EventId> talk, List<EventId> sanctions) {
+    rules.announce();
     List<EventId> listed = sanctions.subList(0, Math.min(sanctions.size(), SANCTIONS_LISTED_MAX));
-    Function<List<EventId>, List<Action.Keep>> listing =
-        ids -> restoring(room, ids, pardon, listed);
+    Function<List<EventId>, List<Action.Keep>> listing = ids -> listing(ids, listed);
     Set<EventId> listedBefore = listedBefore(room, author);
     Map<Boolean, List<EventId>> byIsRepeat =
         talk.stream().collect(Collectors.partitioningBy(listedBefore::contains));
@@ -119,11 +110,6 @@ final class KeepSigner {
         new Resting(room, author), clock.steadyMillis() + paid.keepsBefore() * REST_MILLIS);
   }
 
-  /** Before talk comes to show that nodes with earlier rules would hide, or the other way round. */
-  void announceRules() {
-    rules.announce();
-  }
-
   private Set<EventId> listedBefore(EventId room, UserId author) {
     Set<EventId> ids = new HashSet<>();
     for (Placed keep : storage.history().related(Relation.KEEP, room)) {
@@ -132,18 +118,6 @@ final class KeepSigner {
         if (id.author().equals(author)) ids.add(id);
     }
     return ids;
-  }
-
-  private static List<Action.Keep> restoring(
-      EventId room, List<EventId> talk, Pardon pardon, List<EventId> sanctions) {
-    List<EventId> inTime = new ArrayList<>();
-    List<EventId> pardoned = new ArrayList<>();
-    for (EventId id : talk) (pardon.talk().contains(id) ? pardoned : inTime).add(id);
-    List<EventId> grounds = new ArrayList<>(pardon.knownActs());
-    grounds.add(room);
-    List<Action.Keep> keeps = listing(inTime, sanctions);
-    keeps.addAll(listing(pardoned, grounds));
-    return keeps;
   }
 
   /** As many as it takes, each with all the grounds. */
@@ -226,6 +200,8 @@ final class KeepSigner {
   private void warn(UserId charged, String reason) {
     if (warnedOf.add(charged))
       LOG.warn(
-          "Some talk of {} stays withdrawn until a moderator restores it: {}", charged, reason);
+          "Some talk of {} stays folded or withdrawn until a moderator restores it: {}",
+          charged,
+          reason);
   }
 }

@@ -11,9 +11,8 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
-import harbor.room.graph.KeptLists;
+import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
-import harbor.room.graph.WholeCut;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.sync.time.Timers;
@@ -33,9 +32,6 @@ final class RulesVersion implements BackgroundWriter {
   private static final Logger LOG = LoggerFactory.getLogger(RulesVersion.class);
   private static final String NOTE = "rules";
 
-  /** No earlier version can read an announcement. */
-  private static final int FIRST_ANNOUNCED = 3;
-
   private final StoredHistory storage;
   private final Device device;
   private final Readiness readiness;
@@ -47,7 +43,7 @@ final class RulesVersion implements BackgroundWriter {
 
   private boolean needsUpgrade;
   private boolean mayOweAnnouncement;
-  private boolean holdsNewList;
+  private boolean hasSeenACut;
 
   RulesVersion(StoredHistory storage, Device device, Readiness readiness, Clock clock) {
     this.storage = storage;
@@ -89,12 +85,8 @@ final class RulesVersion implements BackgroundWriter {
     for (Placed placed : storage.group().placed) {
       if (placed.kind() == Kind.RULES) note(placed);
       changed |= placed.kind() == Kind.RULES || placed.kind().revokes();
-      holdsNewList |= isNewList(placed);
-      mayOweAnnouncement |=
-          storage.isHost
-              && (isPart(placed)
-                  || isNewList(placed)
-                  || (placed.kind() == Kind.CREATE && placed.event().version() < Event.VERSION));
+      hasSeenACut |= mayWithdrawTalk(placed);
+      mayOweAnnouncement |= storage.isHost && (mayWithdrawTalk(placed) || isOldRoom(placed));
     }
     if (!changed) return;
     Set<EventId> ids = new TreeSet<>();
@@ -131,16 +123,15 @@ final class RulesVersion implements BackgroundWriter {
         .orElse(0);
   }
 
-  /** It is no news in a venue that began with these rules, when they were the first. */
+  /** Until there is a cut, the versions that read today's events judge them alike. */
   private void announceIfNews() {
     mayOweAnnouncement = false;
-    if (holdsNewList
-        || storage.store.events().revocations().stream().anyMatch(RulesVersion::isPart)) announce();
-    if (announced() >= Event.VERSION) return;
-    int oldest = FIRST_ANNOUNCED;
-    for (Placed room : storage.store.events().creations())
-      oldest = Math.min(oldest, room.event().version());
-    if (oldest < Event.VERSION) announce();
+    if (announced() >= Body.Rules.LATEST) return;
+    EventStore events = storage.store.events();
+    if (hasSeenACut
+        || announced() > 0
+        || events.revocations().stream().anyMatch(RulesVersion::mayWithdrawTalk)
+        || events.creations().stream().anyMatch(RulesVersion::isOldRoom)) announce();
   }
 
   /** Before this server signs what only the latest rules judge as it means. */
@@ -157,14 +148,17 @@ final class RulesVersion implements BackgroundWriter {
     }
   }
 
-  /** Earlier rules take a revocation that has parts to keep nothing. */
-  private static boolean isPart(Placed placed) {
-    return placed.event() instanceof Revocation revocation && WholeCut.isPart(revocation);
+  private static boolean mayWithdrawTalk(Placed placed) {
+    if (placed.event() instanceof Revocation revocation) return !revocation.endsTheEvent();
+    return switch (placed.kind()) {
+      case BAN, KICK, RETIRE, SET_JOIN_RULE -> true;
+      case SET_POWER -> !placed.event().cut().all().isEmpty();
+      default -> false;
+    };
   }
 
-  /** Earlier rules read only the kept lists of version 2. */
-  private static boolean isNewList(Placed placed) {
-    return placed.event().version() == Event.VERSION && KeptLists.isList(placed.event());
+  private static boolean isOldRoom(Placed placed) {
+    return placed.kind() == Kind.CREATE && placed.event().version() < Event.VERSION;
   }
 
   private boolean counts(Placed announcement) {

@@ -27,8 +27,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a server restore withdrawn talk that it had before the act which withdraws it was made, and
- * talk whose author could now post again. A cut cannot tell such talk from what was backdated.
+ * Has a server vouch for the talk that it had before the acts which withdraw it were made. A cut
+ * cannot tell such talk from what was backdated, so it would stay folded, or under a ban hidden.
  */
 final class TalkRestorer implements BackgroundWriter {
   private static final String NOTE = "restoring";
@@ -50,7 +50,6 @@ final class TalkRestorer implements BackgroundWriter {
     final long since;
     long dueAt = Timers.NEVER;
     long stirredAt;
-    boolean awaitsCatchUp;
 
     Review(long since) {
       this.since = since;
@@ -96,11 +95,9 @@ final class TalkRestorer implements BackgroundWriter {
   public long dueAt() {
     if (!unexamined.isEmpty()) return clock.steadyMillis();
     if (reviews.isEmpty()) return Timers.NEVER;
-    boolean catchingUp = readiness.expectsMore();
     long dueAt = Timers.NEVER;
     for (Map<UserId, Review> inRoom : reviews.values())
-      for (Review each : inRoom.values())
-        dueAt = Math.min(dueAt, each.awaitsCatchUp && catchingUp ? retryAt() : each.dueAt);
+      for (Review each : inRoom.values()) dueAt = Math.min(dueAt, each.dueAt);
     return dueAt;
   }
 
@@ -128,9 +125,8 @@ final class TalkRestorer implements BackgroundWriter {
         for (UserId user : WithdrawnTalk.subjectsOf(placed))
           unexamined.addAll(history.roomsConcerning(user));
     } else if (kind.isPost() || kind == Kind.REDACTION) {
-      if (!history.wouldRestore(placed, false)) return;
-      boolean isDue = kind == Kind.REDACTION || mayPostAgain(placed);
-      schedule(placed.room(), placed.id().author(), isDue ? 0 : GATHER_MILLIS);
+      if (history.wouldRestore(placed, false))
+        schedule(placed.room(), placed.id().author(), GATHER_MILLIS);
     } else if (kind == Kind.INVITE) {
       UserId guest = requireNonNull(placed.subject());
       if (!history.lastOfSender(placed.room(), guest, 1).isEmpty())
@@ -146,7 +142,6 @@ final class TalkRestorer implements BackgroundWriter {
         reviews
             .computeIfAbsent(room, same -> new TreeMap<>())
             .computeIfAbsent(author, same -> new Review(clock.steadyMillis()));
-    review.awaitsCatchUp = false;
     review.stirredAt = clock.steadyMillis();
     review.dueAt = Math.min(review.dueAt, review.stirredAt + delayMillis);
   }
@@ -161,7 +156,7 @@ final class TalkRestorer implements BackgroundWriter {
     for (Map.Entry<EventId, Map<UserId, Review>> room : reviews.entrySet()) {
       for (UserId author : List.copyOf(room.getValue().keySet())) {
         Review review = requireNonNull(room.getValue().get(author));
-        if (review.dueAt > clock.steadyMillis() || (review.awaitsCatchUp && catchingUp)) continue;
+        if (review.dueAt > clock.steadyMillis()) continue;
         if (left-- > 0 && review(room.getKey(), author, review, catchingUp))
           room.getValue().remove(author);
       }
@@ -174,71 +169,44 @@ final class TalkRestorer implements BackgroundWriter {
     WithdrawnTalk withdrawn = storage.history().withdrawnTalk(room);
     if (withdrawn == null || withdrawn.isUnderAFinalBan(author)) return true;
     Placed ban = withdrawn.banInForce(author);
-    LateTalk lateTalk = new LateTalk(storage, log, withdrawn, room, author);
+    LostTip lostTip = new LostTip(storage, log, withdrawn, room, author);
     List<Placed> talk = withdrawn.of(author);
     Placed spamBan = talk.isEmpty() ? null : withdrawn.banForSpam(author);
     if (spamBan != null) talk.removeIf(each -> ban != null || each.time() <= spamBan.time());
-    if (talk.isEmpty()) return isDoneUnless(lateTalk.mayPrecedeALostTip(), review);
+    if (talk.isEmpty()) return isDoneUnless(lostTip.mayStrandMore(), review);
     long age = clock.steadyMillis() - review.since;
     review.dueAt = retryAt();
     if (signer.isResting(room, author)) return false;
     // The deletions that show a ban to be for spam may be a little behind it.
     boolean awaitsMore =
-        withdrawn.lastAwaitingTipsOf(author) != null || (ban != null && catchingUp);
+        withdrawn.lastAwaitingTipsOf(author, anyKind -> true) != null
+            || (ban != null && catchingUp);
     if (age < TIPS_WAIT_MILLIS && (awaitsMore || awaitsTime(withdrawn))) return false;
 
     Map<EventId, ArrivalLog.@Nullable Entry> arrivals = new HashMap<>();
     List<Placed> chosen = new ArrayList<>();
-    List<Placed> readmitted = new ArrayList<>();
-    List<LateTalk.Candidate> late = new ArrayList<>();
+    List<LostTip.Candidate> late = new ArrayList<>();
     Map<EventId, ArrivalLog.Entry> firstSigns = firstSignsOf(author, talk);
     for (Placed each : talk) {
       ArrivalLog.Entry came = firstSigns.get(each.id());
       Predicate<Placed> isLater = came == null ? act -> false : actsAfter(came, arrivals);
-      if (withdrawn.wasAcceptedBefore(each, isLater)) {
-        chosen.add(each);
-      } else if (mayPostAgain(each)) {
-        if (!wasSaidUnderABan(each, came, withdrawn)) readmitted.add(each);
-      } else {
-        boolean wasDueAPardon =
-            withdrawn.wasAllowedBefore(each, isLater) && !wasSaidUnderABan(each, came, withdrawn);
-        if (wasDueAPardon) chosen.add(each);
-        else late.add(new LateTalk.Candidate(each, isLater));
-      }
+      if (withdrawn.cameBefore(each, isLater)) chosen.add(each);
+      else late.add(new LostTip.Candidate(each, isLater));
     }
-    chosen.addAll(lateTalk.afterAKick(late));
-    List<Placed> stranded = lateTalk.beforeALostTip(late);
+    List<Placed> stranded = lostTip.stranded(late);
     boolean tipsAreLost =
         !catchingUp && clock.steadyMillis() - review.stirredAt >= TIPS_WAIT_MILLIS;
     if (tipsAreLost) chosen.addAll(stranded);
-    // What it lacks may be the act that takes the right away again, or another server's KEEP.
-    review.awaitsCatchUp = catchingUp && !readmitted.isEmpty();
-    if (!review.awaitsCatchUp) chosen.addAll(readmitted);
-    chosen.addAll(lateDeletions(talk, chosen));
     // If not all fit, a deleted text must not be what shows.
     chosen.sort(Comparator.comparing(each -> each.kind() != Kind.REDACTION));
     if (age < HOME_WAIT_MILLIS && isLeftToHome(chosen)) return false;
-    if (!chosen.isEmpty()) {
-      KeepSigner.Pardon pardon =
-          new KeepSigner.Pardon(Set.copyOf(ids(readmitted)), withdrawn.lastActsAgainst(author));
-      signer.restore(room, author, ids(chosen), pardon, withdrawn.sanctionsOf(author));
-    }
-    review.dueAt = clock.steadyMillis();
-    return !review.awaitsCatchUp
-        && isDoneUnless(
-            lateTalk.mayPrecedeALostTip() || !(tipsAreLost || stranded.isEmpty()), review);
+    if (!chosen.isEmpty()) signer.restore(room, author, ids(chosen), withdrawn.sanctionsOf(author));
+    return isDoneUnless(lostTip.mayStrandMore() || !(tipsAreLost || stranded.isEmpty()), review);
   }
 
   private boolean isDoneUnless(boolean awaitsTips, Review review) {
     review.dueAt = clock.steadyMillis() + TIPS_WAIT_MILLIS / 4;
     return !awaitsTips;
-  }
-
-  /** An unban lets its subject speak again. It does not publish what was written meanwhile. */
-  private boolean wasSaidUnderABan(
-      Placed talk, ArrivalLog.@Nullable Entry came, WithdrawnTalk withdrawn) {
-    long saidAt = Math.min(madeAt(talk), came == null ? Long.MAX_VALUE : came.atMillis());
-    return withdrawn.wasBannedBefore(talk.id().author(), act -> madeAt(act) > saidAt);
   }
 
   private static List<EventId> ids(List<Placed> talk) {
@@ -278,10 +246,6 @@ final class TalkRestorer implements BackgroundWriter {
     return clock.steadyMillis() + RETRY_MILLIS;
   }
 
-  private boolean mayPostAgain(Placed talk) {
-    return storage.history().couldPost(talk.room(), talk.roomEvent().device());
-  }
-
   /** The acts that were made, and came, after some talk had come. */
   private Predicate<Placed> actsAfter(
       ArrivalLog.Entry came, Map<EventId, ArrivalLog.@Nullable Entry> arrivals) {
@@ -299,27 +263,6 @@ final class TalkRestorer implements BackgroundWriter {
   private long madeAt(Placed act) {
     long lead = storage.time.roomMillis(act.room()) - storage.time.venueMillis();
     return Math.max(Math.min(act.event().clock(), act.time()), act.time() - lead);
-  }
-
-  /**
-   * A message must not show again after its author has deleted it, whenever that was. But whoever
-   * finds a lost device must not be able to delete what its revocation keeps.
-   */
-  private List<Placed> lateDeletions(List<Placed> talk, List<Placed> chosen) {
-    History history = storage.history();
-    List<Placed> deletions = new ArrayList<>();
-    for (Placed each : talk) {
-      if (each.kind() != Kind.REDACTION || !storage.isNearItsRoomsTime(each.room(), each.time()))
-        continue;
-      Placed target = history.placed(requireNonNull(each.target()));
-      if (target == null) continue;
-      boolean isDeletable =
-          history.isRevoked(each.roomEvent().device())
-              ? history.isRestored(target)
-              : history.verdict(target).isAccepted();
-      if (isDeletable || chosen.contains(target)) deletions.add(each);
-    }
-    return deletions;
   }
 
   private boolean isLeftToHome(List<Placed> talk) {

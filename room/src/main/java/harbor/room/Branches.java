@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -56,7 +57,8 @@ final class Branches {
         if (at >= 0) unknown.remove(hint);
         shared = Math.max(shared, at + 1);
       }
-      if (shared == branch.length()) hints.addAll(byEnd.remove(branch.end).hints);
+      if (shared == branch.length())
+        hints.addAll(Objects.requireNonNull(byEnd.remove(branch.end)).hints);
       else branch.hints.subList(0, shared).clear();
     }
     hints.add(talk.id().hint());

@@ -16,11 +16,13 @@ import harbor.room.graph.SignOuts;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.state.Member;
+import harbor.room.state.Verdict;
 import harbor.room.window.LooseEnds;
 import harbor.room.window.Page;
 import harbor.room.window.PageEnd;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -203,7 +205,15 @@ final class PageContents {
     for (Placed each; events.size() < eventsMax && (each = talk.poll()) != null; ) {
       if (each.key().compareTo(start) < 0) addAmendmentsOf(each);
       else addLinkOf(each, start);
-      if (room.state().isRestored(each)) addKeepsOf(each);
+      boolean isRestored = room.state().isRestored(each);
+      if (isRestored) addKeepsOf(each);
+      if (isRestored || room.state().verdict(each) == Verdict.UNWITNESSED) {
+        Placed admission = room.state().readmissionOf(each.id().author());
+        if (admission != null) add(admission);
+        addUnwitnessedAmendmentsOf(each);
+      } else if (cutAuthors.contains(each.id().author())) {
+        addUnwitnessedAmendmentsOf(each);
+      }
       if (each.event().isStub()) addOrderOf(each);
       if (cutAuthors.contains(each.id().author()) && !tips.contains(each.id()))
         addTalkLinkingTo(each, start);
@@ -226,6 +236,14 @@ final class PageContents {
     Entry entry = room.entry(placed);
     if (entry.edit() != null) add(entry.edit());
     if (entry.redaction() != null) add(entry.redaction());
+  }
+
+  /** Those are no lines of the timeline, so no window has them by itself. */
+  private void addUnwitnessedAmendmentsOf(Placed placed) {
+    reads++;
+    Entry entry = room.entry(placed);
+    for (Placed each : Arrays.asList(entry.edit(), entry.redaction()))
+      if (each != null && room.state().verdict(each) == Verdict.UNWITNESSED) add(each);
   }
 
   /** Nobody stores a stub without its order, which need not be the redaction that hides it. */

@@ -1,7 +1,5 @@
 package harbor.room;
 
-import static java.util.Objects.requireNonNull;
-
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
@@ -11,18 +9,15 @@ import harbor.room.graph.Pages;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.RoomState;
+import harbor.room.state.Verdict;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +31,6 @@ public final class WithdrawnTalk {
   /** One or two deletions are of abuse, and say nothing of what else its author wrote. */
   private static final int SPAM_FROM = 3;
 
-  /** The room is resolved again for each. */
-  private static final int LATER_SANCTIONS_READ_MAX = 4;
-
   private final History history;
   private final EventStore store;
   private final Rooms rooms;
@@ -48,19 +40,6 @@ public final class WithdrawnTalk {
 
   /** The acts that can withdraw talk here, and the revocations. */
   private final List<Placed> acts = new ArrayList<>();
-
-  /** The room without some acts, and all that rests on those. */
-  private record Earlier(RoomState state, Set<EventId> leftOut) {
-    boolean accepts(Placed talk) {
-      return !needsAny(talk, leftOut) && state.verdict(talk).isAccepted();
-    }
-
-    boolean wouldPardon(Placed talk) {
-      return !state.revocations().revokes(talk) && state.couldPost(talk.id().author());
-    }
-  }
-
-  private final Map<Set<EventId>, Earlier> roomsWithout = new HashMap<>();
 
   WithdrawnTalk(History history, EventStore store, Rooms rooms, RoomState state) {
     this.history = history;
@@ -90,24 +69,34 @@ public final class WithdrawnTalk {
     return subject == null ? List.of() : List.of(subject);
   }
 
-  /** What a server's or a moderator's {@code KEEP} would restore, the earliest first. */
+  /**
+   * What a server's or a moderator's {@code KEEP} would restore or unfold, the earliest first. A
+   * deletion that counts without one is left out.
+   */
   public List<Placed> of(UserId author) {
     List<Placed> talk = new ArrayList<>(store.lastOfSender(room, author, EVENTS_READ_MAX));
-    talk.removeIf(each -> !state.wouldRestore(each, false));
+    talk.removeIf(each -> !needsAWitness(each));
     Collections.reverse(talk);
     return talk;
   }
 
-  /** What a pardon of the author must list, besides the room and the talk. */
-  public List<EventId> lastActsAgainst(UserId author) {
-    return state.lastActsAgainst(author);
+  private boolean needsAWitness(Placed talk) {
+    return state.wouldRestore(talk, false)
+        && !(talk.kind() == Kind.REDACTION && state.verdict(talk) == Verdict.UNWITNESSED);
+  }
+
+  /** Whether some acts withdraw the talk, and each of them was made after it. */
+  public boolean cameBefore(Placed talk, Predicate<Placed> isLater) {
+    List<Placed> against = state.actsAgainst(talk);
+    return !against.isEmpty() && against.stream().allMatch(isLater);
   }
 
   /** An act whose cut names events of the author that have yet to come, and may keep more then. */
-  public @Nullable Placed lastAwaitingTipsOf(UserId author) {
+  public @Nullable Placed lastAwaitingTipsOf(UserId author, Predicate<Kind> kinds) {
     Predicate<EventId> isAwaited =
         tip -> tip.author().equals(author) && store.placed(tip) == null && !history.isVoid(tip);
-    return lastAccepted(act -> act.event().cut().all().stream().anyMatch(isAwaited));
+    return lastAccepted(
+        act -> kinds.test(act.kind()) && act.event().cut().all().stream().anyMatch(isAwaited));
   }
 
   public @Nullable Placed banInForce(UserId author) {
@@ -125,16 +114,6 @@ public final class WithdrawnTalk {
     return state.sanctionsOf(author);
   }
 
-  /** The last accepted act of that kind on the author's membership here. */
-  public @Nullable Placed lastOf(Kind kind, UserId author) {
-    return lastAccepted(act -> act.kind() == kind && isAbout(author, act));
-  }
-
-  /** Whether the author was banned here before the later acts were made. */
-  public boolean wasBannedBefore(UserId author, Predicate<Placed> isLater) {
-    return isBannedBy(author, isLater.negate());
-  }
-
   private boolean isBannedBy(UserId author, Predicate<Placed> counts) {
     Placed last =
         lastAccepted(
@@ -150,7 +129,7 @@ public final class WithdrawnTalk {
    * remove it all, so what they had not seen is not to come back unasked.
    */
   public @Nullable Placed banForSpam(UserId author) {
-    Placed ban = lastOf(Kind.BAN, author);
+    Placed ban = lastAccepted(act -> act.kind() == Kind.BAN && isAbout(author, act));
     Room live = history.room(room);
     if (ban == null || live == null) return null;
     int deleted = 0;
@@ -185,52 +164,13 @@ public final class WithdrawnTalk {
     return acts.stream().anyMatch(wanted);
   }
 
-  /** Whether the talk was accepted, with no {@code KEEP}, before the later acts were made. */
-  public boolean wasAcceptedBefore(Placed talk, Predicate<Placed> isLater) {
-    Earlier then = before(isLater);
-    return then != null && then.accepts(talk);
-  }
-
-  /**
-   * The same, or it was due a pardon: its author could post then, or could again by the time of a
-   * later sanction. What was said under a ban is due none.
-   */
-  public boolean wasAllowedBefore(Placed talk, Predicate<Placed> isLater) {
-    Earlier then = before(isLater);
-    if (then == null) return false;
-    if (then.accepts(talk) || then.wouldPardon(talk)) return true;
-    UserId author = talk.id().author();
-    return !wasBannedBefore(author, act -> act.time() > talk.time())
-        && actsAgainst(author)
-            .filter(isLater)
-            .limit(LATER_SANCTIONS_READ_MAX)
-            .map(sanction -> before(isLater.and(act -> act.time() >= sanction.time())))
-            .anyMatch(justBefore -> requireNonNull(justBefore).wouldPardon(talk));
-  }
-
-  private Stream<Placed> actsAgainst(UserId author) {
-    Set<EventId> ids = new HashSet<>(sanctionsOf(author));
-    ids.addAll(lastActsAgainst(author));
-    for (Placed sanction : venueSanctions)
-      for (UserId user : subjectsOf(sanction)) if (user.equals(author)) ids.add(sanction.id());
-    return acts.stream()
-        .filter(act -> ids.contains(act.id()))
-        .sorted(Comparator.comparing(Placed::key));
-  }
-
-  private @Nullable Earlier before(Predicate<Placed> isLater) {
-    Set<EventId> later = new HashSet<>();
-    for (Placed act : acts) if (isLater.test(act)) later.add(act.id());
-    return later.isEmpty() ? null : roomsWithout.computeIfAbsent(later, this::without);
-  }
-
   /**
    * Of an overdrawn badge's void bans and deletions of others' events, those that would be accepted
    * but for overdrafts: the last of each chain, since to retain that retains the rest.
    */
   public List<EventId> lastVoidedModerationBy(UserId user) {
     if (history.isVoid(room)) return List.of();
-    RoomState before = rooms.resolve(state.creation(), store.stateEvents(room), any -> true, false);
+    RoomState before = rooms.resolveWithoutOverdrafts(state.creation());
     List<RoomEvent> last = new ArrayList<>();
     for (Placed each : Pages.ofSender(store, room, user)) {
       EventId target = each.kind() == Kind.REDACTION ? each.target() : null;
@@ -241,22 +181,5 @@ public final class WithdrawnTalk {
       last.add(each.roomEvent());
     }
     return last.stream().map(RoomEvent::id).collect(Collectors.toList());
-  }
-
-  private Earlier without(Set<EventId> later) {
-    Set<EventId> leftOut = new HashSet<>(later);
-    List<Placed> rest = new ArrayList<>(state.stateEvents());
-    for (int size = -1; size != leftOut.size(); ) {
-      size = leftOut.size();
-      for (Placed each : rest) if (needsAny(each, leftOut)) leftOut.add(each.id());
-    }
-    rest.removeIf(each -> leftOut.contains(each.id()));
-    RoomState then =
-        rooms.resolve(state.creation(), rest, each -> !leftOut.contains(each.id()), true);
-    return new Earlier(then, leftOut);
-  }
-
-  private static boolean needsAny(Placed placed, Set<EventId> ids) {
-    return !Collections.disjoint(ids, placed.event().blockingNeeds());
   }
 }

@@ -44,7 +44,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Revoke a badge, or one of its devices. This cannot be undone.",
       "What it wrote stays if the node named by --history holds it. All else is withdrawn,",
-      "but the messages of a lost badge come back if another server had them in time."
+      "but the earlier messages of a lost badge stay, folded unless another server had them."
     })
 final class Revoke extends Chore {
   private static final Pattern TARGET = Pattern.compile("u?(\\d{1,9})(?:\\.([0-9a-f]{1,6}))?");

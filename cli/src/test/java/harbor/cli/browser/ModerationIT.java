@@ -65,7 +65,7 @@ class ModerationIT extends BrowserTest {
     comeBack();
     ben.send("Sorry");
     assertThat(cy.message("Sorry")).isVisible();
-    assertThat(cy.row("Buy my coins")).hasCount(0);
+    assertThat(cy.message("Buy my coins")).containsText("Restored");
   }
 
   @Test

@@ -23,34 +23,54 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** Talk that met no server before its author lost the right to post, and newer rules. */
+@SuppressWarnings("NullAway.Init") // The story that the tests share sets the fields.
 class RestoreIT extends BrowserTest {
-  @Test
-  void aModeratorInABrowserRestoresItWithOneTapAndItsAuthorSeesWhyItWaits() throws Exception {
-    venue.addOrganiser("Olga");
-    Host gateway = start(SmallVenue.GATEWAY);
-    Host bensPhone = start(SmallVenue.BEN);
-    String room = gateway.createRoom("Panel");
-    giveBenTheLevel(10, gateway, room);
-    Chat ben = enter(bensPhone, room);
-    Chat olga = arrive(gateway, "u6");
-    olga.page().evaluate("location.hash = '#/browse'");
-    olga.tab().button("Join Panel").click();
-    ben.send("In good time");
-    assertThat(olga.message("In good time")).isVisible();
+  private static final String EARLIER = "@Olga, across the split";
 
-    bensPhone.leaveHall();
-    ben.send("@Olga, across the split");
-    bensPhone.awaitText(room, "@Olga, across the split");
-    giveBenTheLevel(0, gateway, room);
-    ben.send("After the change");
-    bensPhone.awaitText(room, "After the change");
-    for (Chat each : new Chat[] {olga, ben}) each.page().evaluate("location.hash = '#/'");
+  private Host gateway;
+  private Host bensPhone;
+  private String room;
+  private Chat ben;
+  private Chat olga;
+
+  private interface Sanction {
+    void impose() throws Exception;
+  }
+
+  @Test
+  void afterADemotionItIsFoldedForAllAndAModeratorUnfoldsIt() throws Exception {
+    benTalksBeyondASplitAround(() -> giveBenTheLevel(0, gateway, room));
+    bensPhone.enterHall();
+
+    assertThat(olga.tab().button("An unconfirmed message from")).isVisible();
+    assertThat(olga.page().locator("body")).not().containsText("across the split");
+    assertThat(ben.tab().button("An unconfirmed message of yours")).isVisible();
+    assertThat(ben.message("After the change")).containsText("Withdrawn");
+    olga.tab().audit("folded");
+    ben.tab().audit("folded-author");
+    olga.tab().button("An unconfirmed message from").click();
+    assertThat(olga.message("across the split")).isVisible();
+    assertThat(olga.page().locator("body")).not().containsText("After the change");
+    olga.tab().audit("fold-open");
+
+    olga.tab().button("^Restore$").click();
+
+    for (Chat each : new Chat[] {olga, ben}) {
+      assertThat(each.message("across the split")).containsText("Restored");
+      assertThat(each.page().locator(".fold")).hasCount(0);
+    }
+    assertItIsBackAndNotifiedNobody();
+  }
+
+  @Test
+  void afterABanAModeratorRestoresItWithOneTap() throws Exception {
+    benTalksBeyondASplitAround(this::banBen);
+    olga.page().evaluate("location.hash = '#/'");
     bensPhone.enterHall();
 
     olga.page().locator(".room-list").getByText("wait for you to restore").waitFor();
     olga.tab().audit("restore-in-the-list");
     olga.page().locator(".room-list").getByText("wait for you to restore").click();
-    ben.page().locator(".room-list").getByText("can restore your messages").click();
 
     assertThat(ben.page().getByText("A message of yours waits for a moderator")).isVisible();
     assertThat(ben.message("across the split")).containsText("A moderator can restore it");
@@ -66,13 +86,42 @@ class RestoreIT extends BrowserTest {
 
     olga.tab().button("^Restore$").click();
 
-    for (Chat each : new Chat[] {olga, ben}) {
-      assertThat(each.message("across the split")).containsText("Restored");
+    assertThat(olga.message("across the split")).containsText("Restored");
+    for (Chat each : new Chat[] {olga, ben})
       assertThat(each.page().locator(".restorable")).hasCount(0);
-    }
     olga.tab().audit("restored");
-    assertThat(gateway.node().texts(room))
-        .containsExactly("In good time", "@Olga, across the split");
+    assertItIsBackAndNotifiedNobody();
+  }
+
+  private void benTalksBeyondASplitAround(Sanction sanction) throws Exception {
+    venue.addOrganiser("Olga");
+    gateway = start(SmallVenue.GATEWAY);
+    bensPhone = start(SmallVenue.BEN);
+    room = gateway.createRoom("Panel");
+    giveBenTheLevel(10, gateway, room);
+    ben = enter(bensPhone, room);
+    olga = arrive(gateway, "u6");
+    olga.page().evaluate("location.hash = '#/browse'");
+    olga.tab().button("Join Panel").click();
+    ben.send("In good time");
+    assertThat(olga.message("In good time")).isVisible();
+
+    bensPhone.leaveHall();
+    ben.send(EARLIER);
+    bensPhone.awaitText(room, EARLIER);
+    sanction.impose();
+    ben.send("After the change");
+    bensPhone.awaitText(room, "After the change");
+  }
+
+  private void banBen() throws Exception {
+    String path = "v3/rooms/" + RunningNode.id(room) + "/ban";
+    String ban = "{\"user_id\": \"@u4:harbor\"}";
+    Shell.await("the ban", () -> !gateway.node().call("POST", path, ban).has("errcode"));
+  }
+
+  private void assertItIsBackAndNotifiedNobody() throws Exception {
+    assertThat(gateway.node().texts(room)).containsExactly("In good time", EARLIER);
     assertThat(olga.page().locator(".mentioning")).hasCount(0);
     assertThat(olga.page().evaluate("[...notices].join()").toString()).doesNotContain("split");
   }

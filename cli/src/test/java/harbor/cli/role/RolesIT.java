@@ -142,7 +142,7 @@ class RolesIT {
     assertThat(venue.shell.runHarbor("venue list v --history home")).contains("device   u3.");
     Shell.await(
         "home is up to date", () -> LagFile.read(folder.resolve("home")) == LagFile.Lag.LEVEL);
-    venue.shell.runHarbor("venue revoke v u3 --history home");
+    venue.shell.runHarbor("venue revoke v u3 --history home --reason stolen");
     thief = venue.start("phone --data ana" + dialling);
 
     thief.awaitTexts(room, "kept");

@@ -17,6 +17,8 @@ import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.room.Action;
 import harbor.room.Change;
+import harbor.room.Entry;
+import harbor.room.History;
 import harbor.room.Room;
 import harbor.room.WithdrawnTalk;
 import harbor.room.event.Body;
@@ -27,10 +29,12 @@ import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.seal.KeyShare;
 import harbor.room.state.Membership;
+import harbor.room.state.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,7 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /**
- * Lets a moderator restore talk that a cut withdrew although it was said before that cut was made.
+ * Lets a moderator unfold unwitnessed talk, and restore what a ban withdrew though it came first.
  * Servers do so by themselves for what they had in time, so this is for what met none.
  */
 final class RestoreApi implements Listener {
@@ -47,11 +51,11 @@ final class RestoreApi implements Listener {
 
   private static final int PAGE_BYTES = 256 << 10;
 
-  private record Offer(Placed talk, boolean isDeleted) {}
+  private record Offer(Placed talk, boolean isDeleted, boolean isUnwitnessed) {}
 
   /**
-   * Finding them resolves the room again, and every moderator's page asks often. On the node's
-   * thread.
+   * Finding them reads each sanctioned user's talk, and every moderator's page asks often. On the
+   * node's thread.
    */
   private final Map<EventId, List<Placed>> restorableByRoom = new HashMap<>();
 
@@ -88,7 +92,7 @@ final class RestoreApi implements Listener {
         page -> json(page, exchange.session()));
   }
 
-  /** So that nobody need open a room to learn that talk waits there. */
+  /** So that nobody need open a room to learn that talk is hidden there. */
   private CompletableFuture<JsonNode> listByRoom(Exchange exchange) {
     UserId reader = exchange.session().user();
     return exchange.read(
@@ -97,7 +101,10 @@ final class RestoreApi implements Listener {
           for (EventId id : replica.history().roomsConcerning(reader)) {
             Room room = replica.room(id);
             if (room != null)
-              offeredTo(reader, room, replica).stream().limit(PAGE_EVENTS).forEach(all::add);
+              offeredTo(reader, room, replica).stream()
+                  .filter(each -> !isUnwitnessed(each, replica.history()))
+                  .limit(PAGE_EVENTS)
+                  .forEach(all::add);
           }
           return all;
         },
@@ -132,14 +139,19 @@ final class RestoreApi implements Listener {
         if (KeyShare.is(talk)) continue;
         // A message must not come back without its deletion, whenever that was made.
         boolean deletesOffered = talk.kind() == Kind.REDACTION && offered.contains(talk.target());
-        if (!deletesOffered && !withdrawn.wasAllowedBefore(talk, act -> act.time() > talk.time()))
-          continue;
+        if (!deletesOffered
+            && !isUnwitnessed(talk, replica.history())
+            && !withdrawn.cameBefore(talk, act -> act.time() > talk.time())) continue;
         offered.add(talk.id());
         found.add(talk);
       }
     }
     found.sort(Comparator.comparing(Placed::key));
     return found;
+  }
+
+  private static boolean isUnwitnessed(Placed talk, History history) {
+    return history.verdict(talk) == Verdict.UNWITNESSED;
   }
 
   private static boolean mayRestore(Room room, UserId user) {
@@ -158,10 +170,12 @@ final class RestoreApi implements Listener {
     int bytes = 0;
     for (Placed each : all) {
       if (page.size() == PAGE_EVENTS || bytes > PAGE_BYTES) break;
+      Entry entry = view.room().entry(each);
       page.add(
           new Offer(
               view.opened(each),
-              deleted.contains(each.id()) || view.room().entry(each).redaction() != null));
+              deleted.contains(each.id()) || entry.redaction() != null,
+              entry.verdict() == Verdict.UNWITNESSED));
       bytes += each.event().bytes().length;
     }
     return page;
@@ -179,6 +193,7 @@ final class RestoreApi implements Listener {
               .put("sender", Ids.user(talk.roomEvent().sender()))
               .put("origin_server_ts", talk.event().clock())
               .put("kind", Ids.word(talk.kind()));
+      if (offer.isUnwitnessed()) item.put("unwitnessed", true);
       Body body = talk.roomEvent().body();
       if (offer.isDeleted()) continue;
       if (talk.roomEvent().legibility() != null && reader.keyInBrowser()) {
@@ -201,16 +216,29 @@ final class RestoreApi implements Listener {
     return exchange
         .node()
         .ask(replica -> keeping(ids, exchange, replica))
-        .thenCompose(keep -> exchange.submit(exchange.roomId(), keep))
-        .thenApply(event -> Json.object());
+        .thenCompose(listed -> signKeeps(listed, exchange))
+        .thenApply(done -> Json.object());
+  }
+
+  /** Each has room for the mark. */
+  private static CompletableFuture<?> signKeeps(List<EventId> ids, Exchange exchange) {
+    int count = Math.min(ids.size(), Body.Keep.COUNT_MAX - 1);
+    List<EventId> listed = new ArrayList<>(ids.subList(0, count));
+    listed.add(Body.Keep.MARK);
+    CompletableFuture<?> first =
+        exchange.submit(exchange.roomId(), new Action.Keep(listed, List.of()));
+    return count == ids.size()
+        ? first
+        : first.thenCompose(keep -> signKeeps(ids.subList(count, ids.size()), exchange));
   }
 
   /** Another moderator may have been quicker, so an event that counts is no error. */
-  private static Action keeping(List<EventId> ids, Exchange exchange, Replica replica) {
+  private static List<EventId> keeping(List<EventId> ids, Exchange exchange, Replica replica) {
     Room room = exchange.readable(replica).room();
     // This is asked here too, since the rules would let a server's own device sign one anywhere.
     if (!mayRestore(room, exchange.session().user()))
       throw MatrixError.forbidden("Only a moderator of this room can restore messages.");
+    Set<EventId> listed = new LinkedHashSet<>();
     for (EventId id : ids) {
       Placed talk = replica.history().placed(id);
       if (talk == null || !talk.room().equals(room.id()))
@@ -218,9 +246,11 @@ final class RestoreApi implements Listener {
       if (!replica.history().verdict(talk).isAccepted()
           && !replica.history().wouldRestore(talk, false))
         throw MatrixError.forbidden(Ids.event(id) + " cannot be restored.");
+      // She has read it with its edit, which would not apply to it once it is unfolded.
+      Placed edit = room.entry(talk).edit();
+      if (edit != null && isUnwitnessed(edit, replica.history())) listed.add(edit.id());
+      listed.add(id);
     }
-    List<EventId> listed = new ArrayList<>(ids);
-    if (listed.size() < Body.Keep.COUNT_MAX) listed.add(Body.Keep.MARK);
-    return new Action.Keep(listed, List.of());
+    return new ArrayList<>(listed);
   }
 }

@@ -27,6 +27,7 @@ final class EventJsonCache {
   private record Key(
       EventId id,
       Verdict verdict,
+      boolean isRestored,
       @Nullable EventId edit,
       long editMillis,
       @Nullable EventId redaction,
@@ -73,6 +74,7 @@ final class EventJsonCache {
     return new Key(
         line.id(),
         entry.verdict(),
+        line.isRestored(),
         entry.edit() == null ? null : entry.edit().id(),
         line.editMillis(),
         entry.redaction() == null ? null : entry.redaction().id(),

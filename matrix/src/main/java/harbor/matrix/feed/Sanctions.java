@@ -34,6 +34,7 @@ final class Sanctions {
             each ->
                 each.kind().governs()
                     || each.kind() == Kind.KEEP
+                    || history.readmits(each)
                     || (KeyShare.is(each) && Sealing.of(history).isLateKey(each)));
   }
 

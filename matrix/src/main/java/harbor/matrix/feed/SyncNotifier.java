@@ -231,18 +231,18 @@ final class SyncNotifier implements Listener {
       return;
     }
     boolean unsettles = placed.kind().governs() || (placed.kind().isState() && change.withdraws());
-    if (!change.shows() && !change.withdraws() && !unsettles) return;
+    if (!change.shows() && !change.withdraws() && !change.foldsOrUnfolds() && !unsettles) return;
     if (windows.fillsGap(change)) {
       if (placed.subject() != null) notePersonal(placed.subject());
       return;
     }
     feed.add(new FeedItem.Touched(placed.room(), placed.id(), change.before(), unsettles));
     roomsTouched.add(placed.room());
-    if (change.before() != null && change.shows()) {
+    if (change.before() != null && change.now().shows(placed.kind())) {
       UserId author = placed.roomEvent().sender();
       if (memberships.repeatDeparture(author, placed.room())) sendersWithNews.add(author);
     }
-    if (change.withdraws() && (placed.kind() == Kind.EDIT || placed.kind() == Kind.REDACTION)) {
+    if (placed.kind().amends() && hasCeasedToApply(change)) {
       // What it had changed reads differently now, and the client may never have seen that text.
       EventId target = requireNonNull(placed.target());
       feed.add(new FeedItem.Touched(placed.room(), target, null, false));
@@ -250,6 +250,12 @@ final class SyncNotifier implements Listener {
         feed.add(new FeedItem.Touched(placed.room(), edit, null, false));
       }
     }
+  }
+
+  private static boolean hasCeasedToApply(Change amendment) {
+    Verdict before = amendment.before();
+    if (before == null || !before.amends()) return false;
+    return amendment.placed().kind() == Kind.EDIT ? !amendment.shows() : !amendment.now().amends();
   }
 
   private void noteChangeOfVerdict(EventId room) {

@@ -154,7 +154,7 @@ public final class Survey {
     for (EventId id : rereadings) {
       Placed placed = history.placed(id);
       if (placed == null) continue;
-      if (!history.verdict(placed).isAccepted() && !history.erasures().isOrder(placed.event()))
+      if (!history.verdict(placed).amends() && !history.erasures().isOrder(placed.event()))
         continue;
       EventId target = placed.kind().amends() ? placed.target() : null;
       if (target != null && carried.contains(target)) carried.addNeeds(target, List.of(id));

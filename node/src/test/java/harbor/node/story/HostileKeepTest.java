@@ -11,6 +11,7 @@ import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
+import harbor.room.state.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -59,12 +60,13 @@ class HostileKeepTest {
     venue.pass(5_000);
     demoteAna();
     venue.pass(MINUTE);
-    say("After");
+    Event after = say("After");
     venue.pass(MINUTE);
 
     heal();
 
     assertThat(olga.timeline()).containsExactly(first, before, push);
+    assertThat(olga.replica().history().verdict(placed(after))).isEqualTo(Verdict.DEMOTED);
   }
 
   @Test
@@ -109,7 +111,7 @@ class HostileKeepTest {
   }
 
   @Test
-  void aDeletionIsRestoredThoughNotAllThatCameBeforeItFits() {
+  void aDeletionCountsThoughNotAllThatCameBeforeItFits() {
     Event regretted = ana.post("Regretted");
     venue.meet(gateway, olga, ana);
     gateway.publish(olga.act(new Action.SetJoinRule(JoinRule.INVITE)));
@@ -121,7 +123,7 @@ class HostileKeepTest {
 
     heal();
 
-    assertThat(isAccepted(deletion)).isTrue();
+    assertThat(olga.replica().history().erasures().isDeleted(regretted.id())).isTrue();
   }
 
   @Test
@@ -138,7 +140,7 @@ class HostileKeepTest {
     heal();
 
     assertThat(isAccepted(before)).isTrue();
-    assertThat(isAccepted(deletion)).isTrue();
+    assertThat(olga.replica().history().erasures().isDeleted(before.id())).isTrue();
   }
 
   @Test
@@ -179,7 +181,7 @@ class HostileKeepTest {
   }
 
   @Test
-  void aPardonThatMissedAnActIsSignedAgainIfItsSubjectStillMayPost() {
+  void talkStaysThoughItsHallHadMissedASecondMuteThatWasLiftedToo() {
     venue.meet(gateway, olga, ana);
     demoteAna();
     olga.act(new Action.SetPower(PowerLevels.USUAL));
@@ -196,10 +198,10 @@ class HostileKeepTest {
   }
 
   @Test
-  void aPardonCoversAllThatAnAccountAllows() {
+  void anUnbanBringsBackMoreThanAnAccountAllows() {
     venue.meet(gateway, olga, ana);
     List<Event> said = new ArrayList<>();
-    for (int i = 0; i < 256; i++) said.add(ana.post("Said " + i));
+    for (int i = 0; i < 300; i++) said.add(ana.post("Said " + i));
     venue.pass(2_000);
     gateway.publish(olga.act(new Action.Ban(ana.device.user())));
     said.forEach(gateway::publish);
@@ -246,7 +248,10 @@ class HostileKeepTest {
   }
 
   private boolean isAccepted(Event event) {
-    Placed placed = requireNonNull(olga.replica().history().placed(event.id()));
-    return olga.replica().history().verdict(placed).isAccepted();
+    return olga.replica().history().verdict(placed(event)).isAccepted();
+  }
+
+  private Placed placed(Event event) {
+    return requireNonNull(olga.replica().history().placed(event.id()));
   }
 }

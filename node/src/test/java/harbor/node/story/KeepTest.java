@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
+import harbor.room.Entry;
 import harbor.room.History;
 import harbor.room.Refused;
+import harbor.room.Room;
 import harbor.room.event.Body;
 import harbor.room.event.Citations;
 import harbor.room.event.Cut;
@@ -37,7 +39,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a gateway or home server restores by itself, and what it leaves withdrawn. */
 class KeepTest {
@@ -134,7 +135,7 @@ class KeepTest {
   }
 
   @Test
-  void talkThatMetNoServerInTimeIsLeftToAModerator() {
+  void noServerVouchesForTalkThatItDidNotHaveInTime() {
     split();
     Event unseen = ana.post("Only on her phone");
     takeAnasRight(Loss.DEMOTION);
@@ -217,7 +218,22 @@ class KeepTest {
     gateway.publish(deletion);
     venue.pass(2 * MINUTE);
 
-    assertThat(home.replica().history().verdict(placedAtHome(deletion)).isAccepted()).isTrue();
+    assertThat(isDeleted(home, said)).isTrue();
+  }
+
+  @Test
+  void aDeletionAfterAKickOutlastsARevocationThatHadNotSeenIt() {
+    Event said = ana.post("Regretted");
+    split();
+    takeAnasRight(Loss.KICK_FROM_A_CLOSED_ROOM);
+    venue.pass(MINUTE);
+    gateway.publish(ana.act(new Action.Redact(said.id())));
+    venue.pass(MINUTE);
+    takeAnasRight(Loss.LOST_BADGE);
+
+    heal();
+
+    assertThat(isDeleted(home, said)).isTrue();
   }
 
   @ParameterizedTest
@@ -229,7 +245,7 @@ class KeepTest {
     "LOST_BADGE, true, false",
     "LOST_BADGE, false, false"
   })
-  void norDoesOneThatTheCutKeepsUnlessAFinderMayHaveDeletedIt(
+  void aDeletionOfWhatTheCutKeepsCountsUnlessAFinderMayHaveMadeIt(
       Loss loss, boolean comesBeforeTheAct, boolean isDeleted) {
     Event said = ana.post("Regretted");
     split();
@@ -244,7 +260,7 @@ class KeepTest {
     venue.pass(2 * MINUTE);
 
     History history = home.replica().history();
-    assertThat(history.verdict(placedAtHome(deletion)).isAccepted()).isEqualTo(isDeleted);
+    assertThat(isDeleted(home, said)).isEqualTo(isDeleted);
     assertThat(history.verdict(placedAtHome(after)).isAccepted()).isFalse();
   }
 
@@ -283,15 +299,15 @@ class KeepTest {
 
   @Test
   void onePersonGetsOnlySoMuchOfAServer() {
-    split();
-    olga.act(new Action.Ban(ana.device.user()));
-    olga.act(new Action.Unban(ana.device.user(), ""));
-    venue.pass(MINUTE);
+    venue.meet(home, olga, ana);
 
     for (int i = 0; i < 40; i++) {
-      sayAt(home, "From a client that ignores it " + i);
+      sayAt(home, "Olga never gets this " + i);
+      venue.pass(2_000);
+      home.publish(takeAnasRight(Loss.DEMOTION));
       if (i == 10) home.restart();
-      venue.pass(20_000);
+      venue.pass(MINUTE);
+      home.publish(olga.act(new Action.SetPower(PowerLevels.USUAL)));
     }
 
     assertThat(keeps()).hasSize(16);
@@ -349,22 +365,28 @@ class KeepTest {
     assertThat(home.shows(unseen)).isEqualTo(returns);
   }
 
-  @Test
-  void afterAKickALittleOfWhatMetNoServerComesBackHoweverManyServersThereAre() {
-    Event old = ana.post("Old");
+  @ParameterizedTest
+  @EnumSource(names = "BAN", mode = EnumSource.Mode.EXCLUDE)
+  void allThatMetNoServerBeforeTheActCanBeReadEverywhereAndNothingFromAfterIt(Loss loss) {
     split();
-    Event rewrite = ana.act(new Action.Edit(old.id(), "Rewritten"));
-    List<Event> said = new ArrayList<>(List.of(old));
-    for (int i = 0; i < 40; i++) said.add(ana.post("Only on her phone " + i));
+    List<Event> said = new ArrayList<>();
+    for (int i = 0; i < 300; i++) said.add(ana.post("Only on her phone " + i));
     venue.pass(2_000);
-    takeAnasRight(Loss.KICK_FROM_A_CLOSED_ROOM);
+    takeAnasRight(loss);
+    venue.pass(2_000);
+    Event after = ana.post("After");
     heal();
 
-    venue.meet(gateway, ana);
+    said.forEach(gateway::publish);
+    gateway.publish(after);
     venue.pass(5 * MINUTE);
 
-    assertThat(home.timeline()).isEqualTo(said.subList(0, 33));
-    assertThat(home.replica().history().verdict(placedAtHome(rewrite)).isAccepted()).isFalse();
+    for (Peer each : List.of(home, gateway, olga)) {
+      assertThat(foldedAt(each)).isEqualTo(said);
+      assertThat(each.holds(after)).isTrue();
+      assertThat(each.timeline()).isEmpty();
+    }
+    assertThat(keeps()).isEmpty();
   }
 
   @Test
@@ -378,22 +400,8 @@ class KeepTest {
     assertThat(olga.disk.events().pageAfter(EventId.VENUE, null, 99))
         .filteredOn(each -> each.kind() == Kind.RULES)
         .extracting(each -> each.roomEvent().body())
-        .containsExactly(new Body.Rules(4));
+        .containsExactly(new Body.Rules(5));
     assertThat(olga.replica().status().needsUpgrade()).isFalse();
-  }
-
-  @Test
-  @ExpectedToFail("It may be a backdated announcement, so it waits for a moderator")
-  void talkFromBeforeADemotionThatMetNoServerIsNotDropped() {
-    split();
-    Event unseen = ana.post("Only on her phone");
-    venue.pass(2_000);
-    takeAnasRight(Loss.DEMOTION);
-    gateway.publish(unseen);
-
-    heal();
-
-    assertThat(home.timeline()).containsExactly(unseen);
   }
 
   @ParameterizedTest
@@ -450,7 +458,7 @@ class KeepTest {
   }
 
   @Test
-  void aNewServerRestoresNoDeletionThatTheOthersLeftUnderABan() {
+  void aDeletionUnderABanCountsAtANewServerWithNoKeep() {
     Event evidence = ana.post("Abuse");
     venue.meet(olga, ana);
     removeAnaAsInVersion3(Kind.BAN);
@@ -462,9 +470,8 @@ class KeepTest {
     venue.meet(fresh, olga);
     venue.pass(3 * MINUTE);
 
-    History history = fresh.replica().history();
-    assertThat(history.verdict(requireNonNull(history.placed(deletion.id()))))
-        .isEqualTo(Verdict.BANNED);
+    assertThat(isDeleted(fresh, evidence)).isTrue();
+    assertThat(fresh.replica().history().related(Relation.KEEP, venue.creation.id())).isEmpty();
   }
 
   @Test
@@ -474,7 +481,7 @@ class KeepTest {
         Revocation.ofDevice(venue.venueKey, nobody, Revocation.Reason.ENDED, Cut.KEEPS_NOTHING, 0));
     venue.pass(MINUTE);
 
-    assertVersion4IsAnnounced();
+    assertVersion5IsAnnounced();
   }
 
   @Test
@@ -484,14 +491,14 @@ class KeepTest {
     takeAnasRight(Loss.DEMOTION);
     venue.pass(MINUTE);
 
-    assertVersion4IsAnnounced();
+    assertVersion5IsAnnounced();
   }
 
-  private void assertVersion4IsAnnounced() {
+  private void assertVersion5IsAnnounced() {
     assertThat(home.disk.events().pageAfter(EventId.VENUE, null, 99))
         .filteredOn(each -> each.kind() == Kind.RULES)
         .extracting(each -> each.roomEvent().body())
-        .containsExactly(new Body.Rules(4));
+        .containsExactly(new Body.Rules(5));
   }
 
   /** He is offline. */
@@ -536,7 +543,7 @@ class KeepTest {
   }
 
   @Test
-  void soDoesWhatAKickWithdrew() {
+  void whatAKickWithdrewBeforeAnUpgradeComesBackFolded() {
     split();
     Event unseen = ana.post("Only on her phone");
     venue.pass(MINUTE);
@@ -547,11 +554,11 @@ class KeepTest {
     home.publish(unseen);
     heal();
 
-    assertThat(home.replica().history().verdict(placedAtHome(unseen))).isEqualTo(Verdict.KICKED);
+    assertThat(foldedAt(home)).containsExactly(unseen);
   }
 
   @Test
-  void soItDoesInAStoreThatIsFilledAnewThoughATipOfTheBanIsLost() {
+  void aBanFromBeforeAnUpgradeHoldsInAStoreThatIsFilledAnewThoughATipIsLost() {
     split();
     Event abuse = ana.post("Abuse");
     Cut cut = Cut.at(List.of(), List.of(ana.post("Lost").id()));
@@ -725,7 +732,7 @@ class KeepTest {
 
   /** Olga is online, and Ana is in the hall of a gateway that is not. */
   @Test
-  void whatAnUnmuteHasPardonedOutlastsALaterBan() {
+  void whatAnUnmuteHasRestoredOutlastsALaterBan() {
     Peer wes = secondModerator();
     wes.act(new Action.SetPower(PowerLevels.USUAL.with(ana.device.user(), -1)));
     venue.pass(MINUTE);
@@ -744,7 +751,7 @@ class KeepTest {
 
   @ParameterizedTest
   @CsvSource({"BAN, BAN", "KICK_FROM_A_CLOSED_ROOM, BAN", "KICK_FROM_A_CLOSED_ROOM, DEMOTION"})
-  void soDoesWhatCameLateAndWasRestoredAfterAKickOrAnUnban(Loss first, Loss second) {
+  void soDoesWhatCameLateAndCountedOnceAKickOrABanWasLifted(Loss first, Loss second) {
     Peer wes = secondModerator();
     UserId user = ana.device.user();
     Event said = ana.post("Only on her phone");
@@ -753,7 +760,7 @@ class KeepTest {
     venue.pass(MINUTE);
     home.publish(said);
     venue.pass(MINUTE);
-    if (first == Loss.BAN) olga.act(new Action.Unban(user, ""));
+    olga.act(first == Loss.BAN ? new Action.Unban(user, "") : new Action.Invite(user));
     venue.pass(MINUTE);
     assertThat(home.timeline()).containsExactly(said);
     wes.act(
@@ -768,7 +775,7 @@ class KeepTest {
   }
 
   @Test
-  void aNewStoreRestoresADeletionFromBeforeABan() {
+  void aNewStoreObeysADeletionFromBeforeABan() {
     split();
     Event said = sayAt(home, "A mistake");
     venue.pass(MINUTE);
@@ -783,26 +790,23 @@ class KeepTest {
     home.publish(deletion);
     venue.pass(3 * MINUTE);
 
-    assertThat(home.replica().history().verdict(placedAtHome(deletion)).isAccepted()).isTrue();
+    assertThat(isDeleted(home, said)).isTrue();
   }
 
   @Test
   void aBanFromBeforeTheUpgradeIsFinalAtAServerThatHadMissedIt() {
     split();
-    Event evidence = sayAt(home, "Abuse");
-    gateway.publish(evidence);
+    Event abuse = sayAt(gateway, "Abuse");
     venue.pass(MINUTE);
     Event ban = removeAnaAsInVersion3(Kind.BAN);
-    venue.pass(MINUTE);
-    Event deletion = ana.act(new Action.Redact(evidence.id()));
     venue.pass(60 * MINUTE);
     gateway.restart();
     venue.pass(MINUTE);
 
-    List.of(ban, deletion).forEach(gateway::publish);
+    gateway.publish(ban);
     venue.pass(20 * MINUTE);
 
-    Placed placed = requireNonNull(gateway.replica().history().placed(deletion.id()));
+    Placed placed = requireNonNull(gateway.replica().history().placed(abuse.id()));
     assertThat(gateway.replica().history().verdict(placed)).isEqualTo(Verdict.BANNED);
   }
 
@@ -855,6 +859,18 @@ class KeepTest {
     Event revocation = venue.revoke(user, reason, home.replica().history().cutOf(user));
     home.publish(revocation);
     return revocation;
+  }
+
+  private List<Event> foldedAt(Peer peer) {
+    Room room = requireNonNull(peer.replica().room(venue.creation.id()));
+    return room.acceptedPage(false, null, Integer.MAX_VALUE).stream()
+        .filter(Entry::isUnwitnessed)
+        .map(entry -> entry.placed().event())
+        .toList();
+  }
+
+  private static boolean isDeleted(Peer peer, Event message) {
+    return peer.replica().history().erasures().isDeleted(message.id());
   }
 
   private Placed placedAtHome(Event event) {

@@ -371,7 +371,7 @@ public sealed interface Body {
   /** A server's word on the version of the rules that it follows. Its form never changes. */
   record Rules(int version) implements Body {
     /** Rules can change while the form of events, {@link Event#VERSION}, does not. */
-    public static final int LATEST = 4;
+    public static final int LATEST = 5;
 
     @Override
     public Kind kind() {

@@ -11,6 +11,7 @@ import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rules of sections 5.1 and 5.2 of the protocol, in the order in which they are written. */
@@ -75,7 +76,7 @@ final class Authorization {
 
   /** Whether a join or an invitation that was accepted before the latest step still is. */
   boolean survives(Placed placed, Step latest) {
-    return ofOther(placed, null, step -> step.position() == latest.position()).isAccepted();
+    return ofOther(placed, null, only(latest)).isAccepted();
   }
 
   private Verdict ofOther(Placed placed, @Nullable Placed target, Predicate<Step> counts) {
@@ -121,16 +122,78 @@ final class Authorization {
     if (graph.isOfficial(placed)) return null;
     Step anchor = walk.footing(graph.membershipOf(placed));
     if (anchor.banned()) return Verdict.BANNED;
-    UserId sender = senderOf(placed);
     boolean isTalk = isTalk(placed, target);
-    List<Step> all = isTalk ? walk.exclusionsOf(sender) : walk.removalsOf(sender);
-    List<Step> removals = nested.toRead(anchor.laterOf(all), all, placed);
+    List<Step> removals = removalsBinding(placed, anchor, isTalk);
     for (int i = 0; i < removals.size(); i++) {
       Step step = removals.get(i);
       if (!counts.test(step) || keeps(step, i, placed)) continue;
       return step.event().kind() == Kind.BAN ? Verdict.BANNED : Verdict.KICKED;
     }
     return isTalk && isShutOutAfterKick(placed, anchor, counts) ? Verdict.KICKED : null;
+  }
+
+  private List<Step> removalsBinding(Placed placed, Step anchor, boolean isTalk) {
+    UserId sender = senderOf(placed);
+    List<Step> all = isTalk ? walk.exclusionsOf(sender) : walk.removalsOf(sender);
+    return nested.toRead(anchor.laterOf(all), all, placed);
+  }
+
+  /** For any but a redaction: the removals and closings by each of which it fails that check. */
+  List<Step> removalsAgainst(Placed placed) {
+    List<Step> against = new ArrayList<>();
+    if (graph.isOfficial(placed)) return against;
+    Step anchor = walk.footing(graph.membershipOf(placed));
+    boolean isTalk = isTalk(placed, null);
+    List<Step> removals = removalsBinding(placed, anchor, isTalk);
+    for (int i : indicesRead(removals))
+      if (!keeps(removals.get(i), i, placed)) against.add(removals.get(i));
+    if (isTalk)
+      for (Closing each : walk.closings())
+        if (isShutOutAfterKick(placed, anchor, only(each.step()))) against.add(each.step());
+    return against;
+  }
+
+  /** The demotions by each of which it fails the demotion check. */
+  List<Step> demotionsAgainst(Placed placed) {
+    List<Step> against = new ArrayList<>();
+    Placed power =
+        placed.kind().governs() ? graph.powerOf(placed) : walk.standingPower(placed).event();
+    long required = requiredUnder(graph.levelsGrantedBy(power), placed);
+    if (required == Levels.NOTHING_REQUIRED) return against;
+    List<Step> demotions = demotionsBinding(placed);
+    for (int i : indicesRead(demotions))
+      if (demotes(demotions.get(i), i, placed, required)) against.add(demotions.get(i));
+    return against.isEmpty() || !hasDefault(placed, required, anyCut -> true) ? against : List.of();
+  }
+
+  /** The closings that shut the door by which a join came. */
+  List<Step> closingsAgainst(Placed join) {
+    List<Step> against = new ArrayList<>();
+    if (!cameThroughOpenDoor(join, anyCut -> false)) return against;
+    for (Closing each : walk.closings())
+      if (!cameThroughOpenDoor(join, only(each.step()))) against.add(each.step());
+    return against;
+  }
+
+  /** Whether it would fail the level check even if its sender had never been demoted. */
+  boolean isTooLow(Placed placed) {
+    if (graph.isOfficial(placed)) return false;
+    Levels levels = graph.levelsGrantedBy(walk.standingPower(placed).event());
+    long required = requiredUnder(levels, placed);
+    return levels.of(senderOf(placed)) < required
+        && !isLicensed(placed)
+        && stepGivingDefault(placed, required) == null;
+  }
+
+  /** Beyond those that are read, the last stands for all: it is the last to be lifted. */
+  private static int[] indicesRead(List<Step> binding) {
+    return IntStream.range(0, Math.min(binding.size(), NestedCuts.READ_MAX + 1))
+        .map(i -> i < NestedCuts.READ_MAX ? i : binding.size() - 1)
+        .toArray();
+  }
+
+  private static Predicate<Step> only(Step cut) {
+    return each -> each.position() == cut.position();
   }
 
   /** For the removal or the demotion with that index among those that bind the event. */
@@ -251,28 +314,35 @@ final class Authorization {
    * sender. Those may be out of date, so the level must also have been in force once both stood.
    */
   private boolean hasDefault(Placed placed, long required, Predicate<Step> counts) {
+    Step since = stepGivingDefault(placed, required);
+    if (since == null) return false;
+    List<Step> all = walk.demotionsOf(senderOf(placed));
+    return !isDemotedBy(nested.toRead(since.laterOf(all), all, placed), placed, required, counts);
+  }
+
+  private @Nullable Step stepGivingDefault(Placed placed, long required) {
     Step unlisting = walk.lastUnlistingNamedBy(placed);
-    if (unlisting == null) return false;
-    UserId sender = senderOf(placed);
+    if (unlisting == null) return null;
     Step power = walk.standingPower(placed);
     Step later = unlisting.isAfter(power) ? unlisting : power;
-    List<Step> all = walk.demotionsOf(sender);
-    return graph.levelsGrantedBy(power.event()).table().usersDefault() >= required
-        && walk.levelAfter(later, sender) >= required
-        && !isDemotedBy(nested.toRead(later.laterOf(all), all, placed), placed, required, counts);
+    boolean isEnough =
+        graph.levelsGrantedBy(power.event()).table().usersDefault() >= required
+            && walk.levelAfter(later, senderOf(placed)) >= required;
+    return isEnough ? later : null;
   }
 
   private boolean isDemotedBy(
       List<Step> demotions, Placed placed, long required, Predicate<Step> counts) {
     for (int i = 0; i < demotions.size(); i++) {
       Step demotion = demotions.get(i);
-      if (!counts.test(demotion)) continue;
-      if (i >= NestedCuts.READ_MAX) return true;
-      if (leavesTooLow(demotion, placed, required) && !spares(demotion, i, placed)) {
-        return true;
-      }
+      if (counts.test(demotion) && demotes(demotion, i, placed, required)) return true;
     }
     return false;
+  }
+
+  private boolean demotes(Step demotion, int index, Placed placed, long required) {
+    return index >= NestedCuts.READ_MAX
+        || (leavesTooLow(demotion, placed, required) && !spares(demotion, index, placed));
   }
 
   /** The lowest that a demotion which counts, and does not keep this event, leaves its sender. */

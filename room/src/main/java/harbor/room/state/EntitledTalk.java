@@ -44,7 +44,7 @@ final class EntitledTalk {
   }
 
   /** Without recursion, since a chain of joins and invitations can be thousands long. */
-  private boolean isEntitledMembership(Placed membership) {
+  boolean isEntitledMembership(Placed membership) {
     List<EventId> path = new ArrayList<>();
     Boolean answer = null;
     for (Placed at = membership; answer == null && at != null; at = graph.membershipOf(at)) {

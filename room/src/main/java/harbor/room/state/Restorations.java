@@ -112,11 +112,11 @@ final class Restorations {
   }
 
   /**
-   * What a pardon with that time must list: the user's last removal and last demotion before it,
-   * and the room's last closing. A server that had missed one was wrong to think that the user may
-   * post.
+   * What a pardon, which only earlier releases signed, must list at that time: the user's last
+   * removal and last demotion before it, and the room's last closing. A server that had missed one
+   * was wrong to think that the user may post.
    */
-  List<EventId> lastActsAgainst(UserId user, long time) {
+  private List<EventId> lastActsAgainst(UserId user, long time) {
     List<Step> closings = new ArrayList<>();
     for (Closing each : walk.closings()) closings.add(each.step());
     List<EventId> acts = new ArrayList<>();
@@ -149,6 +149,11 @@ final class Restorations {
   /** Whether a marked {@code KEEP} could restore it. */
   boolean isEntitled(Placed talk, @Nullable Placed target) {
     return byEitherLevels.includes(talk, target);
+  }
+
+  /** Whether the talk that rests on a join can be. */
+  boolean isEntitledJoin(Placed join) {
+    return byEitherLevels.isEntitledMembership(join);
   }
 
   /** Whether those that list it could. */

@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
  * Finds the events on which two resolutions of a room disagree, without reading the whole room.
  *
  * <p>State events are in memory, and are all compared. The verdict on any other event depends on
- * its sender's revocations, sanctions, demotions and membership, and on its standing power. So only
- * the users for whom one of those differs are read. The exceptions are levels that start or stop
- * standing, or being a licence. Anyone may have cited those, so the whole room is read.
+ * its sender's revocations, sanctions, demotions and membership, on its standing power, and on what
+ * has been lifted and when its grants fell. So only the users for whom one of those differs are
+ * read. The exceptions are levels that start or stop standing, or being a licence. Anyone may have
+ * cited those, so the whole room is read.
  *
  * <p>Nothing waits for an overdrawn badge's event. When one comes to count, its {@link Dependents}
  * are read too. So is whatever the {@code KEEP}s of the two list differently.
@@ -69,8 +70,7 @@ public final class VerdictDiff {
     for (Placed event : retained) {
       if (!compareDependents(event, store)) return null;
       levelsDiffer |=
-          event.kind() == Kind.SET_POWER
-              && (now.walk().stands(event) || now.hasLevelsBuiltOn(event));
+          event.kind() == Kind.SET_POWER && (now.isEntitled(event) || now.hasLevelsBuiltOn(event));
       // It may carry its subject's later joins past a ban or a kick.
       if (event.subject() != null && now.walk().footing(event).position() > 0)
         suspects.add(event.subject());
@@ -84,6 +84,7 @@ public final class VerdictDiff {
     if (levelsDiffer) {
       return compareMessages(Pages.ofRoom(store, room)) ? flipped.values() : null;
     }
+    suspectLifted();
     suspectSanctioned(before.walk(), now.walk());
     suspectSanctioned(now.walk(), before.walk());
     suspectDemoted(before.walk(), now.walk());
@@ -123,6 +124,8 @@ public final class VerdictDiff {
     boolean levelsDiffer = false;
     for (Placed event : before.stateEvents()) {
       levelsDiffer |= event.kind() == Kind.SET_POWER && countsDifferently(event);
+      if (event.kind() == Kind.JOIN && restsOtherwise(event))
+        suspects.add(event.roomEvent().sender());
       if (before.verdict(event) == now.verdict(event)) continue;
       flipped.put(event.key(), event);
       // No message rests on a leave, or on an invitation but by way of a join.
@@ -134,7 +137,29 @@ public final class VerdictDiff {
 
   private boolean countsDifferently(Placed levels) {
     return before.walk().stands(levels) != now.walk().stands(levels)
-        || before.isLicence(levels) != now.isLicence(levels);
+        || before.isLicence(levels) != now.isLicence(levels)
+        || fellOtherwise(levels);
+  }
+
+  /** A join that stays rejected can still give its talk another verdict. */
+  private boolean restsOtherwise(Placed join) {
+    return !now.verdict(join).isAccepted()
+        && (fellOtherwise(join)
+            || before.restorations().isEntitledJoin(join)
+                != now.restorations().isEntitledJoin(join));
+  }
+
+  private boolean fellOtherwise(Placed grant) {
+    return !now.verdict(grant).isAccepted()
+        && now.contains(grant.id())
+        && !before.datedTalk().falls.behind(grant).equals(now.datedTalk().falls.behind(grant));
+  }
+
+  private void suspectLifted() {
+    Liftings then = before.datedTalk().liftings;
+    for (UserId user : now.mayHaveLostTalk())
+      if (!then.summaryOf(user).equals(now.datedTalk().liftings.summaryOf(user)))
+        suspects.add(user);
   }
 
   private void suspectSanctioned(Walk one, Walk other) {

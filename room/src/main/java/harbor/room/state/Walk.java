@@ -30,9 +30,14 @@ final class Walk {
   private final Map<UserId, List<Step>> removals = new HashMap<>();
   private final Map<UserId, List<Step>> exclusions = new HashMap<>();
   private final Map<UserId, List<Step>> publicKicks = new HashMap<>();
+  private final Map<UserId, List<Step>> unbans = new HashMap<>();
   private final Map<UserId, Placed> lastBans = new HashMap<>();
   private final Map<UserId, List<Step>> demotions = new HashMap<>();
   private final Set<EventId> nearMisses = new HashSet<>();
+  private final Map<EventId, Placed> overrulings = new HashMap<>();
+
+  /** The right to post that was in force just after each of {@link #powers}. */
+  private final List<Integer> postRights = new ArrayList<>();
 
   /** For each standing power and right: the position where it, or one it rests on, last set it. */
   private final Map<EventId, int[]> rightsSetAt = new HashMap<>();
@@ -49,6 +54,7 @@ final class Walk {
     powers.add(start);
     rightsSetAt.put(graph.creation().id(), new int[Right.values().length]);
     levels = graph.levelsGrantedBy(graph.creation());
+    postRights.add(levels.table().neededFor(Right.POST));
     history = new LevelHistory(levels.table());
     ruleEvent = graph.creation();
   }
@@ -63,7 +69,10 @@ final class Walk {
     Body body = event.roomEvent().body();
     if (body instanceof Body.SetMembership change) {
       append(sanctions, change.subject(), step);
-      if (change.kind() == Kind.UNBAN) return Set.of();
+      if (change.kind() == Kind.UNBAN) {
+        append(unbans, change.subject(), step);
+        return Set.of();
+      }
       if (change.kind() == Kind.BAN) lastBans.put(change.subject(), event);
       append(removals, change.subject(), step);
       boolean mayReturn = change.kind() == Kind.KICK && rule() == JoinRule.PUBLIC;
@@ -78,6 +87,7 @@ final class Walk {
       levels = graph.levels(next);
       for (UserId user : demoted) append(demotions, user, step);
       powers.add(step);
+      postRights.add(next.neededFor(Right.POST));
       int[] setAt = rightsSetAtBy(standingPower(event)).clone();
       LevelChange change = graph.changeBy(event);
       for (Right right : Right.values())
@@ -159,10 +169,16 @@ final class Walk {
 
   /** For a power event that is overruled by the levels so far. */
   void overrule(Placed event) {
+    overrulings.put(event.id(), levelsEvent());
     if (event.kind() == Kind.SET_POWER
         && levels.letAppointSpeakers(graph.levelOfSender(event, levels))) {
       nearMisses.add(event.id());
     }
+  }
+
+  /** The last change of the levels before an event's turn, if that event was overruled. */
+  @Nullable Placed levelsThatOverruled(Placed event) {
+    return overrulings.get(event.id());
   }
 
   /** Whether these levels were overruled, though their sender could then appoint speakers. */
@@ -208,6 +224,13 @@ final class Walk {
   /** The level that was in force just after a step, for anyone but the creator. */
   long levelAfter(Step step, UserId user) {
     return history.levelAfter(step.position(), user);
+  }
+
+  /** Of the last change of the levels that left the user the right to post, or -1. */
+  int lastPositionLettingPost(UserId user) {
+    for (int i = powers.size() - 1; i >= 0; i--)
+      if (levelAfter(powers.get(i), user) >= postRights.get(i)) return powers.get(i).position();
+    return -1;
   }
 
   long levelBefore(Step step, UserId user) {
@@ -276,6 +299,10 @@ final class Walk {
   /** The user's bans, kicks and unbans. */
   List<Step> sanctionsOf(UserId user) {
     return sanctions.getOrDefault(user, List.of());
+  }
+
+  List<Step> unbansOf(UserId user) {
+    return unbans.getOrDefault(user, List.of());
   }
 
   /** The user's bans and kicks. */

@@ -96,7 +96,8 @@ class ConvergenceTest {
 
   static void assertShows(Replica replica, Reference expected, Story story) {
     List<String> differences = new ArrayList<>();
-    expected.verdicts.forEach(
+    expected.takeSection55From(replica.history());
+    expected.byDate.forEach(
         (placed, verdict) -> {
           Verdict believed = replica.believed.get(placed.event());
           if (replica.isOpen(placed.room()) && believed != verdict) {

@@ -98,6 +98,8 @@ class KeepingTest {
         continue;
       if (!outcome.aboutSender(talk, JOIN).allMatch(outcome::isHonest)) continue;
       Placed held = requireNonNull(node.placed.get(talk.id()));
+      // Its cuts have been lifted.
+      if (node.history().isRestored(held)) continue;
       outcome.require(node.history().wouldRestore(held, false), talk, "is beyond a moderator");
       add(keeping(talk, node), NEW_GATEWAY.key(), story, node);
       Placed ban = outcome.reference.banInForce(sender(talk), talk.room());

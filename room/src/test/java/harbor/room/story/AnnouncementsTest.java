@@ -114,15 +114,17 @@ class AnnouncementsTest extends Story {
   }
 
   @Test
-  void announcementsUnderAPromotionThatLosesAreWithdrawn() throws Refused {
+  void announcementsUnderAPromotionThatLosesAreFoldedAndThenWithdrawn() throws Refused {
     Site garden = stage.split();
     garden.setLevel(admin, ben, 50);
     Event news = garden.post(ben, "Ben's news");
     stage.act(ana, new Action.Ban(admin.user()));
+    Event later = garden.post(ben, "Ben's later news");
 
     stage.meet(garden);
 
-    assertThat(garden.verdict(news)).isEqualTo(Verdict.LEVEL_TOO_LOW);
+    assertThat(garden.verdict(news)).isEqualTo(Verdict.UNWITNESSED);
+    assertThat(garden.verdict(later)).isEqualTo(Verdict.LEVEL_TOO_LOW);
   }
 
   @Test

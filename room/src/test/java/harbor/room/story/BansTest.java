@@ -80,9 +80,10 @@ class BansTest extends Story {
   }
 
   @Test
-  void anUnbanLetsOneBackButRestoresNothing() throws Refused {
+  void anUnbanLetsOneBackButRestoresNothingFromUnderTheBan() throws Refused {
+    Site garden = hall.split();
     hall.act(mod, new Action.Ban(ben.user()));
-    hall.forge(ben, new Body.Message("while banned"));
+    hall.add(garden.post(ben, "while banned"));
     hall.act(mod, new Action.Unban(ben.user()));
     assertThat(hall.membership(ben)).isEqualTo(Membership.LEFT);
     assertRefused(Verdict.NOT_JOINED, () -> hall.post(ben, "too soon"));

@@ -117,10 +117,12 @@ class JoiningTest extends Story {
     garden.join(stranger);
     Event hello = garden.post(stranger, "hello");
     hall.act(mod, new Action.Ban(ben.user()));
+    Event later = garden.post(stranger, "later");
 
     hall.meet(garden);
 
-    assertThat(garden.verdict(hello)).isEqualTo(Verdict.NOT_JOINED);
+    assertThat(garden.verdict(hello)).isEqualTo(Verdict.UNWITNESSED);
+    assertThat(garden.verdict(later)).isEqualTo(Verdict.NOT_JOINED);
     assertThat(garden.membership(stranger)).isEqualTo(Membership.NONE);
   }
 

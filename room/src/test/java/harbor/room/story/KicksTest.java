@@ -82,24 +82,24 @@ class KicksTest extends Story {
   @Test
   void aLaterClosingKeepsTheTalkThatItSawAndShutsOutTheRest() throws Refused {
     Site garden = hall.split();
+    Site attic = hall.split();
     garden.post(ben, "late");
     hall.act(mod, new Action.Kick(ben.user()));
     hall.meet(garden);
     Event unseen = garden.forge(ben, new Body.Message("under the old join"));
     hall.act(admin, new Action.SetJoinRule(JoinRule.INVITE));
+    Event after = hall.add(attic.post(ben, "after the closing"));
 
     hall.meet(garden);
 
     assertThat(hall.texts()).containsExactly("late");
-    assertThat(hall.verdict(unseen)).isEqualTo(Verdict.KICKED);
+    assertThat(hall.verdict(unseen)).isEqualTo(Verdict.UNWITNESSED);
+    assertThat(hall.verdict(after)).isEqualTo(Verdict.KICKED);
     Device spare = conference.newDeviceOf(ben.user());
     assertThat(hall.verdict(hall.forge(spare, new Body.Join(null)))).isEqualTo(Verdict.KICKED);
   }
 
-  /**
-   * So no rule can keep an expelled member's late message and refuse a backdated one. A witness
-   * can: see {@link KeepTest}.
-   */
+  /** So both are folded. A witness can tell them apart: see {@link KeepTest}. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLateMessageAndABackdatedOneAreTheSameBytes(boolean isDemotion) throws Refused {
@@ -116,6 +116,6 @@ class KicksTest extends Story {
     hall.add(backdated);
 
     assertThat(backdated.bytes()).isEqualTo(late.bytes());
-    assertThat(hall.verdict(backdated)).isEqualTo(isDemotion ? Verdict.DEMOTED : Verdict.KICKED);
+    assertThat(hall.verdict(backdated)).isEqualTo(Verdict.UNWITNESSED);
   }
 }

@@ -18,6 +18,7 @@ import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
+import harbor.room.event.Right;
 import harbor.room.event.RoomEvent;
 import harbor.room.event.Version2;
 import harbor.room.graph.EventStore;
@@ -69,13 +70,13 @@ class LimitsTest extends Story {
     elsewhere.post(ben, "unseen");
     for (int i = 0; i < 40; i++) kickBenAndLetHimBack();
     hall.meet(elsewhere);
-    assertThat(hall.texts()).containsExactly("first");
+    assertThat(hall.texts()).as("those are lifted").containsExactly("first", "unseen");
 
     RoomEvent honest = hall.history.compose(admin, hall.roomId, new Action.Kick(ben.user()), 0);
     Body empty = new Body.SetMembership(Kind.KICK, ben.user(), null, Cut.KEEPS_NOTHING);
     hall.forge(admin, honest.citations(), null, empty);
 
-    assertThat(hall.texts()).isEmpty();
+    assertThat(hall.texts()).as("for talk the 32nd is enough").containsExactly("first");
     assertThat(hall.membership(stranger)).isNotEqualTo(Membership.JOINED);
   }
 
@@ -117,14 +118,16 @@ class LimitsTest extends Story {
   }
 
   @Test
-  void talkSurvivesThirtyTwoDemotionsThatKeepNothingButNotOneMore() throws Refused {
+  void anActSurvivesThirtyTwoDemotionsThatKeepNothingButNotOneMore() throws Refused {
     hall.post(ben, "first");
+    Event invitation = hall.act(ben, new Action.Invite(stranger.user()));
     for (int i = 0; i < CUTS_READ; i++) promoteBenAndDemoteHimKeepingNothing();
-    assertThat(hall.texts()).containsExactly("first");
+    assertThat(hall.verdict(invitation)).isEqualTo(Verdict.ACCEPTED);
 
     promoteBenAndDemoteHimKeepingNothing();
 
-    assertThat(hall.texts()).isEmpty();
+    assertThat(hall.verdict(invitation)).isEqualTo(Verdict.DEMOTED);
+    assertThat(hall.texts()).as("he may still post").containsExactly("first");
   }
 
   private void promoteBenAndDemoteHimKeepingNothing() throws Refused {
@@ -261,11 +264,10 @@ class LimitsTest extends Story {
     Citations rejected = Citations.INHERITED;
     long start = hall.room.creation().time();
     if (version == 3) {
-      // Such talk must rest on a join, so the rejected rests on one that a ban has ended.
-      rejected = bensJoin();
-      hall.act(mod, new Action.Ban(ben.user()));
-      hall.act(mod, new Action.Unban(ben.user(), ""));
-      start = requireNonNull(hall.history.placed(hall.act(ben, new Action.Join()).id())).time() + 1;
+      // Such talk must rest on a join, so the rejected cites levels under which nobody may post.
+      Event silence = hall.act(ana, new Action.SetPower(levels.requiring(Right.POST, 50)));
+      rejected = new Citations(silence.id(), bensJoin().membership(), List.of());
+      start = hall.placed(silence).time() + 1;
     }
     Citations joined = bensJoin();
     for (int i = 0; i < 3_000; i++) {

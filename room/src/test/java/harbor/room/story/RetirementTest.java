@@ -4,6 +4,7 @@ import static harbor.room.event.EventId.VENUE;
 import static harbor.room.state.Verdict.ACCEPTED;
 import static harbor.room.state.Verdict.LEVEL_TOO_LOW;
 import static harbor.room.state.Verdict.REVOKED;
+import static harbor.room.state.Verdict.UNWITNESSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.Action;
@@ -105,7 +106,7 @@ class RetirementTest extends Story {
       }
     }
     hall.meet(apart);
-    assertThat(hall.verdict(unseen)).isEqualTo(REVOKED);
+    assertThat(hall.verdict(unseen)).isEqualTo(steps.equals("retire LOST") ? UNWITNESSED : REVOKED);
 
     hall.act(mod, new Action.Keep(List.of(unseen.id()), List.of()));
 
