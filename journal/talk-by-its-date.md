@@ -36,6 +36,7 @@ An author's own deletion now counts with no server, where it took a `KEEP`. A se
 **Costs and limits.**
 
 - A modified client can add folded text to a room's past until it is banned. What it dates outside a ban shows plainly once that ban is lifted.
+- A ban for spam hides what the moderators had not seen only while it lasts. An unban brings that back, in stored histories too, where a server used to refuse its pardon. What they deleted stays deleted. To keep the exception, a verdict would have to depend on all deletions of its author's talk, which a phone with a window does not hold.
 - Someone who is banned can delete her own messages at once, where a server had let 256 such deletions through.
 - A revocation has no place in a room's order. Where that order runs ahead, the last talk before a lost badge, as far back as the lead, is hidden and not folded, unless a server had it.
 - A stock client that shows no formatting shows folded text plainly, and every stock client shows its file.

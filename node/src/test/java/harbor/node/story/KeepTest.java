@@ -511,6 +511,24 @@ class KeepTest {
   }
 
   @Test
+  void anUnbanBringsBackTheSpamThatNobodyHadDeletedAndNoOther() {
+    List<Event> seen = List.of(ana.post("One"), ana.post("Two"), ana.post("Three"));
+    split();
+    Event unseen = sayAt(gateway, "Unseen");
+    venue.pass(2_000);
+    olga.act(new Action.Ban(ana.device.user()));
+    for (Event each : seen) olga.act(new Action.Redact(each.id()));
+    heal();
+    assertThat(home.shows(unseen)).isFalse();
+
+    olga.act(new Action.Unban(ana.device.user(), ""));
+    venue.pass(MINUTE);
+
+    assertThat(home.shows(unseen)).isTrue();
+    assertThat(seen).allMatch(each -> isDeleted(home, each));
+  }
+
+  @Test
   void aBanForSpamThatWasLiftedBarsNoLaterTalk() {
     List<Event> spam = List.of(ana.post("One"), ana.post("Two"), ana.post("Three"));
     venue.meet(olga, ana);

@@ -96,7 +96,6 @@ class ConvergenceTest {
 
   static void assertShows(Replica replica, Reference expected, Story story) {
     List<String> differences = new ArrayList<>();
-    expected.takeSection55From(replica.history());
     expected.byDate.forEach(
         (placed, verdict) -> {
           Verdict believed = replica.believed.get(placed.event());

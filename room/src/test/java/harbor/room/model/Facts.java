@@ -40,10 +40,6 @@ final class Facts {
     if (value != null) values.put(new Key(topic, of), comparable(value));
   }
 
-  void remove(Topic topic, Object of) {
-    values.remove(new Key(topic, of));
-  }
-
   /** What talk has as its previous event depends on the order of arrival, and nothing shows it. */
   private static Object comparable(Object value) {
     if (value instanceof List<?> list) return list.stream().map(Facts::comparable).toList();

@@ -84,12 +84,9 @@ final class Sanctions {
 
   /** Whether it is revoked so that no {@code KEEP} can restore it. */
   boolean bars(Placed event) {
-    boolean affectsOthers =
-        (Terms.isState(event) && !is(event, SETTING)) || is(event, REDACTION, KEEP);
     return placement.isVoid(event)
         || (is(event, Kind.MESSAGE, Kind.EDIT, Kind.REACTION, PROFILE) && isErased(sender(event)))
-        || against(sender(event), BAN)
-            .anyMatch(ban -> !affectsOthers || !placement.keeps(Terms.cut(ban), event))
+        || against(sender(event), BAN).anyMatch(ban -> isTakenBy(ban, event))
         || revoking(event).anyMatch(each -> each.reason() != Revocation.Reason.LOST)
         || retiring(event)
             .anyMatch(each -> ((Body.Retire) body(each)).why() != Revocation.Reason.LOST);
@@ -104,6 +101,21 @@ final class Sanctions {
                     each.reason() == Revocation.Reason.ERASED
                         && each.device() == null
                         && isInRange(each, user));
+  }
+
+  /** The revocations, retirements and bans from the venue that revoke it. */
+  List<Placed> actsThatRevoke(Placed event) {
+    Stream<Placed> bans = against(sender(event), BAN).filter(ban -> isTakenBy(ban, event));
+    return Stream.concat(
+            revoking(event).map(each -> placement.get(each.id())),
+            Stream.concat(retiring(event), bans))
+        .toList();
+  }
+
+  private boolean isTakenBy(Placed ban, Placed event) {
+    boolean affectsOthers =
+        (Terms.isState(event) && !is(event, SETTING)) || is(event, REDACTION, KEEP);
+    return !affectsOthers || !placement.keeps(Terms.cut(ban), event);
   }
 
   private Stream<Revocation> revoking(Placed event) {

@@ -22,7 +22,6 @@ class StorytellerTest {
     for (Verdict verdict : Verdict.values()) reached.put(verdict, 0);
     // Only a node that has had a gap gives this one, and the reference has none.
     reached.remove(Verdict.STRANDED);
-    reached.remove(Verdict.UNWITNESSED);
 
     for (long seed : new Random(3).longs(STORIES).toArray()) {
       Story story = Storyteller.mixed(seed);
@@ -30,7 +29,7 @@ class StorytellerTest {
       for (Situation situation : Situation.values()) {
         if (situation.isIn(outcome)) reached.merge(situation, 1, Integer::sum);
       }
-      for (Verdict verdict : Set.copyOf(outcome.reference.verdicts.values()))
+      for (Verdict verdict : Set.copyOf(outcome.reference.byDate.values()))
         reached.merge(verdict, 1, Integer::sum);
     }
 
