@@ -124,9 +124,7 @@ public final class Searches implements Catalogue {
     List<Directory.Match> matches = new ArrayList<>(held);
     Set<EventId> kept = storage.followers.keptHere();
     matches.removeIf(
-        each ->
-            quest.unconfirmed.contains(each.room().id().hint())
-                && !kept.contains(each.room().id()));
+        each -> quest.unconfirmed.contains(each.id().hint()) && !kept.contains(each.id()));
     return matches;
   }
 
@@ -210,7 +208,7 @@ public final class Searches implements Catalogue {
   private void confirm(Search search, List<SearchHit> byServer, Quest quest) {
     if (quest.found == 0)
       for (Directory.Match each : storage.history().publicRooms().find(search.term()))
-        quest.unnamed.add(each.room().id().hint());
+        quest.unnamed.add(each.id().hint());
     for (SearchHit each : byServer) {
       quest.unnamed.remove(each.key());
       quest.unconfirmed.remove(each.key());
@@ -229,10 +227,10 @@ public final class Searches implements Catalogue {
       return findings;
     }
     for (Directory.Match match : history.publicRooms().find(search.term())) {
-      Room room = match.room();
       if (findings.size() < SearchHit.PER_ANSWER_MAX
-          && search.admits(match.rank(), room.id().hint()))
-        findings.add(findingOf(match.rank(), room.joinedCount(), history.listingOf(room.id())));
+          && search.admits(match.rank(), match.id().hint()))
+        findings.add(
+            findingOf(match.rank(), match.room().joinedCount(), history.listingOf(match.id())));
     }
     return findings;
   }

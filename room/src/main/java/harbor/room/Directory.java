@@ -28,16 +28,34 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The public rooms that a node holds, and the announcements among them. It opens no room that has
- * never been public, and needs only the announcements opened to find those.
+ * The public rooms that a node holds, and the announcements among them. It reads no room that has
+ * never been public, and opens only the announcements.
  */
 public final class Directory {
-  /**
-   * A room that fits a term.
-   *
-   * @param rank the lower, the earlier it is listed. Nodes that know its name and topic agree on it
-   */
-  public record Match(Room room, long rank) {}
+  /** A room that fits a term. */
+  public final class Match {
+    private final EventId id;
+    private final long rank;
+
+    private Match(EventId id, long rank) {
+      this.id = id;
+      this.rank = rank;
+    }
+
+    public EventId id() {
+      return id;
+    }
+
+    /** The lower, the earlier it is listed. Nodes that know its name and topic agree on it. */
+    public long rank() {
+      return rank;
+    }
+
+    /** This may load it, but does not open it. Do not keep it. */
+    public Room room() {
+      return requireNonNull(rooms.get(id));
+    }
+  }
 
   static final List<String> LISTED_SETTINGS =
       List.of(Setting.NAME, Setting.ARCHIVED, Setting.TOPIC);
@@ -70,6 +88,7 @@ public final class Directory {
 
   private final EventStore store;
   private final Keyring keyring;
+  private final Rooms rooms;
   private final History history;
 
   // Each is read from the store when it is first needed.
@@ -79,7 +98,8 @@ public final class Directory {
   /** The rooms that an organiser has ever called the announcements. */
   private @Nullable Set<EventId> claimedByOrganisers;
 
-  Directory(EventStore store, Keyring keyring, History history) {
+  Directory(EventStore store, Keyring keyring, Rooms rooms, History history) {
+    this.rooms = rooms;
     this.store = store;
     this.keyring = keyring;
     this.history = history;
@@ -103,23 +123,29 @@ public final class Directory {
     List<Match> matches = new ArrayList<>();
     String id = words.size() == 1 && ID.matcher(words.get(0)).matches() ? words.get(0) : null;
     for (Candidate each : candidates().values()) {
-      Room room = listed(each.creation);
-      if (room == null) continue;
-      String name = each.name.of(room.shownSetting(Setting.NAME));
+      Heading heading = listed(each.creation);
+      if (heading == null) continue;
+      EventId room = each.creation.id();
+      String name = each.name.of(heading.name());
       boolean isInName =
-          words.stream().allMatch(name::contains)
-              || (id != null && id.contains(room.id().toString()));
-      String topic = isInName ? "" : each.topic.of(room.shownSetting(Setting.TOPIC));
+          words.stream().allMatch(name::contains) || (id != null && id.contains(room.toString()));
+      String topic = isInName ? "" : each.topic.of(heading.topic());
       if (isInName || words.stream().allMatch(word -> name.contains(word) || topic.contains(word)))
         matches.add(new Match(room, rankOf(each.creation) + (isInName ? 0 : ONLY_IN_TOPIC)));
     }
-    matches.sort(Comparator.comparingLong(Match::rank).thenComparing(each -> each.room().id()));
+    matches.sort(Comparator.comparingLong(Match::rank).thenComparing(Match::id));
     return matches;
   }
 
-  /** The rooms that the first search would have to open. */
+  /** The rooms that the first search would have to read. */
   public List<EventId> candidateIds() {
     return List.copyOf(candidates().keySet());
+  }
+
+  /** Reads one of those ahead of a search. */
+  public void prepare(EventId candidate) {
+    Candidate known = candidates().get(candidate);
+    if (known != null) listed(known.creation);
   }
 
   /** The public rooms that speak for the venue, the oldest first. As a rule there is one. */
@@ -140,12 +166,12 @@ public final class Directory {
     return "true".equals(room.setting(Setting.ANNOUNCEMENTS)) && history.isOfficial(room);
   }
 
-  private @Nullable Room listed(Placed creation) {
+  private @Nullable Heading listed(Placed creation) {
     EventId id = creation.id();
     if (history.isOverdrawn(id) || history.isBanned(id.author()) || history.revokes(creation))
       return null;
-    Room room = requireNonNull(history.room(id));
-    return room.joinRule() == JoinRule.PUBLIC ? room : null;
+    Heading heading = rooms.headingOf(id);
+    return heading.isPublic() ? heading : null;
   }
 
   private long rankOf(Placed creation) {

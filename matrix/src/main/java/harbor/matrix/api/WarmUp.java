@@ -43,7 +43,8 @@ final class WarmUp {
     if (Replica.usualPower(replica.device()) != Power.MAINS) return false;
     if (cache.names().loadSome(NAMES_PER_TURN)) return true;
     if (rooms == null) rooms = replica.history().publicRooms().candidateIds().iterator();
-    for (int i = 0; i < ROOMS_PER_TURN && rooms.hasNext(); i++) replica.room(rooms.next());
+    for (int i = 0; i < ROOMS_PER_TURN && rooms.hasNext(); i++)
+      replica.history().publicRooms().prepare(rooms.next());
     return rooms.hasNext();
   }
 }
