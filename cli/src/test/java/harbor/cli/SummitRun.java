@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 /** A scenario of 3,000 phones, simulated as a user would run it. Only virtual time counts. */
 record SummitRun(String name, Path scenario, Path folder, Process process) {
   /** The checker's line for a late catch-up. */
-  static final String LATE_CATCH_UP = "BROKEN: caught_up .*";
+  static final String LATE_CATCH_UP = "BROKEN: caught_up (?!.*\\binf s).*";
 
   /** Its line for single rooms whose talk is late. */
   static final String LATE_ROOMS = "BROKEN: latency \\(\\d+\\): room .*";

@@ -88,14 +88,10 @@ class AcceptanceTest {
           List.of(new KnownMiss(CAUGHT_UP, "222.5 s, for 90")),
           "overnight",
           List.of(
-              new KnownMiss(RECENT, "139.0 s, for 25"),
-              new KnownMiss(LATENCY, "48.3 s, for 10"),
-              new KnownMiss(CAUGHT_UP, "140.3 s, for 200, and over that on other seeds")),
+              new KnownMiss(RECENT, "139.0 s, for 25"), new KnownMiss(LATENCY, "48.3 s, for 10")),
           "doors-open",
           List.of(
-              new KnownMiss(RECENT, "230.9 s, for 45"),
-              new KnownMiss(LATENCY, "49.5 s, for 10"),
-              new KnownMiss(CAUGHT_UP, "193.2 s, for 200")),
+              new KnownMiss(RECENT, "230.9 s, for 45"), new KnownMiss(LATENCY, "49.5 s, for 10")),
           "uplink",
           List.of(
               new KnownMiss(CAUGHT_UP, "122.6 s, for 30"),

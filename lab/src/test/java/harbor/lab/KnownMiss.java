@@ -8,6 +8,7 @@ import harbor.lab.check.Verdict;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * One limit that a gate is known to miss. Unlike {@code @ExpectedToFail}, it hides nothing else:
@@ -28,6 +29,10 @@ public record KnownMiss(Promise promise, String subject, String figure) {
           Promise.CAUGHT_UP,
           Promise.STEPS_ANSWERED,
           Promise.NO_REFUSAL_WITHOUT_CAUSE);
+
+  /** What never came, and a check that had nothing to measure, are not merely late. */
+  private static final Pattern NO_FIGURE =
+      Pattern.compile("\\binf s\\b|no connected pair|had nothing to fetch");
 
   public KnownMiss {
     if (!LIMITS.contains(promise)) throw new IllegalArgumentException(promise + " is no limit");
@@ -56,7 +61,8 @@ public record KnownMiss(Promise promise, String subject, String figure) {
   }
 
   private boolean isFinding(String finding) {
-    return finding.startsWith("BROKEN: " + promise.title() + " (1): " + subject);
+    return finding.startsWith("BROKEN: " + promise.title() + " (1): " + subject)
+        && !NO_FIGURE.matcher(finding).find();
   }
 
   /** For a miss that shows on a few seeds of many. It fails on more than so many. */
@@ -80,6 +86,6 @@ public record KnownMiss(Promise promise, String subject, String figure) {
   }
 
   private boolean names(Promise broken, String flaw) {
-    return broken == promise && flaw.startsWith(subject);
+    return broken == promise && flaw.startsWith(subject) && !NO_FIGURE.matcher(flaw).find();
   }
 }

@@ -45,7 +45,9 @@ class OwnDataTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/kb14-present-names-and-listed-levels.md")
+  @ExpectedToFail(
+      value = "journal/bugs/kb14-present-names-and-listed-levels.md",
+      withExceptions = AssertionError.class)
   void aMentionByNameOutlastsAChangeOfThatName() {
     ana.post("/join/" + room, "");
     ben.say(room, "@Ana, look");

@@ -85,7 +85,9 @@ class BadgeCheckTest {
   }
 
   @Test
-  @ExpectedToFail("To a phone that only reads, a hostile gateway looks just like a silent venue")
+  @ExpectedToFail(
+      value = "To a phone that only reads, a hostile gateway looks just like a silent venue",
+      withExceptions = AssertionError.class)
   void aPhoneThatOnlyReadsLooksBeyondAPeerThatPassesAndBringsNothingForAnHour() {
     pass(3_600, vote -> vote);
 

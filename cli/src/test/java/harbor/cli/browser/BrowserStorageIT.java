@@ -77,7 +77,9 @@ class BrowserStorageIT extends BrowserTest {
   }
 
   @Test
-  @ExpectedToFail("the browser shows its cached page, and asks no host")
+  @ExpectedToFail(
+      value = "the browser shows its cached page, and asks no host",
+      withExceptions = AssertionError.class)
   void aPageThatAThiefToldTheBrowserToKeepGivesWayToTheTrueOne() throws Exception {
     Host gateway = start(SmallVenue.GATEWAY);
     HttpServer thief =

@@ -300,7 +300,9 @@ class NotifierTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/kb14-present-names-and-listed-levels.md")
+  @ExpectedToFail(
+      value = "journal/bugs/kb14-present-names-and-listed-levels.md",
+      withExceptions = AssertionError.class)
   void aMentionThatAnEditAddsIsPushed() throws Exception {
     EventId message = act(eve, lobby, new Action.Post("Look", null));
     act(eve, lobby, new Action.Edit(message, "@Ben, look"));

@@ -51,7 +51,9 @@ class SdkLimitsIT {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/m82-sdk-keeps-old-timelines.md")
+  @ExpectedToFail(
+      value = "journal/bugs/m82-sdk-keeps-old-timelines.md",
+      withExceptions = AssertionError.class)
   void withTimelinesALateMessageMovesToItsPlace() throws Exception {
     logIn("kept");
     aMessageComesLate();
@@ -60,7 +62,9 @@ class SdkLimitsIT {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/m88-sdk-keeps-a-deleted-reaction.md")
+  @ExpectedToFail(
+      value = "journal/bugs/m88-sdk-keeps-a-deleted-reaction.md",
+      withExceptions = AssertionError.class)
   void aReactionCanBeDeletedAfterAReading() throws Exception {
     logIn("");
     String room = "v3/rooms/" + RunningNode.id(venue.room);

@@ -96,7 +96,9 @@ class CrowdTest {
   }
 
   @Test
-  @ExpectedToFail("The mesh falls in two for 3 s: journal/bluetooth-neighbours.md")
+  @ExpectedToFail(
+      value = "The mesh falls in two for 3 s: journal/bluetooth-neighbours.md",
+      withExceptions = AssertionError.class)
   void soItDoesWhereOnlyLongLinksCrossTheConcourse() {
     assertThat(smallestMeshOnAConcourse(SEED_THAT_SPLITS)).isGreaterThan(90);
   }

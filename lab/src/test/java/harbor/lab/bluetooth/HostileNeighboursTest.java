@@ -52,7 +52,9 @@ class HostileNeighboursTest {
 
   /** It ends at the first seed that misses. */
   @Test
-  @ExpectedToFail("They pass every challenge, so a phone stops seeking once it has its receipts")
+  @ExpectedToFail(
+      value = "They pass every challenge, so a phone stops seeking once it has its receipts",
+      withExceptions = AssertionError.class)
   void norDoSixWhoHoldBadges() {
     for (int seed = 1; seed <= 10; seed++)
       assertAgreesWithin(600, talkBeside(seed, 6, liar -> liar.censorsAll = true, 20));

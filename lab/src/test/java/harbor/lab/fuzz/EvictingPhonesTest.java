@@ -10,7 +10,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The fuzzer's usual venues, with phones that have room for about 30 events of other people. */
 class EvictingPhonesTest {
   @Test
-  @ExpectedToFail("Partial phones with no server flood their sweeps")
+  @ExpectedToFail(
+      value = "Partial phones with no server flood their sweeps",
+      withExceptions = AssertionError.class)
   void everyVenueFallsQuiet() {
     assertThat(List.of(1, 35, 70, 83)).flatMap(EvictingPhonesTest::findings).isEmpty();
   }

@@ -67,7 +67,9 @@ class ExtrasTest {
   }
 
   @Test
-  @ExpectedToFail("A copy for each phone fills the channel for longer")
+  @ExpectedToFail(
+      value = "A copy for each phone fills the channel for longer",
+      withExceptions = AssertionError.class)
   void aCrowdOnAThinChannelGetsALargeBacklogWithinTenMinutes() {
     Campaign.run(62, 62, EnumSet.allOf(Extra.class), THREADS, this::note);
     assertThat(failures).isEmpty();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import harbor.lab.KnownMiss;
-import harbor.lab.check.Promise;
 import harbor.lab.check.Verdict;
 import harbor.lab.record.Line;
 import java.util.ArrayList;
@@ -158,14 +157,12 @@ class BusyVenueTest {
    */
   @Test
   void soItDoesWhateverTheSeed() {
-    new KnownMiss(Promise.CAUGHT_UP, "up to one seed in a hundred")
-        .assertRare(onSeeds(2, 300, 18), 8);
+    assertThat(onSeeds(2, 300, 18)).flatMap(Verdict::brokenLines).isEmpty();
   }
 
   @Test
   void soDoesACrowdOfTwentySix() {
-    new KnownMiss(Promise.CAUGHT_UP, "up to one seed in a hundred")
-        .assertRare(onSeeds(1, 100, 26), 4);
+    assertThat(onSeeds(1, 100, 26)).flatMap(Verdict::brokenLines).isEmpty();
   }
 
   private static List<Verdict> onSeeds(int first, int last, int count) {

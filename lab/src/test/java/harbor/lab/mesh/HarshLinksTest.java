@@ -21,7 +21,9 @@ class HarshLinksTest {
   }
 
   @Test
-  @ExpectedToFail("More events and repairs are sent again, and by more nodes")
+  @ExpectedToFail(
+      value = "More events and repairs are sent again, and by more nodes",
+      withExceptions = AssertionError.class)
   void aHundredPhonesKeepWithinThreeTimesTheTalkIfFramesAreLostInRunsOfEight() {
     expectThreeTimesTheTalk(8);
   }
@@ -45,20 +47,26 @@ class HarshLinksTest {
   }
 
   @Test
-  @ExpectedToFail("Each cell adds a second of flight, and the repair of what is lost there")
+  @ExpectedToFail(
+      value = "Each cell adds a second of flight, and the repair of what is lost there",
+      withExceptions = AssertionError.class)
   void talkCrossesEightCellsInTime() {
     expectTalkInTimeAcross(8);
   }
 
   @Test
-  @ExpectedToFail("Each cell adds a second of flight")
+  @ExpectedToFail(
+      value = "Each cell adds a second of flight",
+      withExceptions = AssertionError.class)
   void talkCrossesTenCellsInTime() {
     expectTalkInTimeAcross(10);
   }
 
   /** Eight phones hear two hubs. They miss the last message, and then hear only one of the two. */
   @Test
-  @ExpectedToFail("In a quiet crowd a hub is missed only after 31 s")
+  @ExpectedToFail(
+      value = "In a quiet crowd a hub is missed only after 31 s",
+      withExceptions = AssertionError.class)
   void aPhoneThatLeavesItsHubAsTheTalkEndsSoonGetsTheLastMessage() {
     for (int seed = 1; seed <= 5; seed++) leaveAsTheTalkEnds(seed);
   }

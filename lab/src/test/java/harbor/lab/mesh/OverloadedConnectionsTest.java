@@ -52,7 +52,9 @@ class OverloadedConnectionsTest {
   }
 
   @Test
-  @ExpectedToFail("A backlog comes from several peers out of order, and is shown in bursts")
+  @ExpectedToFail(
+      value = "A backlog comes from several peers out of order, and is shown in bursts",
+      withExceptions = AssertionError.class)
   void atTenTimesTheCapacityDeliveryKeepsHalfItsBestRate() {
     for (Radio radio : Radio.values()) assertKeepsHalfItsBestRate(drainedAndQuiet(radio, 10));
   }

@@ -86,7 +86,9 @@ class SparseTalkTest {
   }
 
   @Test
-  @ExpectedToFail("Beacons cost a fixed number of bytes a second, however little is said")
+  @ExpectedToFail(
+      value = "Beacons cost a fixed number of bytes a second, however little is said",
+      withExceptions = AssertionError.class)
   void aHundredPhonesOnWifiKeepWithinThreeTimesTheTalkAtOneMessageInFiveSeconds() {
     expectThreeTimesTheTalkOnWifi(5);
   }

@@ -69,7 +69,9 @@ class OverrunRowTest {
   }
 
   @Test
-  @ExpectedToFail("Among more than four, a node that keeps dropping frames takes no office")
+  @ExpectedToFail(
+      value = "Among more than four, a node that keeps dropping frames takes no office",
+      withExceptions = AssertionError.class)
   void soItDoesThoughEachAlsoHearsFourWhoCannotRelay() {
     for (Radio radio : row) {
       int tag = Frame.tagOf(Samples.ANA.venue());
