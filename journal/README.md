@@ -19,6 +19,8 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Time: what is shown, and what is ordered by](time.md)
 - [End-to-end encryption without a server](private-talk.md)
 - [Erasure](erasure.md)
+- [Which clock dates an event](dating-by-the-venue-time.md)
+- [Only a ban hides talk that is dated before it](talk-by-its-date.md)
 
 ## Spreading talk
 
@@ -46,6 +48,8 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [The Summit's stragglers](summit-stragglers.md)
 - [The tail of `rejoin`](rejoin-tail.md), with [`rejoin-tail.patch`](rejoin-tail.patch)
 - [Joins that never arrived](lost-orphans.md)
+- [A route from a gateway with no line](a-route-to-a-server.md)
+- [Citing the other side of a split](citing-late-branches.md)
 
 ## Carrying for others
 
@@ -69,6 +73,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Migrating a store](migrations.md)
 - [Backup and restore](backup.md)
 - [PostgreSQL's settings: translate or refuse](postgres-settings.md)
+- [One store in a data folder](one-store-in-a-folder.md)
 
 ## Servers
 
@@ -80,6 +85,9 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [PostgreSQL, and a standby home server](standby.md)
 - [Watching a venue](monitoring.md)
 - [How one page learns of every hall](venue-on-one-page.md)
+- [Gateways and home servers read each other's logs](servers-compare-logs.md)
+- [Unloading the rooms that nobody has opened](unloading-rooms.md)
+- [Only a server that has had no break makes a loss good](who-can-make-a-loss-good.md)
 
 ## Clients
 
@@ -91,6 +99,8 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Search](search.md)
 - [Pictures and files](files.md)
 - [Web Push](web-push.md)
+- [A guest's keys and her tokens are kept together](keys-and-tokens-together.md)
+- [A person's own state follows her](own-state.md)
 
 ## The web app
 
@@ -100,6 +110,10 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [What a page says after it has lost its host](browser-after-a-lost-host.md)
 - [Making the app say only what is so](app-says-what-is-so.md)
 - [What staff can do in the app](staff-powers.md)
+- [The rarer screens are fetched later](later-screens.md)
+- [Screens that said what was no longer so](screens-that-lagged.md)
+- [An urgent announcement is one register](urgent-register.md)
+- [One place decides whose words and names are shown](whose-words-are-shown.md)
 
 ## Android
 
@@ -137,6 +151,8 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [One holder, many badges](one-holder-many-badges.md)
 - [One audit on real processes](one-audit.md)
 - [The whole suite, side by side](test-suite.md)
+- [An honest lab](an-honest-lab.md)
+- [Judging the waits of real processes](pooled-waits.md)
 
 ## Attacks and reviews
 
@@ -148,6 +164,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [A review of the tests that changed with the new rules](review-of-changed-tests.md)
 - [What the new forms showed in sync](new-draws.md)
 - [The manual, and a walk through it](the-manual.md)
+- [The audit's earlier runs](earlier-audits.md)
 
 ## Measurements
 

@@ -15,7 +15,7 @@ Its single catch-up was over 20 s in 5 of 1,000 simulated seeds, and `tiny`'s in
 Each run has a seed of its own, and must keep every promise but the two about time. It must also catch up by its end, which is 30 s. The pool must have a p90 of at most 10 s, and nine of its ten catch-ups must take at most 20 s.
 
 **Is that as strict?** For the waits, a system whose true p90 is over 10 s now fails more surely, and one whose p90 is under it passes more surely. For the catch-up, let a run miss with the chance p. The old test passed with 1 - p, and the new one passes with (1 - p)^10 + 10p(1 - p)^9.
-They are equal near p = 2.5%. At 10% the new test passes 74% of builds and the old one 90%. At 0.5% they pass 99.9% and 99.5%.
+So the limit on catching up is weaker for a rare miss, which may now take up to 30 s in one run of ten, and stricter for a common one. They are equal near p = 2.5%. At 10% the new test passes 74% of builds and the old one 90%. At 0.5% they pass 99.9% and 99.5%.
 
 ## Cores of their own
 

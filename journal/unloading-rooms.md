@@ -18,7 +18,7 @@ A room that was opened is pinned, since its readers must hear of each change. Th
 ## The bound
 
 It was first a sixth of the heap. At 1.82 million events, 227 of the 256 MB were then live, and the copy had slowed to 1,400 events a second. The store's indexes took about 115 MB of that.
-The bound is now a fifth of what the heap has beyond 200 MB, and at least 10,000 events. RESULT
+The bound is now a fifth of what the heap has beyond 200 MB, and at least 10,000 events. The gateway then copied all two million events in 968 s, at 414 MiB resident, and served talk afterwards with a median of 0.03 s. That is one run, on a machine whose load was over 100, so the time says little. A start on the whole store was not tried.
 
 ## What is left
 
