@@ -66,6 +66,28 @@ No limit, timing or rate has changed, and no fault was taken out.
 | A message's place is the first that any client was told, and not the one in the final history | In seed 8102 a reply's target lay over 12 s before a phone's window. A venue ban withdrew it later, so the judge had no place for it | The same rule |
 | `rough` has the five lost checks, and an encrypted room | See below | Stricter. Its seeds draw differently than before |
 
+## The checker's own faults, and talk by its date
+
+Five runs on full cores had broken seven checks where Harbor was right. Then the rules began to fold earlier talk (protocol 5.5), which the judge did not know. Each row has forgeries. Most of them make up a whole removal, so that they have a case whatever the dice gave.
+
+| Change | Why | Effect |
+| --- | --- | --- |
+| "Intact" asks that a removed user's own deletion has no reason if it is marked as restored. "Intact at every moment" lets it lack one once her removal has begun. Both print what differs, and so does "same history" | Harbor hides that reason, lest it give her a voice. All 8 broken cases of seeds 60203, 60211 and 60213 were this | Any other blank still breaks it, and a restored reason that shows now does too |
+| "Bans hold" and its kin let an own deletion from after the act count. In a page it must be marked as restored. A revoked device's may delete only what the revocation left out | Protocol 5.5. Seeds 60203 and 60211 each broke once on this | Weaker by that rule. Stricter too: a later edit that shows only in its folded target now breaks it |
+| New: "own deletions count" | Such a deletion is in no page, so nothing else would miss it | Stricter |
+| "Reads as amended" counts a removed user's own deletion, and her edit of a folded message, though they are in no page | They show only in their target | The same: each must have been sent, and not refused |
+| New: "a revocation drops nothing". The excuse for what the signing node had not seen is gone | Earlier talk of a lost badge is folded | Stricter. It excuses a message whose order key lies after the revocation, which 5.5 hides |
+| "A demotion drops nothing" and "a closed-room kick drops nothing" no longer need a moderator. They do not ask for a reaction, or an edit of plain talk, that no server had | 5.5 folds neither. Before, both checks were always red for talk that no server had | They can pass. Weaker for those two kinds, which are counted |
+| New: "what a server had is not folded". "Bans keep what was seen", "a ban drops nothing that a server had" and the stories' readings ask for plain talk | Being there no longer shows that a cut kept it, or that a server vouched for it | Without this, folding would have weakened them all |
+| New: "only a removal folds" and "folded alike". "Same history" compares the marks `unwitnessed` and `restored`, and which deletion counts | Every node and sync must fold the same | Stricter |
+| Talk from after an act may be folded if it is dated before it, and its writer's clock had been set back or it came within a second | 5.5 goes by the date | Weaker by that rule, and counted. Never under a ban, and never plain |
+| "A backup is whole" reads one of several home servers by `harbor export`, if it answers every reading with 503 | It must not serve alone. In seed 60201, 1,060 of 1,160 cases broke, and showed nothing | Its messages are checked. Its edits, reactions and deletions are counted as not read |
+| "A full node says so" records the refusal. It accepts only `CHAT.HARBOR_CATCHING_UP`, from a node whose status says so and whose disk was lost in the last 180 s | In seed 60211 the phone had been wiped 13 s before, and the record lacked the status | That this was the answer then is a guess. The next such case will say |
+| "Doors are locked" asks of a token from before a lost disk that it is refused or opens its own guest's session. It is tried after every kind of loss | A backup brings tokens back (seed 60211), and `hosted-devices` now keeps them through a lost store | Weaker, since the promise is gone. Spent, revoked and foreign tokens must still get 401 |
+| An overload refusal in a node's first minute has a cause if its thread waited 400 ms for a core in the samples from 2 s before to 1.5 s after. The rig reads that from the kernel's `schedstat` each second | Such refusals came just after starts on full cores. To excuse all of them would hide a start that is slow by itself | Weaker only where the record shows the wait, and counted |
+| "Search is true" leaves out folded messages. "A moderator is offered what was said in time" no longer expects the author's own deletion | The client API says so, and the deletion counts without her | The same |
+| `faults`, `wide` and `rough` refuse fewer than 12 phones | Seed 71001 had 8, and stopped in its setup. It would have had no removal either | |
+
 ## The audit of the newer features
 
 [The verdicts](../audit/verdicts.md) have the runs.

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any
 
-from clients import EXT, V3, Client, request_for
+from clients import EXT, FOLDED, V3, Client, request_for
 from keep_venue import Venue
 
 PATIENCE_S = 330  # Names and invitations are compared every five minutes.
@@ -125,7 +125,8 @@ class Stage:
 
     async def talk(self, reader: Client) -> list[str]:
         events = await reader.read(self.room) or []
-        return [e["content"]["body"] for e in events if e["content"].get("body") and "chat.harbor.unreadable" not in e["content"]]
+        return ["folded: " * (FOLDED in e["unsigned"]) + e["content"]["body"]
+                for e in events if e["content"].get("body") and "chat.harbor.unreadable" not in e["content"]]
 
     def among(self, *words: str) -> Probe:
         async def probe(reader: Client) -> object:

@@ -54,7 +54,8 @@ async def moderator_restores(venue: Terms, stage: Stage) -> None:
     await stage.comes("a join arrives", stage.standing_of(bob), "join", ana, cy)
     async with venue.apart(bob, cy):
         said = [await stage.say(bob) for _ in range(40)]
-        events = [event for _, event in said] + [(await stage.say(bob, verb="redact", target=said.pop(7)[1]))[1]]
+        events = [event for _, event in said]
+        await stage.say(bob, verb="redact", target=said.pop(7)[1])  # It counts by itself, and so is not offered.
         await asyncio.sleep(APART_S)
         await stage.moderate(ana, "ban", bob)
         await asyncio.sleep(APART_S)
