@@ -86,7 +86,27 @@ Five runs on full cores had broken seven checks where Harbor was right. Then the
 | "Doors are locked" asks of a token from before a lost disk that it is refused or opens its own guest's session. It is tried after every kind of loss | A backup brings tokens back (seed 60211), and `hosted-devices` now keeps them through a lost store | Weaker, since the promise is gone. Spent, revoked and foreign tokens must still get 401 |
 | An overload refusal in a node's first minute has a cause if its thread waited 400 ms for a core in the samples from 2 s before to 1.5 s after. The rig reads that from the kernel's `schedstat` each second | Such refusals came just after starts on full cores. To excuse all of them would hide a start that is slow by itself | Weaker only where the record shows the wait, and counted |
 | "Search is true" leaves out folded messages. "A moderator is offered what was said in time" no longer expects the author's own deletion | The client API says so, and the deletion counts without her | The same |
-| `faults`, `wide` and `rough` refuse fewer than 12 phones | Seed 71001 had 8, and stopped in its setup. It would have had no removal either | |
+| "Times are the sender's" accepts the true time beside that of a wrong clock | A node that knows its clock to be wrong now dates talk by the venue's time. All 58 broken cases of seed 71002 were this, at one gateway | Weaker by that rule. A time that is neither still breaks it |
+| The forgery for "sessions last" starts from a sign-in that worked | With two home servers the first got 503, and the forgery stopped the judge | The judge is the same |
+| `faults`, `wide` and `rough` refuse fewer than 12 phones | Seed 71001 had 8, and stopped in its setup. It would have had no removal across a split either | |
+
+One record was judged both ways: `faults`, seed 71002, with 16 phones, two home servers, 100 s of load and six kinds of fault left out. It had two demotions, two kicks from the closed room, two revocations and a ban from the venue, and ended with nine folded messages.
+
+| Broken cases | The old judge | The new one |
+| --- | --- | --- |
+| A demotion drops nothing | 1 of 11 | 0 of 9 |
+| A closed-room kick drops nothing | 2 of 12 | 0 of 8 |
+| A revocation drops nothing | not asked | 0 of 16 |
+| What a server had is not folded | not asked | 0 of 28 |
+| Reads as amended | 2 of 1,058 | 0 |
+| Times are the sender's | 58 of 1,058 | 0 |
+| Same state | 6 of 102 | 6 of 102 |
+
+The last is Harbor's fault. In the closed room, six nodes called someone who was banned from the venue "Banned person", and the others still gave her name.
+The new judge caught 104 forgeries, missed none, and had no case for 10 older ones.
+
+That run had no room's ban, restored deletion, misdated talk, restored home server or overload refusal, and `rough`, `wide` and `terms` were not run. Those changes have met at most made-up lines.
+Of 1,214 samples of waits for a core, 284 showed a node's thread waiting for 200 ms or more, and yet no send was refused for overload. So on full cores that excuse is often at hand, and only a quiet machine can show a start that is slow by itself.
 
 ## The audit of the newer features
 
