@@ -48,3 +48,7 @@ A page cannot take an address out of the history. To refuse a link after a sign-
 ## What checks it
 
 `ScreeningIT` leaves a person's name and words wherever he can, then blocks, bans or erases him, and searches the markup of each screen of a page that is never reloaded. `RemovalsTest` has two organisers act at random across splits, restarts and a theft, and compares each host's answers with the acts that it holds. `screening.test.ts` does the same for a page that moves and reloads.
+
+## A name that stayed
+
+The audit then found that 15 of 21 nodes still gave a banned person's name in a member event, and that only nodes which had restarted said "Banned person". `Names` renewed a name when a profile was withdrawn, and she had never chosen one. Every person in the property test had. `Names` now compares the set of the banned after each group.

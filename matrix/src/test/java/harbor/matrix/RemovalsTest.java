@@ -152,6 +152,26 @@ class RemovalsTest {
   }
 
   @Test
+  void aBanTakesTheNameOfSomeoneWhoChoseNoneUntilItFalls() {
+    Attendee plain = new Attendee(16, "Pat");
+    plain.hears(cy);
+    cy.hears(plain);
+    cy.does(room, new Action.Invite(plain.user()));
+    otto.hears(cy);
+    try (Host east = new Host(90)) {
+      String member = "/rooms/" + room + "/state/m.room.member/" + plain.id();
+      assertThat(east.reader.get(member).path("displayname").asText()).isEqualTo("Pat");
+
+      otto.bansFromTheVenue(plain.user());
+      otto.tells(east.node);
+      assertThat(east.reader.get(member).path("displayname").asText()).isEqualTo("Banned person");
+
+      east.node.receive(List.of(Badges.revocation(otto.user(), Cut.KEEPS_NOTHING)));
+      assertThat(east.reader.get(member).path("displayname").asText()).isEqualTo("Pat");
+    }
+  }
+
+  @Test
   void theDirectoryLeavesOutATopicOfSomeoneWhomTheReaderHasBlocked() {
     cy.does(room, new Action.Configure("topic", "an insult"));
     try (Host east = new Host(90)) {

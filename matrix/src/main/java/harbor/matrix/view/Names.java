@@ -49,6 +49,7 @@ public final class Names implements Listener {
   private @Nullable Iterator<UserId> unread;
 
   private boolean loaded;
+  private Set<UserId> banned = Set.of();
 
   /** The caller must pass on what the replica tells its listeners. */
   public Names(Replica replica) {
@@ -130,7 +131,10 @@ public final class Names implements Listener {
   /** Reads so many more names from the store. Returns whether any are left. */
   public boolean loadSome(int count) {
     if (loaded) return false;
-    if (unread == null) unread = replica.history().users().iterator();
+    if (unread == null) {
+      unread = replica.history().users().iterator();
+      banned = replica.history().bannedUsers();
+    }
     for (int i = 0; i < count && unread.hasNext(); i++) {
       UserId user = unread.next();
       if (!bearers.containsKey(user)) index(user);
@@ -152,6 +156,15 @@ public final class Names implements Listener {
     Placed placed = change.placed();
     if (placed.event() instanceof Revocation revocation) revocation.users().forEach(this::update);
     else if (placed.room().equals(EventId.VENUE)) update(placed.subject());
+  }
+
+  /** A ban from the venue renames even someone who has no profile for it to withdraw. */
+  @Override
+  public void settled() {
+    Set<UserId> before = banned;
+    banned = replica.history().bannedUsers();
+    for (UserId user : before) if (!banned.contains(user)) update(user);
+    for (UserId user : banned) if (!before.contains(user)) update(user);
   }
 
   private void update(@Nullable UserId user) {
