@@ -143,7 +143,7 @@ class ModerationIT extends BrowserTest {
   }
 
   @Test
-  void whoeverIsKickedFromAClosedRoomIsToldWhyAMessageWentAndKeepsItsText() throws Exception {
+  void whoeverIsKickedFromAClosedRoomFindsAnEarlierMessageFoldedWithItsText() throws Exception {
     String rule = "rooms/" + RunningNode.id(room) + "/state/m.room.join_rules";
     Shell.await(
         "a node that has just started may close a room",
@@ -159,9 +159,11 @@ class ModerationIT extends BrowserTest {
 
     bensPhone.enterHall();
 
-    assertThat(ben.message("Said in good faith")).containsText("you were removed from the room");
+    assertThat(ana.tab().button("An unconfirmed message from")).isVisible();
+    assertThat(ben.tab().button("An unconfirmed message of yours")).isVisible();
     ben.page().reload();
-    assertThat(ben.message("Said in good faith")).containsText("you were removed from the room");
+    ben.tab().button("An unconfirmed message of yours").click();
+    assertThat(ben.message("Said in good faith")).isVisible();
     ben.tab().audit("kicked");
   }
 

@@ -134,7 +134,7 @@ class LogExchangeTest {
   void norDoesTalkInBothDirectionsMakeThemReadWhatTheyShare(boolean lacksAnOldOne) {
     List<EventId> all = events(100_000);
     all.forEach(home::place);
-    all.stream().filter(id -> !lacksAnOldOne || id != all.get(2_000)).forEach(hall::place);
+    all.stream().filter(id -> !lacksAnOldOne || !id.equals(all.get(2_000))).forEach(hall::place);
     talkBothWays(10);
     home.logs = home.open(Mark.START);
     hall.logs = hall.open(Mark.START);
