@@ -33,7 +33,12 @@ final class Orphans {
 
   private record Orphan(Arrival arrival, DeviceId device, long atMillis) {}
 
-  private record Search(Neighbour source, int tries, long dueAt) {}
+  /**
+   * @param bulk no talk waits for it
+   */
+  private record Search(Neighbour source, boolean bulk, int tries, long dueAt) {}
+
+  private record Question(Neighbour source, boolean bulk) {}
 
   private final Timers timers;
   private final Timers.Alarm ask;
@@ -55,10 +60,13 @@ final class Orphans {
         != null) return;
     bytes += event.bytes().length;
     dropOld();
-    searches.putIfAbsent(event.device(), new Search(from, 0, dueAt(from.lane, 0)));
+    boolean bulk = arrival.bulk() && from.lane.isWindowed();
+    Search known = searches.get(event.device());
+    if (known == null || (known.bulk() && !bulk))
+      searches.put(event.device(), new Search(from, bulk, 0, dueAt(from.lane, 0)));
     // It may be only a moment behind.
-    if (!ask.isSet())
-      ask.after(
+    if (!ask.isSet() || from.lane.isWindowed())
+      ask.within(
           from.lane.roundTripMillis() / 4
               + from.lane.turnMillis() / 4
               + from.lane.falseIdBackoff.hesitationMillis());
@@ -102,7 +110,11 @@ final class Orphans {
         searches.computeIfPresent(
             device,
             (same, search) ->
-                new Search(search.source(), search.tries(), dueAt(lane, lane.roundTripMillis())));
+                new Search(
+                    search.source(),
+                    search.bulk(),
+                    search.tries(),
+                    dueAt(lane, lane.roundTripMillis())));
   }
 
   /**
@@ -110,6 +122,7 @@ final class Orphans {
    * which leaves the asking to the same few.
    */
   private long dueAt(Lane lane, long patienceMillis) {
+    if (lane.isWindowed()) return timers.now() + patienceMillis;
     if (!lane.isAmongStrangers() || lane.isSpeaker()) return timers.now();
     if (timers.since(turnDrawnAt) > TURN_SPAN_MILLIS) {
       turnDrawnAt = timers.now();
@@ -135,6 +148,10 @@ final class Orphans {
     return true;
   }
 
+  private static long retryMillis(Lane lane, boolean bulk) {
+    return (bulk ? lane.bulkRoundTripMillis() : lane.roundTripMillis()) * 3L / 2 + 200;
+  }
+
   private void dropOld() {
     for (Iterator<Orphan> each = byHint.values().iterator(); each.hasNext(); ) {
       Orphan oldest = each.next();
@@ -145,7 +162,7 @@ final class Orphans {
   }
 
   private void ask() {
-    Map<Neighbour, List<DeviceId>> bySource = new LinkedHashMap<>();
+    Map<Question, List<DeviceId>> bySource = new LinkedHashMap<>();
     searches.replaceAll(
         (device, search) -> {
           if (search.dueAt() > timers.now()) {
@@ -154,19 +171,26 @@ final class Orphans {
                     search.dueAt() - timers.now(), search.source().lane.roundTripMillis() / 4));
             return search;
           }
-          bySource.computeIfAbsent(search.source(), each -> new ArrayList<>()).add(device);
+          bySource
+              .computeIfAbsent(
+                  new Question(search.source(), search.bulk()), each -> new ArrayList<>())
+              .add(device);
           Lane lane = search.source().lane;
+          long patience =
+              lane.isWindowed() ? retryMillis(lane, search.bulk()) : lane.roundTripMillis();
           return new Search(
-              search.source(), search.tries() + 1, dueAt(lane, lane.roundTripMillis()));
+              search.source(), search.bulk(), search.tries() + 1, dueAt(lane, patience));
         });
     bySource.forEach(
-        (source, devices) -> {
+        (question, devices) -> {
+          Neighbour source = question.source();
           for (int at = 0; at < devices.size(); at += DEVICES_PER_ITEM) {
             List<DeviceId> some =
                 devices.subList(at, Math.min(devices.size(), at + DEVICES_PER_ITEM));
-            source.lane.send(Priority.CONTROL, new Item.WhoIs(source.address(), some));
+            source.lane.send(
+                Priority.CONTROL, new Item.WhoIs(source.address(), some, question.bulk()));
           }
-          ask.within(source.lane.roundTripMillis() * 3L / 2 + 200);
+          ask.within(retryMillis(source.lane, question.bulk()));
         });
     searches.values().removeIf(Orphans::givesUp);
   }

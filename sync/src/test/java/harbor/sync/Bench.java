@@ -1,5 +1,6 @@
 package harbor.sync;
 
+import harbor.room.event.Device;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.sync.frame.Frame;
@@ -18,7 +19,15 @@ import java.util.Random;
 public final class Bench {
   public final Timers timers = new Timers(0);
   public final Shelf shelf = new Shelf(List.of());
-  public final SyncContext context = new SyncContext(Samples.ANA, shelf, timers, new Random(1));
+  public final SyncContext context;
+
+  public Bench() {
+    this(Samples.ANA);
+  }
+
+  public Bench(Device self) {
+    this.context = new SyncContext(self, shelf, timers, new Random(1));
+  }
 
   /** A name that no enrolment stands behind. */
   public static DeviceId device(int number) {

@@ -160,8 +160,14 @@ class HostileItemsTest {
       }
       Item item = lie.get();
       paid += Frame.encode(item).length + FRAMING_BYTES;
+      int before = tap.sent().size();
       rig.hear(tap, Samples.BEN, item);
       rig.pass(250);
+      // A connection would otherwise stop for its window, and the ration would go untested.
+      if (mode == Link.Mode.UNICAST)
+        for (Item each : List.copyOf(tap.sent().subList(before, tap.sent().size())))
+          if (each instanceof Item.Ping ping)
+            rig.hear(tap, Samples.BEN, new Item.Pong(null, ping.serial()));
     }
     assertThat(tap.sent().stream().mapToLong(item -> Frame.encode(item).length).sum())
         .isLessThan(6 * paid);

@@ -177,15 +177,18 @@ public final class FetchServer implements Lane.Backlog {
   }
 
   private void answerEach(Item.WhoIs question) {
+    Priority usual = question.bulk() ? Priority.RECONCILIATION : Priority.LIVE;
+    boolean isBehind = question.bulk() && lane.queuedBytes(usual) > 0;
     for (DeviceId device : question.devices()) {
       List<Enrolment> enrolments = context.enrolments(device);
       // A hostile badge can enrol one key hundreds of times.
-      Priority priority = enrolments.size() == 1 ? Priority.LIVE : Priority.BULK;
+      Priority priority = enrolments.size() == 1 ? usual : Priority.BULK;
       for (Enrolment enrolment : enrolments) {
         int hint = enrolment.id().hint();
         if (!lane.hintLog.mayServe(hint, lane.roundTripMillis())) continue;
-        if (lane.queuedBytes(Priority.LIVE) > 4 * LIVE_FRAMES_MAX * lane.room()
-            || !affordsWhole(enrolment)) return;
+        if (isBehind && lane.isStillDelivering(hint)) continue;
+        if (lane.queuedBytes(usual) > 4 * LIVE_FRAMES_MAX * lane.room() || !affordsWhole(enrolment))
+          return;
         lane.hintLog.served(hint);
         lane.sendEvent(priority, enrolment, true, false, Item.Slice.HOPS_MAX);
       }
@@ -301,7 +304,7 @@ public final class FetchServer implements Lane.Backlog {
     if (lane.isBroadcast() && want.bulk() && lane.hintLog.wasParcelledWithin(roundTrip / 2, hint))
       return;
     if (context.overdraftProofs.markers().contains(hint)) offerProof(hint, asker);
-    else if (lane.isStillDelivering(hint)) return;
+    else if (lane.isStillDelivering(hint) && (want.bulk() || !lane.mayBeInBacklog(hint))) return;
     boolean oneOfMany = lane.isStream() && want.bulk();
     for (Event event : oneOfMany ? context.inDemand.withHint(hint) : context.withHint(hint)) {
       boolean isAwaitedList = false;

@@ -703,6 +703,14 @@ public sealed interface Item {
    */
   record Asleep() implements Item {}
 
-  /** Send me the enrolments of these devices. */
-  record WhoIs(@Nullable DeviceId to, List<DeviceId> devices) implements Addressed {}
+  /**
+   * Send me the enrolments of these devices.
+   *
+   * @param bulk only catch-up waits for them
+   */
+  record WhoIs(@Nullable DeviceId to, List<DeviceId> devices, boolean bulk) implements Addressed {
+    public WhoIs(@Nullable DeviceId to, List<DeviceId> devices) {
+      this(to, devices, false);
+    }
+  }
 }

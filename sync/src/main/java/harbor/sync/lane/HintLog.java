@@ -13,6 +13,7 @@ public final class HintLog {
     long parcelledAt = Timers.LONG_AGO;
     long claimedAt = Timers.LONG_AGO;
     int servings;
+    boolean isQueuedLast;
   }
 
   private static final int FREE_SERVINGS = 4;
@@ -48,7 +49,19 @@ public final class HintLog {
 
   /** The event's bytes went over the lane, so most of those who listen have them. */
   public void aired(int hint) {
-    entry(hint).airedAt = timers.now();
+    Entry entry = entry(hint);
+    entry.airedAt = timers.now();
+    entry.isQueuedLast = false;
+  }
+
+  /** Its latest copy went behind all else. */
+  void queuedLast(int hint) {
+    entry(hint).isQueuedLast = true;
+  }
+
+  boolean wasQueuedLast(int hint) {
+    Entry entry = entries.get(hint);
+    return entry != null && entry.isQueuedLast;
   }
 
   /** It went in a parcel, so nearly all who listen have it. */

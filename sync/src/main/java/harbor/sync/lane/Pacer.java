@@ -55,11 +55,6 @@ final class Pacer {
   /** Anyone can call for pongs, and the frames that wait their turn must get most of the pace. */
   private static final int JUMPS_PER_TURN = 3;
 
-  private static final double SLOW_START_FACTOR = 1.5;
-
-  /** A round trip that has grown by so much ends a slow start. */
-  private static final long SLOW_START_QUEUE_MILLIS = 50;
-
   private record Probe(long sentAt, long bytesBefore, long ownQueueMaxMillis) {}
 
   private final Timers timers;
@@ -93,7 +88,6 @@ final class Pacer {
   private long answeredAt = Timers.LONG_AGO;
   private long firstPingAt = Timers.NEVER;
   private boolean mayProbe = true;
-  private boolean slowStart;
   private int unanswered;
   private int samples;
   private int jumps;
@@ -114,11 +108,6 @@ final class Pacer {
     rate = usualRate;
     capacity = usualRate;
     roundTrip = medium == Link.Medium.BLUETOOTH ? 2_000 : 100;
-  }
-
-  /** For a link that may well carry many times the first guess. */
-  void beginWithSlowStart() {
-    slowStart = true;
   }
 
   int roundTripMillis() {
@@ -275,11 +264,7 @@ final class Pacer {
     boolean piling = !quick && sample > lastSample && sample > allowed(1) + UNBOUNDED_QUEUE_MILLIS;
     lastSample = sample;
     double delivered = (double) (probe.bytesBefore() - lastAnswered.bytesBefore()) / span;
-    if (slowStart && isLimited() && sample > baseRoundTrip + SLOW_START_QUEUE_MILLIS) {
-      slowStart = false;
-      slowTo(Math.max(usualRate, delivered));
-      capacity = rate;
-    } else if (isLate((double) sample)) {
+    if (isLate((double) sample)) {
       if (piling && isLimited() && delivered < rate) fallTo(delivered);
       else if (probe.sentAt() > slowedAt && !draining && !othersQueue)
         slowDown(delivered, sample - (long) allowed(1));
@@ -324,7 +309,7 @@ final class Pacer {
     if (rate < capacity * 0.9) {
       rate = Math.min(capacity * 0.95, rate * 1.5);
     } else {
-      rate *= slowStart ? SLOW_START_FACTOR : 1 + boldness;
+      rate *= 1 + boldness;
       double most = rate < usualRate / 4 ? BOLDNESS_RECOVERING_MAX : BOLDNESS_MAX;
       boldness = Math.min(most, boldness * 1.3);
       capacity = rate;

@@ -30,6 +30,10 @@ public enum Priority {
             .anyMatch(role -> role == Role.ORGANISER || role == Role.HOME);
   }
 
+  boolean isCatchUp() {
+    return !isAtLeast(LIVE);
+  }
+
   boolean isAtLeast(Priority other) {
     return compareTo(other) <= 0;
   }

@@ -48,6 +48,9 @@ final class ReceiveWindow {
   /** The number after the highest that the peer is known to have sent. */
   private int expected;
 
+  /** The longest that a frame has been seen to lag behind a later one, as in RACK (RFC 8985). */
+  private long overtakenMillis;
+
   private int unacked;
   private int reports;
   private int copies;
@@ -141,6 +144,9 @@ final class ReceiveWindow {
     if (gap == null && !skipTo(mark)) return false;
     if (gap == null) expected = Item.Mark.wrap(expected + 1);
     else reports = 0;
+    // No repeat could have come so soon.
+    if (gap != null && timers.since(gap.noticedAt()) < lane.repeatRoundTripMillis() / 4)
+      overtakenMillis = Math.max(overtakenMillis, timers.since(gap.noticedAt()) + 1);
     // What a full queue has dropped says nothing of the radio.
     if (gap == null || timers.since(gap.noticedAt()) < overtakingMillis())
       lane.channel.losses.noteHeard();
@@ -191,7 +197,9 @@ final class ReceiveWindow {
 
   /** Frames overtake each other by so much. */
   private long overtakingMillis() {
-    return lane.repeatRoundTripMillis() / 16;
+    long roundTrip = lane.repeatRoundTripMillis();
+    if (!lane.isWindowed()) return roundTrip / 16;
+    return Math.max(roundTrip / 16, Math.min(overtakenMillis, roundTrip / 8));
   }
 
   private int firstMissing() {

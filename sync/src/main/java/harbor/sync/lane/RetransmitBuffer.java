@@ -98,6 +98,10 @@ final class RetransmitBuffer {
     return size() == WINDOW;
   }
 
+  boolean isOverdue() {
+    return size() > 0 && overdueTallies > 0;
+  }
+
   /** Whether the peer is known to follow this run. Until then frames say its {@link #opening}. */
   boolean isConfirmed() {
     return confirmed;

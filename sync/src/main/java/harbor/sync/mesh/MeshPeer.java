@@ -37,6 +37,7 @@ public final class MeshPeer {
   final NoveltyRate noveltyRate;
   final TreePeer treePeer;
   final PeerSendQueue queue;
+  final ParentProbe probe;
   private final Mesh mesh;
   private final HeldSet held;
   private final Timers timers;
@@ -55,7 +56,8 @@ public final class MeshPeer {
     this.routes = new RouteExchange(this, context, mesh.table, mesh::reroute);
     this.noveltyRate = new NoveltyRate(lane, timers);
     this.treePeer = new TreePeer(this, context);
-    this.queue = new PeerSendQueue(this, context);
+    this.queue = new PeerSendQueue(this, context, mesh.crowdJoins);
+    this.probe = new ParentProbe(lane, timers, mesh::reroute);
     lane.onRestart(this::restarted);
     this.pardon = timers.alarm(mesh::reroute);
     this.lapsedAt = timers.now();
@@ -66,6 +68,8 @@ public final class MeshPeer {
     if (item instanceof Item.Have have) {
       for (int hint : have.hints()) noveltyRate.settle(hint, have.tone() == Item.Tone.THANKS);
       if (have.tone() == Item.Tone.LIVE) mesh.treeForwarder.heardNamed(have.hints(), this);
+      if (have.tone() == Item.Tone.LIVE && !have.hints().stream().allMatch(held::hasHint))
+        mesh.tree.suspectParent(this);
     } else if (item instanceof Item.Want want) {
       for (int hint : want.hints()) noveltyRate.settle(hint, true);
     }

@@ -100,7 +100,11 @@ final class TreeForwarder {
     }
     audience.removeIf(
         meshPeer -> meshPeer.treePeer.isFeeding() || meshPeer.treePeer.heard().isInside());
-    if (topics.isCurrent(room)) remindOne(alsoWant, arrival);
+    if (link.medium() != Link.Medium.WIFI) {
+      if (topics.isCurrent(room)) remindOne(alsoWant, arrival);
+    } else if (!arrival.bulk()) {
+      for (MeshPeer meshPeer : alsoWant) meshPeer.queue.remind(arrival.event().id().hint());
+    }
   }
 
   /**

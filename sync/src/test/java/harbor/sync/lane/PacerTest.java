@@ -123,26 +123,6 @@ class PacerTest {
     assertThat(bytesPerMilliOver(1_000, wifi)).isBetween(85L, 100L);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {125, 500, 2_000})
-  void aSlowStartFindsAQuickLinksRateInTwoSecondsWithoutOverflowingIt(int bytesPerMilli) {
-    Pacer wifi = new Pacer(Link.Medium.WIFI, timers);
-    wifi.beginWithSlowStart();
-    long bytes = 0;
-    for (; timers.now() < 4_000; timers.moveTo(timers.now() + 1)) {
-      while (!pongs.isEmpty() && pongs.element().atMillis() <= timers.now())
-        wifi.pong(pongs.remove().serial(), false, minRoundTrip);
-      for (; wifi.waitMillis() == 0; wifi.sent(1_400)) {
-        drainedAt = Math.max(drainedAt, (double) timers.now()) + 1_400.0 / bytesPerMilli;
-        longestWaitMillis = Math.max(longestWaitMillis, drainedAt - timers.now());
-        if (wifi.wantsPing()) pongs.add(new Pong((long) drainedAt + 20, wifi.ping(serials)));
-        if (timers.now() >= 2_000) bytes += 1_400;
-      }
-    }
-    assertThat(bytes / 2_000.0).isGreaterThan(0.75 * bytesPerMilli);
-    assertThat(longestWaitMillis).isLessThan(600);
-  }
-
   private long bytesPerMilliOver(long millis, Pacer sender) {
     long bytes = 0;
     for (long end = timers.now() + millis; timers.now() < end; timers.moveTo(timers.now() + 1)) {

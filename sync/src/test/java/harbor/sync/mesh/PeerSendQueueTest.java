@@ -3,6 +3,7 @@ package harbor.sync.mesh;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.event.Body;
+import harbor.room.event.Citations;
 import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -10,6 +11,7 @@ import harbor.sync.Bench;
 import harbor.sync.Samples;
 import harbor.sync.Stands;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Piece;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
@@ -35,15 +37,16 @@ class PeerSendQueueTest {
 
   private record Sent(long peer, Event event) {}
 
-  private final Bench bench = new Bench();
+  private Bench bench = new Bench();
   private final List<Sent> sent = new ArrayList<>();
   private final List<Sent> named = new ArrayList<>();
   private final Map<Long, Unpacking> peers = new HashMap<>();
   private final List<Integer> namedAsTalk = new ArrayList<>();
+  private Link.Medium medium = Link.Medium.BLUETOOTH;
   private final Link radio = new Radio();
-  private final SharedChannel channel = new SharedChannel(radio.medium(), bench.timers);
-  private final Mesh mesh = new Mesh(radio, bench.context, new Online(), channel);
-  private final MeshPeer first = connect(1);
+  private SharedChannel channel = new SharedChannel(radio.medium(), bench.timers);
+  private Mesh mesh = new Mesh(radio, bench.context, new Online(), channel);
+  private MeshPeer first = connect(1);
   private final MeshPeer second = connect(2);
   private int clock;
   private int radiosInRange;
@@ -167,6 +170,38 @@ class PeerSendQueueTest {
     assertThat(sentTo(first)).contains(talk);
   }
 
+  @Test
+  void onWifiACrowdsJoinsAreOnlyNamedAndAMessageBringsTheOneThatItNeeds() {
+    bench = new Bench(Samples.GATEWAY);
+    medium = Link.Medium.WIFI;
+    channel = new SharedChannel(medium, bench.timers);
+    mesh = new Mesh(radio, bench.context, new Online(), channel);
+    first = mesh.add(bench.lane(radio, 4, channel));
+    want(first, WANTED);
+    bench.pass(5_000);
+    store(Samples.BEN.enrolment(), false);
+    Lane air = bench.broadcastLane();
+    List<Event> joins = new ArrayList<>();
+    while (joins.size() < 100) {
+      Citations none = new Citations(null, null, List.of());
+      Body body = new Body.Join(null);
+      joins.add(Samples.BEN.sign(new Draft(WANTED, 0, null, ++clock, null, none, List.of(), body)));
+    }
+    joins.forEach(join -> hearOn(air, join));
+    bench.pass(5_000);
+    assertThat(sentTo(first)).hasSizeLessThan(20);
+    assertThat(namedTo(first)).containsAll(joins.subList(20, 100));
+
+    Event join = joins.get(99);
+    Citations joined = new Citations(null, join.id(), List.of());
+    Body body = new Body.Message("hello");
+    Event talk =
+        Samples.BEN.sign(new Draft(WANTED, 0, null, ++clock, null, joined, List.of(), body));
+    hearOn(air, talk);
+    bench.pass(500);
+    assertThat(sentTo(first)).endsWith(Samples.BEN.enrolment(), join, talk);
+  }
+
   private void hearOn(Lane lane, Event event) {
     mesh.spread(
         new Arrival(store(event, false), bench.hear(lane, Bench.device(3)), false, false, 1));
@@ -236,11 +271,10 @@ class PeerSendQueueTest {
         .toList();
   }
 
-  /** Every event of these tests fits one frame. */
   private final class Radio implements Link {
     @Override
     public Medium medium() {
-      return Medium.BLUETOOTH;
+      return medium;
     }
 
     @Override
@@ -266,7 +300,15 @@ class PeerSendQueueTest {
     @Override
     public void send(long peer, byte[] frame) {
       for (Item item : peers.computeIfAbsent(peer, each -> new Unpacking()).itemsOf(frame)) {
-        if (item instanceof Item.Slice slice) sent.add(new Sent(peer, Event.decode(slice.bytes())));
+        if (item instanceof Item.Slice slice) {
+          Piece piece = slice.first();
+          if (piece == null) sent.add(new Sent(peer, Event.decode(slice.bytes())));
+          else if (piece.index() == 0)
+            sent.add(new Sent(peer, bench.context.withHint(piece.hint()).get(0)));
+        }
+        // On Wi-Fi, a peer that answers no pings is sent next to nothing.
+        if (item instanceof Item.Ping ping && medium == Medium.WIFI)
+          bench.timers.alarm(() -> first.lane.pong(ping.serial(), speak(first))).after(10);
         if (item instanceof Item.Have have && have.tone() == Item.Tone.LIVE)
           namedAsTalk.addAll(have.hints());
         if (item instanceof Item.Have have && have.tone() == Item.Tone.OWED)

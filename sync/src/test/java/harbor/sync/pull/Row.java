@@ -87,6 +87,8 @@ final class Row {
     if (item instanceof Item.Query query) return query.question().topic() != Question.STORE;
     return item instanceof Item.Pulling
         || item instanceof Item.Slice
+        || item instanceof Item.Ping
+        || item instanceof Item.Pong
         || (!isLossless && item instanceof Item.Share);
   }
 
