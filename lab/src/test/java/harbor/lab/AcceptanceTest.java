@@ -72,9 +72,6 @@ class AcceptanceTest {
   /** The limits that gates are known to miss, with the figures of the build's own seed. */
   private static final Map<String, List<KnownMiss>> MISSES =
       Map.of(
-          "cold-start",
-          List.of(
-              new KnownMiss(LATENCY, "54.5 s, for 3"), new KnownMiss(CAUGHT_UP, "45.1 s, for 10")),
           "keynote-hall",
           List.of(
               new KnownMiss(CAUGHT_UP, "109.9 s, for 45"),
