@@ -1,5 +1,7 @@
 # One queue for each radio
 
+Wi-Fi connections have since left this queue for [windows](windows-for-connections.md).
+
 Connections had three ways to send a backlog, several controllers, and branches for lossy links all through `mesh/`. Now a lane makes every connection reliable, a radio has one queue, and a backlog is only named and then pulled. [The rules](../docs/connections.md) are documented apart.
 
 **The code did not shrink.** The aim was 2,500 lines less in `lane/` and `mesh/`. Nine classes went, but retransmission and compression took their place, and the two packages kept their 7,900 lines. Broadcasts and streams still have controllers of their own, and headers are no smaller.

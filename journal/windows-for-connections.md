@@ -3,15 +3,17 @@
 Real phones on a perfect Wi-Fi waited for talk for over a minute, for three reasons. One rate served all of a radio's peers, so a single false reading of a queue throttled a hall.
 Talk in a busy room was only named, and then pulled behind a crowd's joins. And a phone stayed with a dead gateway for 26 s. [The rules](../docs/connections.md) are documented apart.
 
+**The product has this on Wi-Fi connections only.** Bluetooth keeps its rate, and streams are as they were. [What was left out](#what-was-left-out) says why.
+
 ## Figures
 
-`harbor bench storm`, on ten or eleven cores of a 32-core AMD EPYC machine, with other storms beside it. The cells are the p99 of talk to phones, in seconds, on seeds 201, 202 and 203.
+These are of the whole change, windows on Bluetooth included. `harbor bench storm`, on ten or eleven cores of a 32-core AMD EPYC machine, with other storms beside it. The cells are the p99 of talk to phones, in seconds, on seeds 201, 202 and 203.
 
 | | Calm | The joins | After them | A gateway dies |
 | --- | --- | --- | --- | --- |
 | The limit | 0.5 | 1 | 1 | 4 |
 | Before | 3.7, 6.0, 0.22 | 117, 94, 139 | 92, 84, 112 | 30, 32, 55 |
-| **Everything here** | **12.3, 6.1, 6.3** | 0.62, 0.45, 0.75 | 0.41, 0.26, 0.23 | 2.7, 3.1, 2.7 |
+| **The whole change** | **12.3, 6.1, 6.3** | 0.62, 0.45, 0.75 | 0.41, 0.26, 0.23 | 2.7, 3.1, 2.7 |
 | The windows alone, seed 201 | 17 | 122 | 110 | 41 |
 | All but putting joins last, seed 202 | 13 | 91 | 83 | 22 |
 | All but bringing joins along and the second gateway, seed 203 | 8.2 | 0.74 | 0.27 | 31 |
@@ -20,7 +22,7 @@ Talk in a busy room was only named, and then pulled behind a crowd's joins. And 
 
 **The calm column is a miss, and is not the Wi-Fi's.** Browsers at the home server waited as long for each other, and thousands of deliveries to readers were missing.
 Every row but the first two had a `BulkQueue` that let 400 joins a second through at most, and 50 while the node was 100 ms late. That most likely held up the arriving crowd, which joins faster.
-It now lets 3,200 and 800 through, from 200 ms on. **That has not been measured**, and nor has what the queue gains by itself.
+[Its patch](bulk-before-talk.patch) lets 3,200 and 800 through, from 200 ms on. **That has not been measured**, and nor has what the queue gains by itself, so the product does not have it.
 
 At the check, 10 s after the last talk, 7 to 13 of 16 phones still differed from the servers in a room, and 0 to 26 of 100. At about 400 bytes a joiner, 16 copies of 4,500 take 115 s of the whole channel, and the run left 110.
 
@@ -49,8 +51,32 @@ They also filled over half of the channel in calm, and took 5 s to leave a dead 
 | Halving the window when pings time out | 401 s there | Left out |
 | The stamps' queue, with `PathDelay` simply removed | A hall with 1.5 s of jitter fell behind | Twice the jitter is taken off each reading, and is added to the windows' aim |
 
+## What was left out
+
+[The whole change](windows-for-connections.patch), against `3424787c`, also deletes the rate control on Bluetooth, puts a crowd's joins last there and on streams, and sends sanctions ahead of talk.
+It failed these tests, in the lab before `358b86da`. None was traced to its cause.
+
+| Test | The whole change | On Wi-Fi only |
+| --- | --- | --- |
+| `StrangersTest`, seed 2288 | A phone lacked one event for good | Has no Wi-Fi |
+| `StrainedConnectionsTest`, pocketed phones | A phone was never level | Has no Wi-Fi |
+| `FuzzTest.whatOnceFailed`, the eleventh | Phones lacked one event, until only a crowd's joins were put last | Passes |
+| `FuzzTest`, seed 39 | A step was never answered | @FUZZ@ |
+| `ExtrasTest`, all extras on seed 1 | A window lacked 34 messages | @ALL@ |
+| `ExtrasTest`, the third day's seed 8 | 98 s, for 90 | Has no Wi-Fi, and takes 107 s with or without this |
+| `NewcomerTest` | 22.1 s, for 20; 1.67 times the link's time, for 1.5 | Has no Wi-Fi |
+| `OverloadedConnectionsTest`, at twice the capacity | 72 deliveries in the last 30 s | Passes |
+| `UnevenLinksTest`, Wi-Fi with 2.5 s of jitter | 91 s, for 60 | Passes. The likely reason is that `PathDelay` stays, so jitter is not taken for congestion |
+
+A lost event may be an older fault that a new draw shows, so those rows deserve tracing whatever becomes of the windows.
+There is a gain to be had: with the whole change, a `CrowdTest` and a `BasinTest` that were expected to fail passed.
+
+So a connection has two kinds of sender, `PacedSender` and `WindowedSender`, until windows hold on Bluetooth too. Runs without Wi-Fi are meant to be unchanged to the frame, and the two that were compared gave the same figures to the last digit.
+On Wi-Fi, the first pong no longer sets a peer's queue. That was the false reading.
+
 ## Known weaknesses
 
 - A path that grows by about 100 ms for good can leave catch-up at a few kilobytes a second, since its window stays above the size at which the delay is tested.
-- Under 1.5 s of jitter a backlog gets a fifth of a Bluetooth link.
+- Under 1.5 s of jitter a backlog gets a fifth of a link of 12 kB/s. Two minutes after such a path has grown by 1.5 s, it gets over 40% in frames of 244 bytes, and 35% in frames of 1,400.
+- In `uplink`, 13 phones paid more for idle mobile data than their limits, for 8 before, and catching up took 107 s, for 123 before. Both were misses already.
 - Streams keep their own window (`StreamWindow`), so there are two such rules.
