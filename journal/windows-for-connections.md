@@ -31,6 +31,12 @@ At the check, 10 s after the last talk, 7 to 13 of 16 phones still differed from
 - **Bringing the join along** showed no gain on its one seed: without it a phone asks, and a round trip on loopback is short.
 - **The second gateway's names** take the last stage from 31 s to 3 s. They cost one frame of about 60 bytes a second while a phone's rooms have talk, and nothing in silence. That is reckoned, and not measured.
 
+### On Wi-Fi only, and without the `BulkQueue`
+
+One storm was run, to check answers: seed 311, with 2,300 browsers and 1,500 joins, on ten cores that simulations kept full. One phone was stopped for 15 s after the joins.
+Every reader got each of 5,991 messages once and in order, and all 18 nodes agreed, on members too. The p99 of talk to phones was **7.9 s** in calm, **1.09 s** in the joins, 0.57 s after them, and 2.8 s when the gateway died.
+In calm the load's own generators were 6 s late, and browsers waited as long as phones. So a slow calm stage needs no `BulkQueue`, and the guess above may be wrong.
+
 ## Windows or streams
 
 [The patch](streams-to-gateways.patch) lets a gateway take the streams that phones otherwise open to a home server. It is a prototype for timing: the phone takes the gateway for a home server.
@@ -61,8 +67,8 @@ It failed these tests, in the lab before `358b86da`. None was traced to its caus
 | `StrangersTest`, seed 2288 | A phone lacked one event for good | Has no Wi-Fi |
 | `StrainedConnectionsTest`, pocketed phones | A phone was never level | Has no Wi-Fi |
 | `FuzzTest.whatOnceFailed`, the eleventh | Phones lacked one event, until only a crowd's joins were put last | Passes |
-| `FuzzTest`, seed 39 | A step was never answered | @FUZZ@ |
-| `ExtrasTest`, all extras on seed 1 | A window lacked 34 messages | @ALL@ |
+| `FuzzTest`, seed 39 | A step was never answered | Passes |
+| `ExtrasTest`, all extras on seed 1 | A window lacked 34 messages | Passes |
 | `ExtrasTest`, the third day's seed 8 | 98 s, for 90 | Has no Wi-Fi, and takes 107 s with or without this |
 | `NewcomerTest` | 22.1 s, for 20; 1.67 times the link's time, for 1.5 | Has no Wi-Fi |
 | `OverloadedConnectionsTest`, at twice the capacity | 72 deliveries in the last 30 s | Passes |
