@@ -113,7 +113,7 @@ final class SendWindow {
     slowStart &= 2 * roundTripMillis < aimMillis + roundTrips.leastMillis() + excusedMillis;
     double ratio = slowStart ? 2 : Math.min(2, (double) aimMillis / roundTripMillis);
     // A window that was not used has not been tested.
-    double most = Math.max(bytes, Math.max(firstBytes(), 2 * mark.bytesInFlight()));
+    double most = Math.max(bytes, Math.max(firstBytes(), 2.0 * mark.bytesInFlight()));
     isLate = ratio < 1;
     if (!isLate || bytes > HELD_DOWN_BYTES) openedAt = timers.now();
     boolean isInDoubt = timers.since(openedAt) > PATIENCE_MILLIS;
