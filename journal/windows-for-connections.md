@@ -84,5 +84,6 @@ On Wi-Fi, the first pong no longer sets a peer's queue. That was the false readi
 
 - A path that grows by about 100 ms for good can leave catch-up at a few kilobytes a second, since its window stays above the size at which the delay is tested.
 - Under 1.5 s of jitter a backlog gets a fifth of a link of 12 kB/s. Two minutes after such a path has grown by 1.5 s, it gets over 40% in frames of 244 bytes, and 35% in frames of 1,400.
-- In `uplink`, 13 phones paid more for idle mobile data than their limits, for 8 before, and catching up took 107 s, for 123 before. Both were misses already.
+- `uplink` misses its 30 s for catching up, with or without this. On `3424787c` it took 107 s with it. On `21966755` it took **321 s**, and 133 s without: one phone lacked three messages from outside until the venue's line came back.
+  That looks like [the missing route to a server](a-route-to-a-server.md), which gives 324 s in `uplink-far`, but it was not traced.
 - Streams keep their own window (`StreamWindow`), so there are two such rules.
