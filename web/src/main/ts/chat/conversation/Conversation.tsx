@@ -3,7 +3,7 @@ import { useEffect, useRef, useState } from "preact/hooks";
 import { keepTrying } from "../model/requests";
 import type { Room } from "../model/Room";
 import { MODERATOR } from "../model/RoomState";
-import { successorOf } from "../people/direct";
+import { successorOf } from "../people/successor";
 import { hrefOf, replaceRoute } from "../ui/route";
 import { Announcer } from "./Announcer";
 import { Composer } from "./Composer";

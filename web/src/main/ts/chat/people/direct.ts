@@ -32,24 +32,6 @@ export async function openDirect(session: Session, user: string) {
   location.hash = hrefOf("room", id);
 }
 
-/**
- * Two people may each begin a conversation at once. When both are in both, it goes on in the one
- * with the lower id, and the other is only read.
- */
-export function successorOf(room: Room): Room | undefined {
-  const partner = room.state.partner.value;
-  const isOfBoth = ({ membership, readers, state }: Room) =>
-    membership.value === "join" &&
-    readers.isSealed.value &&
-    state.partner.value === partner &&
-    state.joinedCount.value === 2 &&
-    state.members.value.get(partner!)?.membership === "join";
-  if (!partner || !isOfBoth(room)) return undefined;
-  return room.session.rooms.value
-    .filter((each) => each.id < room.id && isOfBoth(each) && each.mayPost.value)
-    .sort((a, b) => (a.id < b.id ? -1 : 1))[0];
-}
-
 async function existingWith(session: Session, user: string): Promise<string | undefined> {
   // Two people may each have begun one across a split. Both then choose the same.
   const rooms = session.rooms.value

@@ -1,6 +1,6 @@
 import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
-import { successorOf } from "../people/direct";
+import { successorOf } from "../people/successor";
 import { isQueued } from "../reports/queue";
 
 /** What `venue make` has written into the announcements: the event's name or the app's address. */
