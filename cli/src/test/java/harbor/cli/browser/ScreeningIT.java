@@ -198,6 +198,9 @@ class ScreeningIT extends BrowserTest {
     go(tab, "browse");
     look.at("directory", ".listing");
     go(tab, "settings");
+    tab.page().getByText("Sign out").first().waitFor();
+    // The list of those who are blocked shows a badge's number until the host has told the name.
+    assertThat(tab.button("^Unblock.*u7")).hasCount(0);
     look.at("settings", "text=Sign out");
     return found;
   }
