@@ -2,7 +2,6 @@ package harbor.node;
 
 import static java.util.Objects.requireNonNull;
 
-import harbor.node.accounts.Records;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.node.time.Clock;
@@ -192,8 +191,8 @@ public final class Eraser implements BackgroundWriter {
   }
 
   private void eraseRecordOf(UserId user) {
-    if (storage.store.note(Records.noteOf(user)) == null) return;
-    storage.store.putNote(Records.noteOf(user), null);
+    if (storage.store.note(AccountNotes.of(user)) == null) return;
+    storage.store.putNote(AccountNotes.of(user), null);
     purges.owe();
   }
 

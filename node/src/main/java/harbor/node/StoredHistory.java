@@ -77,6 +77,7 @@ final class StoredHistory implements History.Observer {
     this.self = device.id();
     this.notary = notary;
     this.history = new History(venue, store.events(), notary, this);
+    history.limitIdleRoomsTo(RoomBudget.forThisHeap());
     this.windowNotes = new WindowNotes(store);
     this.searches = new Searches(this, clock);
     this.backfill = new Backfill(this, windowNotes, clock);
@@ -237,6 +238,7 @@ final class StoredHistory implements History.Observer {
 
   private void renewHistory() {
     history = new History(venue, store.events(), notary, this);
+    history.limitIdleRoomsTo(RoomBudget.forThisHeap());
     windowNotes.restore(history);
     for (EventId id : opened) history.room(id);
   }

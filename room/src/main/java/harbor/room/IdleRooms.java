@@ -11,24 +11,12 @@ import java.util.Map;
  * state events, and the least recently used go first.
  */
 final class IdleRooms {
-  /** What a decoded state event takes, with its part of the room's resolution. */
-  private static final int BYTES_PER_EVENT = 1_100;
-
-  /** What a server's indexes and the rest take in a venue of two million events. */
-  private static final long OTHER_BYTES = 200L << 20;
-
-  private static final int SHARES_OF_THE_REST = 5;
-  private static final int WEIGHT_MIN = 10_000;
-
   /** What a room takes beside its events, counted in events. */
   private static final int EMPTY_WEIGHT = 4;
 
   private final Map<EventId, Integer> weights = new LinkedHashMap<>();
   private long total;
-  private long max =
-      Math.max(
-          WEIGHT_MIN,
-          (Runtime.getRuntime().maxMemory() - OTHER_BYTES) / SHARES_OF_THE_REST / BYTES_PER_EVENT);
+  private long max = Long.MAX_VALUE;
 
   void limitTo(long events) {
     max = events;

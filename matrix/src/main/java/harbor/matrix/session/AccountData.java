@@ -8,9 +8,9 @@ import harbor.matrix.account.Receipts;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.own.Choices;
+import harbor.node.AccountNotes;
 import harbor.node.Node;
 import harbor.node.Replica;
-import harbor.node.accounts.Records;
 import harbor.node.accounts.Replicator;
 import harbor.node.time.Clock;
 import harbor.room.identity.Badge;
@@ -40,7 +40,7 @@ public final class AccountData {
   private static final Pattern ROOM = Pattern.compile("![0-9a-f]{40}:harbor");
 
   /** What the name of each user's note begins with. */
-  public static final String NOTES = Records.NOTES;
+  public static final String NOTES = AccountNotes.PREFIX;
 
   /** Stands for a room, in what belongs to none. */
   public static final String GLOBAL = "";
@@ -277,6 +277,6 @@ public final class AccountData {
   }
 
   public static String noteOf(UserId user) {
-    return Records.noteOf(user);
+    return AccountNotes.of(user);
   }
 }

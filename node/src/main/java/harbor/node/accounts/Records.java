@@ -13,13 +13,6 @@ public interface Records {
   int FRAGMENT_BYTES_MAX = 160 * 1024;
   int ITEMS_MAX = 8_192;
 
-  /** What the name of each record's note in the store begins with. */
-  String NOTES = "account/";
-
-  static String noteOf(UserId user) {
-    return NOTES + user;
-  }
-
   /** One for each item of the user's record, and the same on each node that has that version. */
   Set<Integer> digestsOf(UserId user);
 

@@ -3,7 +3,7 @@ package harbor.node.story;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.accounts.Records;
+import harbor.node.AccountNotes;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.event.Cut;
@@ -124,8 +124,8 @@ class ErasureTest {
 
   @Test
   void anErasedPersonsOwnStateGoesAfterTheSameDay() {
-    String anas = Records.noteOf(ana.device.user());
-    String bens = Records.noteOf(ben.device.user());
+    String anas = AccountNotes.of(ana.device.user());
+    String bens = AccountNotes.of(ben.device.user());
     ana.act(new Action.Redact(ana.post("walrus").id()));
     venue.meet(ana, ben, gateway, olga);
     for (String each : List.of(anas, bens)) gateway.replica().putNote(each, "{}", refusal -> {});
