@@ -15,10 +15,12 @@ import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
+import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,7 +41,7 @@ class SealedHistoriesTest {
       String text,
       Set<UserId> members,
       Set<UserId> invited,
-      Set<UserId> neverSeenGone,
+      Map<UserId, OrderKey> lastSeenGone,
       Set<Device> known,
       Set<Device> revoked) {}
 
@@ -150,7 +152,7 @@ class SealedHistoriesTest {
               text,
               new HashSet<>(),
               new HashSet<>(),
-              new HashSet<>(),
+              new HashMap<>(),
               new HashSet<>(),
               new HashSet<>());
       for (Device each : devices) {
@@ -158,9 +160,11 @@ class SealedHistoriesTest {
         boolean isIn = membership == Membership.JOINED || membership == Membership.INVITED;
         if (isIn && !hasLeftSinceInvited(each.user(), hall)) said.members().add(each.user());
         if (membership == Membership.INVITED) said.invited().add(each.user());
-        if (hall.history.stateEvents(hall.roomId).stream()
-            .noneMatch(act -> isDepartureOf(each.user(), act)))
-          said.neverSeenGone().add(each.user());
+        hall.history.stateEvents(hall.roomId).stream()
+            .filter(act -> isDepartureOf(each.user(), act))
+            .map(Placed::key)
+            .max(Comparator.naturalOrder())
+            .ifPresent(key -> said.lastSeenGone().put(each.user(), key));
         if (hall.store.holds(each.enrolment().id())) said.known().add(each);
         if (hall.history.isRevoked(each.id())) said.revoked().add(each);
       }
@@ -196,8 +200,7 @@ class SealedHistoriesTest {
 
     private void check(Sent said, Device device, Set<Device> readers, Hall end) {
       String what = "seed " + seed + ": " + said.text() + " for " + device.id();
-      if (said.neverSeenGone().contains(device.user())
-          && !said.members().contains(device.user())
+      if (!said.members().contains(device.user())
           && !said.revoked().contains(device)
           && wasInvitedBefore(said, device.user(), end)) {
         if (readers.contains(device)) readThoughOverlooked++;
@@ -224,12 +227,15 @@ class SealedHistoriesTest {
           && List.of(Kind.LEAVE, Kind.KICK, Kind.BAN).contains(act.kind());
     }
 
+    /** Before the message, and after every departure of hers that its writer had seen. */
     private boolean wasInvitedBefore(Sent said, UserId user, Hall end) {
+      OrderKey gone = said.lastSeenGone().get(user);
       return end.history.stateEvents(end.roomId).stream()
           .anyMatch(
               act ->
                   act.kind() == Kind.INVITE
                       && user.equals(act.subject())
+                      && (gone == null || act.key().compareTo(gone) > 0)
                       && act.event().clock() < said.event().clock());
     }
 
