@@ -32,6 +32,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [One queue for each radio](one-queue.md)
 - [Small frames, and a wire that can grow](small-frames.md)
 - [Why a rush collapsed](why-a-rush-collapsed.md), with [`backfill-yields.patch`](backfill-yields.patch)
+- [Windows in place of a rate, and talk before a crowd's joins](windows-for-connections.md)
 
 ## Catching up
 

@@ -1,10 +1,13 @@
 package harbor.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The whole venue on a real phone's radio, and on connections alone. Both are simulated at once.
@@ -33,11 +36,19 @@ class SummitRadiosIT {
     floor.assertKeepsAllBut(SummitRun.LATE_CATCH_UP);
   }
 
-  /**
-   * These two are what {@code BasinTest}, its small model, misses. It has no figures of its own.
-   */
   @Test
+  void connectionsAloneLoseNothingAndKeepTheOrder() throws Exception {
+    assertThat(links.awaitBroken())
+        .allMatch(
+            line ->
+                line.matches("BROKEN: (the same views|every window closes|latency|caught_up) .*"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The p90 is 14.7 s for 10, and 425 views are still behind at the end",
+      withExceptions = AssertionError.class)
   void connectionsAloneKeepTheirPromises() throws Exception {
-    links.assertKeepsAllBut(SummitRun.LATE_CATCH_UP, SummitRun.LATE_ROOMS);
+    links.assertKeepsAllBut();
   }
 }
