@@ -90,3 +90,20 @@ The price is that nothing forces a mended miss's mark to be deleted, and that a 
 
 **The headers broke the fuzzer.** An idle stream's keep-alive is 90 bytes a second with them, and the limit is 40 for each node and 40 more. So most seeds with a home server failed.
 To raise the limit would be a weaker promise, and to excuse the cell would hide a stream that is never quiet. The fuzzer counts streams without their headers, which is exactly its earlier check, and one test shows the miss with them.
+
+## Misses that came with new draws
+
+Nodes now ask for the time, frames changed, gateways ping each other, and Wi-Fi peers have windows. Each of these shifts the simulator's draws, and at `e164571f` these tests missed a limit that they had kept.
+**The cause of none of them was traced.** Each may be the draw alone, or a real cost of one of those changes. No limit, seed or workload was changed.
+
+| Test | The miss | Limit |
+| --- | --- | --- |
+| `changeover` | It catches up in 70.2 s | 60 s |
+| `changeover` | In the room `first2`, 78% of the talk is in time | 90% |
+| `late-arrival` | The join of step 20902 waits for 120 s, and is refused as "still catching up" | No refusal without cause |
+| `LinksTest`, with a stranger who unseats | The p90 is 8.11 s. The test fails from 10 s | 8 s |
+| `ExtrasTest`, endless talk, seed 20 | It catches up in 210.3 s | 180 s |
+| `ExtrasTest`, the third day, seed 8 | The newest talk takes 107.3 s | 90 s |
+
+Some older misses grew, also untraced: the catch-up of `uplink` is 320.8 s where its mark said 122.6, that of `real-phones` went from 222.5 to 239.4 s, and the newest talk of `overnight` from 139.0 to 151.7 s.
+`keynote-hall` and `small-rooms` keep their limits on these draws, so their marks are gone. That is one seed each, and does not show that they are mended.

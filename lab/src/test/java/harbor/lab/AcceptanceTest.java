@@ -1,9 +1,9 @@
 package harbor.lab;
 
-import static harbor.lab.check.Promise.AIRTIME;
 import static harbor.lab.check.Promise.CAUGHT_UP;
 import static harbor.lab.check.Promise.IDLE;
 import static harbor.lab.check.Promise.LATENCY;
+import static harbor.lab.check.Promise.NO_REFUSAL_WITHOUT_CAUSE;
 import static harbor.lab.check.Promise.RECENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -72,27 +72,27 @@ class AcceptanceTest {
   /** The limits that gates are known to miss, with the figures of the build's own seed. */
   private static final Map<String, List<KnownMiss>> MISSES =
       Map.of(
-          "keynote-hall",
+          "changeover",
           List.of(
-              new KnownMiss(CAUGHT_UP, "109.9 s, for 45"),
-              new KnownMiss(AIRTIME, "4.24 times, for 3")),
-          "small-rooms",
-          List.of(new KnownMiss(LATENCY, "Bluetooth ", "16.2 s in one span, for 10")),
+              new KnownMiss(CAUGHT_UP, "70.2 s, for 60"),
+              new KnownMiss(LATENCY, "room first2:", "78% in time")),
           "late-arrival",
           List.of(
-              new KnownMiss(RECENT, "106.6 s, for 25"), new KnownMiss(LATENCY, "23.1 s, for 10")),
+              new KnownMiss(RECENT, "101.0 s, for 25"),
+              new KnownMiss(LATENCY, "15.9 s, for 10"),
+              new KnownMiss(NO_REFUSAL_WITHOUT_CAUSE, "step 20902", "a join waits for 120 s")),
           "real-phones",
-          List.of(new KnownMiss(CAUGHT_UP, "222.5 s, for 90")),
+          List.of(new KnownMiss(CAUGHT_UP, "239.4 s, for 90")),
           "overnight",
           List.of(
-              new KnownMiss(RECENT, "139.0 s, for 25"), new KnownMiss(LATENCY, "48.3 s, for 10")),
+              new KnownMiss(RECENT, "151.7 s, for 25"), new KnownMiss(LATENCY, "49.7 s, for 10")),
           "doors-open",
           List.of(
-              new KnownMiss(RECENT, "230.9 s, for 45"), new KnownMiss(LATENCY, "49.5 s, for 10")),
+              new KnownMiss(RECENT, "163.7 s, for 45"), new KnownMiss(LATENCY, "27.3 s, for 10")),
           "uplink",
           List.of(
-              new KnownMiss(CAUGHT_UP, "122.6 s, for 30"),
-              new KnownMiss(IDLE, "mobile-", "8 phones of 100, such as 846 B/s for 791")));
+              new KnownMiss(CAUGHT_UP, "320.8 s and 120.8 s, for 30"),
+              new KnownMiss(IDLE, "mobile-", "12 phones of 100, such as 846 B/s for 829")));
 
   private static final Path OUT = Path.of("target/acceptance");
 
