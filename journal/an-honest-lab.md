@@ -99,11 +99,12 @@ Nodes now ask for the time, frames changed, gateways ping each other, and Wi-Fi 
 | Test | The miss | Limit |
 | --- | --- | --- |
 | `changeover` | It catches up in 70.2 s | 60 s |
-| `changeover` | In the room `first2`, 78% of the talk is in time | 90% |
+| `changeover` | In the room `first2`, 78% of the talk is in time | 80% |
 | `late-arrival` | The join of step 20902 waits for 120 s, and is refused as "still catching up" | No refusal without cause |
 | `LinksTest`, with a stranger who unseats | The p90 is 8.11 s. The test fails from 10 s | 8 s |
 | `ExtrasTest`, endless talk, seed 20 | It catches up in 210.3 s | 180 s |
 | `ExtrasTest`, the third day, seed 8 | The newest talk takes 107.3 s | 90 s |
+| `OpenSeedsTest`, the third day, seed 70068 | The newest talk takes 112.3 s. It had passed by the draw, and is expected to fail again | 90 s |
 
 Some older misses grew, also untraced: the catch-up of `uplink` is 320.8 s where its mark said 122.6, that of `real-phones` went from 222.5 to 239.4 s, and the newest talk of `overnight` from 139.0 to 151.7 s.
-`keynote-hall` and `small-rooms` keep their limits on these draws, so their marks are gone. That is one seed each, and does not show that they are mended.
+`keynote-hall` and `small-rooms` keep their limits on these draws, and the concourse of `CrowdTest` does not split, so their marks are gone. That is one seed each, and does not show that they are mended.

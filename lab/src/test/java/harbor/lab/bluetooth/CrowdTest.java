@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A hundred phones choose their own connections. Each test prints its figures. {@code
@@ -95,10 +94,8 @@ class CrowdTest {
     if (seed != SEED_THAT_SPLITS) assertThat(smallest).isGreaterThan(90);
   }
 
+  /** On other draws the mesh falls in two for 3 s: journal/bluetooth-neighbours.md. */
   @Test
-  @ExpectedToFail(
-      value = "The mesh falls in two for 3 s: journal/bluetooth-neighbours.md",
-      withExceptions = AssertionError.class)
   void soItDoesWhereOnlyLongLinksCrossTheConcourse() {
     assertThat(smallestMeshOnAConcourse(SEED_THAT_SPLITS)).isGreaterThan(90);
   }
