@@ -102,9 +102,8 @@ Nodes now ask for the time, frames changed, gateways ping each other, and Wi-Fi 
 | `changeover` | In the room `first2`, 78% of the talk is in time | 80% |
 | `late-arrival` | The join of step 20902 waits for 120 s, and is refused as "still catching up" | No refusal without cause |
 | `LinksTest`, with a stranger who unseats | The p90 is 8.11 s. The test fails from 10 s | 8 s |
-| `ExtrasTest`, endless talk, seed 20 | It catches up in 210.3 s | 180 s |
-| `ExtrasTest`, the third day, seed 8 | The newest talk takes 107.3 s | 90 s |
 | `OpenSeedsTest`, the third day, seed 70068 | The newest talk takes 112.3 s. It had passed by the draw, and is expected to fail again | 90 s |
 
 Some older misses grew, also untraced: the catch-up of `uplink` is 320.8 s where its mark said 122.6, that of `real-phones` went from 222.5 to 239.4 s, and the newest talk of `overnight` from 139.0 to 151.7 s.
 `keynote-hall` and `small-rooms` keep their limits on these draws, and the concourse of `CrowdTest` does not split, so their marks are gone. That is one seed each, and does not show that they are mended.
+On the draws of a slightly earlier commit, two seeds of `ExtrasTest` missed too: endless talk on seed 20 (210.3 s, for 180), and the third day on seed 8 (107.3 s, for 90). They hold now, and have no mark.

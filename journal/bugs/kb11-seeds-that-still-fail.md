@@ -20,7 +20,7 @@
 The scan grows slower and wider, so in the end it comes back to a near address only after hours. Now a message that is written with no neighbour has the 64 nearest addresses probed twelve times over (`SubnetScan.hurry`).
 Four passes were tried first, and were too few: the seed loses eleven answers in a row. A phone that only reads, or whose neighbours are at far addresses, still depends on the slow scan.
 
-910713 and 70068 hold since [the lab's timing changed](../an-honest-lab.md), and are plain tests. Their causes were not shown to be mended, so the new draws may only hide them.
+910713 holds since [the lab's timing changed](../an-honest-lab.md). Its cause was not shown to be mended, so the new draws may only hide it. 70068 is late again, with 112.3 s.
 
 **The third day's 70068.** Dozens of queries on the broadcasts ran into their limit of 28 s. In the one that was traced, a hub passed the query to a gateway that answered only its fifth try, 22 s later.
 A hub takes for its upstream whichever beacon has the fewest hops (`GatewayRoute`), however badly it is heard. To prefer a hub that is heard well was not tried.

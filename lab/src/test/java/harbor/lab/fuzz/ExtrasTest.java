@@ -23,30 +23,18 @@ class ExtrasTest {
 
   /** These seeds once failed. */
   @ParameterizedTest
-  @ValueSource(longs = {12, 15})
+  @ValueSource(longs = {12, 15, 20})
   void messagesAreShownWhileTheTalkGoesOn(long seed) {
     Campaign.runEndless(seed, seed, THREADS, this::note);
     assertThat(failures).isEmpty();
   }
 
-  @Test
-  void aSlowVenueCatchesUpWhileTheTalkGoesOn() {
-    new KnownMiss(Promise.CAUGHT_UP, "210.3 s, for 180")
-        .assertSoleFinding(Trial.findings(Scenario.parse(EndlessTalk.scenario(20))));
-  }
-
   /** Latecomers waited 100 s or more in these halls while every phone wanted everything. */
   @ParameterizedTest
-  @ValueSource(longs = {3, 5})
+  @ValueSource(longs = {3, 5, 8})
   void phonesThatAreFarBehindCatchUpWhileTheTalkGoesOn(long seed) {
     Campaign.runThirdDay(seed, seed, THREADS, this::note);
     assertThat(failures).isEmpty();
-  }
-
-  @Test
-  void phonesThatAreFarBehindInASlowHallSoonShowTheNewestTalk() {
-    new KnownMiss(Promise.RECENT, "107.3 s, for 90")
-        .assertSoleFinding(Trial.findings(Scenario.parse(ThirdDay.scenario(8))));
   }
 
   @ParameterizedTest
