@@ -107,3 +107,7 @@ Nodes now ask for the time, frames changed, gateways ping each other, and Wi-Fi 
 Some older misses grew, also untraced: the catch-up of `uplink` is 320.8 s where its mark said 122.6, that of `real-phones` went from 222.5 to 239.4 s, and the newest talk of `overnight` from 139.0 to 151.7 s.
 `keynote-hall` and `small-rooms` keep their limits on these draws, and the concourse of `CrowdTest` does not split, so their marks are gone. That is one seed each, and does not show that they are mended.
 On the draws of a slightly earlier commit, two seeds of `ExtrasTest` missed too: endless talk on seed 20 (210.3 s, for 180), and the third day on seed 8 (107.3 s, for 90). They hold now, and have no mark.
+
+**One failure is no mere miss: views differ.** In `BusyVenueTest.otherRoomsTakeOnlySpareAirAndComeWhenTheyAreJoined`, on seed 1, the phone `p8` ends with another view of the room `other2` than the one that the checker compares it with.
+It joined that room while it was cut off, and was back 55 s before the end. The cause was not traced, and it is not known whether the views would agree later.
+The test is expected to fail, so its other promises and its limit on air gate nothing until this is mended.
