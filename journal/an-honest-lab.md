@@ -101,6 +101,7 @@ Nodes now ask for the time, frames changed, gateways ping each other, and Wi-Fi 
 | `changeover` | It catches up in 70.2 s | 60 s |
 | `changeover` | In the room `first2`, 78% of the talk is in time | 80% |
 | `late-arrival` | The join of step 20902 waits for 120 s, and is refused as "still catching up" | No refusal without cause |
+| `BasinTest`, every room in time, seed 10 | The p90 on Bluetooth is 10.17 s. The test fails from 11 s | 10 s |
 | `LinksTest`, with a stranger who unseats | The p90 is 8.11 s. The test fails from 10 s | 8 s |
 | `OpenSeedsTest`, the third day, seed 70068 | The newest talk takes 112.3 s. It had passed by the draw, and is expected to fail again | 90 s |
 
