@@ -44,6 +44,8 @@ public final class Shelf implements Holdings {
 
   public Paging paging = new NoPages(gaps);
 
+  public boolean arePublic;
+
   /** Held events of an overdrawn badge, all void. */
   public final List<EventId> overdrawn = new ArrayList<>();
 
@@ -142,6 +144,11 @@ public final class Shelf implements Holdings {
   @Override
   public List<Event> settingsOf(EventId room) {
     return List.of();
+  }
+
+  @Override
+  public boolean isPublic(EventId room) {
+    return arePublic;
   }
 
   @Override

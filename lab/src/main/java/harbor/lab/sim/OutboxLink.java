@@ -1,6 +1,7 @@
 package harbor.lab.sim;
 
 import harbor.sync.link.Link;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.Executor;
 
@@ -102,6 +103,21 @@ final class OutboxLink implements Link {
   @Override
   public void setDepth(OptionalInt depth) {
     outbox.execute(() -> link.setDepth(depth));
+  }
+
+  @Override
+  public void setRooms(List<Integer> offered, List<Integer> sought) {
+    outbox.execute(() -> link.setRooms(offered, sought));
+  }
+
+  @Override
+  public long holderOf(int room) {
+    return link.holderOf(room);
+  }
+
+  @Override
+  public void rejectHolder(long peer, int room) {
+    outbox.execute(() -> link.rejectHolder(peer, room));
   }
 
   @Override

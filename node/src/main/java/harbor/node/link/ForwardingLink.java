@@ -3,6 +3,7 @@ package harbor.node.link;
 import harbor.sync.link.Link;
 import harbor.sync.link.Link.Medium;
 import harbor.sync.link.Link.Mode;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 
@@ -100,8 +101,28 @@ public abstract class ForwardingLink implements Link {
   }
 
   @Override
+  public void setRooms(List<Integer> offered, List<Integer> sought) {
+    link.setRooms(offered, sought);
+  }
+
+  @Override
+  public long holderOf(int room) {
+    return link.holderOf(room);
+  }
+
+  @Override
+  public void rejectHolder(long peer, int room) {
+    link.rejectHolder(peer, room);
+  }
+
+  @Override
   public void setProved(long peer, boolean proved) {
     link.setProved(peer, proved);
+  }
+
+  @Override
+  public void setResting(long peer, boolean resting) {
+    link.setResting(peer, resting);
   }
 
   @Override

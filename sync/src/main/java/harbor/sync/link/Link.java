@@ -1,6 +1,7 @@
 package harbor.sync.link;
 
 import harbor.sync.frame.Fragments;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 
@@ -11,6 +12,12 @@ import java.util.Set;
 public interface Link {
   /** The peer of every frame on a broadcast link, sent or heard. */
   long EVERYONE = -1;
+
+  /** From {@link #holderOf}: none is in sight. */
+  long NO_HOLDER = -2;
+
+  /** From {@link #holderOf}: one is about to be dialled, or the link has yet to look. */
+  long HOLDER_EXPECTED = -3;
 
   enum Medium {
     BLUETOOTH,
@@ -109,6 +116,25 @@ public interface Link {
   /** How many connections lie between this node and a server, for a link that can advertise it. */
   default void setDepth(OptionalInt depth) {}
 
+  /**
+   * For a radio that advertises and dials. Rooms go by their hints.
+   *
+   * @param offered those whose history others may fetch from this node
+   * @param sought those for which it wants such a holder as a peer, the most pressing first
+   */
+  default void setRooms(List<Integer> offered, List<Integer> sought) {}
+
+  /**
+   * The peer that offers a sought room, or {@link #HOLDER_EXPECTED}, or {@link #NO_HOLDER}. Anyone
+   * with a badge can offer anything.
+   */
+  default long holderOf(int room) {
+    return NO_HOLDER;
+  }
+
+  /** The peer has not given what it offered, so the link should find another. */
+  default void rejectHolder(long peer, int room) {}
+
   void send(long peer, byte[] frame);
 
   /**
@@ -146,6 +172,9 @@ public interface Link {
 
   /** Names the partition whose broadcasts this node hears, for a link that can advertise it. */
   default void setPartition(OptionalInt name) {}
+
+  /** Says that a stream is pinged only rarely, so that its silence means nothing. */
+  default void setResting(long peer, boolean resting) {}
 
   /** Closes a stream that has gone silent. Its peer need not be reported as gone. */
   default void hangUp(long peer) {}
