@@ -4,7 +4,7 @@
 
   <groupId>chat.harbor</groupId>
   <artifactId>harbor</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <name>Harbor</name>
   <description>Keeps a conference talking when the venue's internet fails.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>chat.harbor</groupId>
     <artifactId>harbor</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.2.0</version>
   </parent>
 
   <artifactId>harbor-assembly</artifactId>
