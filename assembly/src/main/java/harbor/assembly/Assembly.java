@@ -4,6 +4,7 @@ import harbor.assembly.monitor.Health;
 import harbor.assembly.monitor.OverviewApi;
 import harbor.matrix.MatrixServer;
 import harbor.matrix.http.Routes;
+import harbor.matrix.http.ServedCertificate;
 import harbor.matrix.session.AccountData;
 import harbor.matrix.session.DeviceLedger;
 import harbor.matrix.session.Sessions;
@@ -36,7 +37,6 @@ import harbor.web.Site;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
@@ -231,7 +231,7 @@ public final class Assembly implements AutoCloseable {
    */
   public InetSocketAddress serve(
       InetSocketAddress address,
-      @Nullable SslContext https,
+      @Nullable ServedCertificate https,
       String password,
       Consumer<Routes> morePages)
       throws IOException {

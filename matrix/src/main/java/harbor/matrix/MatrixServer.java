@@ -4,6 +4,7 @@ import harbor.matrix.api.Api;
 import harbor.matrix.http.HttpLimits;
 import harbor.matrix.http.HttpServer;
 import harbor.matrix.http.Routes;
+import harbor.matrix.http.ServedCertificate;
 import harbor.matrix.session.AccountData;
 import harbor.matrix.session.DeviceLedger;
 import harbor.matrix.session.Sessions;
@@ -12,7 +13,6 @@ import harbor.node.media.Media;
 import harbor.node.monitor.Reading;
 import harbor.node.time.Clock;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -25,9 +25,15 @@ public final class MatrixServer implements AutoCloseable {
   private final HttpLimits limits;
   private final Sessions sessions;
   private final AccountData accountData;
+  private final @Nullable ServedCertificate https;
 
   private MatrixServer(
-      HttpServer http, HttpLimits limits, Sessions sessions, AccountData accountData) {
+      HttpServer http,
+      HttpLimits limits,
+      Sessions sessions,
+      AccountData accountData,
+      @Nullable ServedCertificate https) {
+    this.https = https;
     this.accountData = accountData;
     this.http = http;
     this.limits = limits;
@@ -47,7 +53,7 @@ public final class MatrixServer implements AutoCloseable {
    */
   public static MatrixServer start(
       InetSocketAddress address,
-      @Nullable SslContext https,
+      @Nullable ServedCertificate https,
       Node node,
       @Nullable Media media,
       String password,
@@ -71,7 +77,11 @@ public final class MatrixServer implements AutoCloseable {
     pages.accept(routes, sessions);
     HttpLimits limits = HttpLimits.forHeap(Runtime.getRuntime().maxMemory());
     return new MatrixServer(
-        new HttpServer(address, https, routes, limits, loops), limits, sessions, accountData);
+        new HttpServer(address, https, routes, limits, loops),
+        limits,
+        sessions,
+        accountData,
+        https);
   }
 
   /** With the port that was chosen, if 0 was asked for. */
@@ -89,7 +99,11 @@ public final class MatrixServer implements AutoCloseable {
 
   public Reading.Clients clients() {
     return new Reading.Clients(
-        sessions.guestCount(), http.connectionCount(), limits.connections(), http.closesByReason());
+        sessions.guestCount(),
+        http.connectionCount(),
+        limits.connections(),
+        http.closesByReason(),
+        https == null ? null : https.notAfter());
   }
 
   /** Closes every connection. Not to be called on an event loop. */

@@ -1,11 +1,16 @@
 package harbor.assembly.monitor;
 
 import harbor.assembly.monitor.Finding.Severity;
+import harbor.matrix.http.Https;
 import harbor.node.Status;
 import harbor.node.monitor.Reading;
 import harbor.node.monitor.Waits;
 import harbor.room.identity.Role;
 import harbor.sync.link.Link;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -41,6 +46,7 @@ final class Diagnosis {
     diagnosis.checkBacklog();
     diagnosis.checkWaits();
     diagnosis.checkClients();
+    diagnosis.checkCertificate();
     diagnosis.findings.sort(Comparator.comparing(Finding::severity));
     return diagnosis.findings;
   }
@@ -210,6 +216,18 @@ final class Diagnosis {
           "This node has nearly all the connections that it can take.",
           "Add a gateway, or give this node more memory with -Xmx in HARBOR_JAVA_OPTS.");
     }
+  }
+
+  private void checkCertificate() {
+    Instant end = now.clients().certificateEnd();
+    if (end == null) return;
+    Duration left = Duration.between(Instant.ofEpochMilli(now.wallMillis()), end);
+    String when = end.atOffset(ZoneOffset.UTC).format(DateTimeFormatter.RFC_1123_DATE_TIME);
+    String what = "Browsers refuse the HTTPS certificate from " + when + " on.";
+    String remedy =
+        "Renew it, and put it over the old files on every server. None needs a restart.";
+    if (left.compareTo(Https.LAST_NOTICE) < 0) fault(what, remedy);
+    else if (left.compareTo(Https.NOTICE) < 0) warn(what, remedy);
   }
 
   private static boolean isInternet(Reading.Traffic link) {

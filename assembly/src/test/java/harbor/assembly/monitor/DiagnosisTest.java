@@ -10,9 +10,11 @@ import harbor.node.store.Space;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.sync.link.Link;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class DiagnosisTest {
@@ -26,6 +28,7 @@ class DiagnosisTest {
   private int onlyHere;
   private long freeBytes = 1L << 30;
   private int connections = 10;
+  private @Nullable Instant certificateEnd;
   private Waits waits = Waits.NONE;
   private final List<Reading.Gateway> gateways = new ArrayList<>();
   private Reading before = read(0);
@@ -134,6 +137,19 @@ class DiagnosisTest {
     assertThat(findings()).singleElement().asString().contains("waits cannot be measured");
   }
 
+  @Test
+  void aCertificatesEndIsToldTwoWeeksAheadAndIsAFaultInItsLastDays() {
+    certificateEnd = Instant.parse("1970-01-16T00:00:00Z");
+    assertThat(findings()).isEmpty();
+
+    certificateEnd = Instant.parse("1970-01-14T00:00:00Z");
+    assertThat(findings()).singleElement().asString().contains("from Wed, 14 Jan 1970");
+    assertThat(Diagnosis.of(before, read(0)).get(0).severity()).isEqualTo(Finding.Severity.WARNING);
+
+    certificateEnd = Instant.parse("1970-01-03T00:00:00Z");
+    assertThat(Diagnosis.of(before, read(0)).get(0).severity()).isEqualTo(Finding.Severity.FAULT);
+  }
+
   private List<String> findings() {
     return Diagnosis.of(before, read(60_000)).stream().map(Finding::what).toList();
   }
@@ -155,7 +171,7 @@ class DiagnosisTest {
         0,
         waits,
         new Space(1_000, freeBytes),
-        new Reading.Clients(0, connections, 100, Map.of()),
+        new Reading.Clients(0, connections, 100, Map.of(), certificateEnd),
         new Reading.People(0, 0),
         timeConfirmed,
         outdated,

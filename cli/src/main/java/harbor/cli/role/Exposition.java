@@ -18,6 +18,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -139,6 +140,12 @@ final class Exposition {
     gauge("hosted_users", "People with a hosted device who called lately.", clients.guests());
     gauge("client_connections", "Open connections to the client API.", clients.connections());
     gauge("client_connections_max", "The most that it takes.", clients.connectionsMax());
+    Instant end = clients.certificateEnd();
+    if (end != null)
+      gauge(
+          "certificate_end_time_seconds",
+          "When browsers begin to refuse this server.",
+          end.toEpochMilli() / 1e3);
     counters(
         "client_connections_closed",
         "Connections to the client API that the node has closed.",

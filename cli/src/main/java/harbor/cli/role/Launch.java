@@ -1,8 +1,8 @@
 package harbor.cli.role;
 
+import harbor.matrix.http.ServedCertificate;
 import harbor.node.folder.DataFolder;
 import harbor.room.event.Device;
-import io.netty.handler.ssl.SslContext;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -16,5 +16,5 @@ record Launch(
     DataFolder folder,
     Device device,
     boolean hasRunBefore,
-    @Nullable SslContext https,
+    @Nullable ServedCertificate https,
     CompletableFuture<?> stop) {}

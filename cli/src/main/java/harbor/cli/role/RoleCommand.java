@@ -4,6 +4,7 @@ import harbor.assembly.Assembly;
 import harbor.assembly.monitor.ServerReport;
 import harbor.cli.venue.KnownNodes;
 import harbor.matrix.http.Routes;
+import harbor.matrix.http.ServedCertificate;
 import harbor.matrix.session.Sessions;
 import harbor.matrix.view.Ids;
 import harbor.node.Eraser;
@@ -23,7 +24,6 @@ import harbor.node.store.StoreLease;
 import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.identity.Role;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -124,7 +124,7 @@ abstract class RoleCommand implements Callable<Integer> {
   }
 
   /** Null for plain HTTP. */
-  @Nullable SslContext https() throws IOException {
+  @Nullable ServedCertificate https() throws IOException {
     return null;
   }
 
@@ -168,7 +168,7 @@ abstract class RoleCommand implements Callable<Integer> {
   }
 
   private void run(DataFolder folder, StopSignal stop) throws Exception {
-    SslContext https = https();
+    ServedCertificate https = https();
     BadgeLink link = badge == null ? null : Enrolling.read(badge);
     Device device = Enrolling.device(folder, link, badges());
     if (link != null) {

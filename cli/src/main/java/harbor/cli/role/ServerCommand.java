@@ -1,8 +1,8 @@
 package harbor.cli.role;
 
 import harbor.assembly.Assembly;
-import harbor.matrix.http.Https;
-import io.netty.handler.ssl.SslContext;
+import harbor.matrix.http.ServedCertificate;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -10,13 +10,16 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 
 /** A role that may serve clients on other machines. */
 abstract class ServerCommand extends RoleCommand {
+  private static final int RENEWAL_POLL_SECONDS = 5;
+
   // Lets browsers on other machines use this server. It is off, at loopback, because a token sent
   // over plain HTTP can be overheard. Set it on every server that hosts guests. There is no figure
   // for the gain. See journal/app-review.md.
@@ -68,11 +71,19 @@ abstract class ServerCommand extends RoleCommand {
   }
 
   @Override
-  final @Nullable SslContext https() throws IOException {
+  final @Nullable ServedCertificate https() throws IOException {
     if (certificate != null && key != null) {
-      String complaint = Https.complaintAbout(certificate, Instant.now());
-      if (complaint != null) LoggerFactory.getLogger(ServerCommand.class).warn("{}", complaint);
-      return Https.of(certificate, key);
+      ServedCertificate served = new ServedCertificate(certificate, key);
+      served.poll(Instant.now());
+      var unused =
+          Executors.newSingleThreadScheduledExecutor(
+                  new DefaultThreadFactory("harbor-certificate", true))
+              .scheduleWithFixedDelay(
+                  () -> served.poll(Instant.now()),
+                  RENEWAL_POLL_SECONDS,
+                  RENEWAL_POLL_SECONDS,
+                  TimeUnit.SECONDS);
+      return served;
     }
     if (certificate == null && key == null) return null;
     throw new ParameterException(spec.commandLine(), "--https-cert and --https-key go together");

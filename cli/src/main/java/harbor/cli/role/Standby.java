@@ -8,11 +8,11 @@ import harbor.matrix.http.HttpServer;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.http.Routes;
+import harbor.matrix.http.ServedCertificate;
 import harbor.node.link.Network;
 import harbor.node.postgres.Postgres;
 import harbor.node.store.StorageException;
 import harbor.node.store.StoreLease;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
@@ -33,10 +33,10 @@ final class Standby {
 
   private final Postgres postgres;
   private final InetSocketAddress api;
-  private final @Nullable SslContext https;
+  private final @Nullable ServedCertificate https;
   private String lastSaid = "";
 
-  Standby(Postgres postgres, InetSocketAddress api, @Nullable SslContext https) {
+  Standby(Postgres postgres, InetSocketAddress api, @Nullable ServedCertificate https) {
     this.postgres = postgres;
     this.api = api;
     this.https = https;

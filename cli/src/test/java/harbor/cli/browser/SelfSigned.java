@@ -17,6 +17,10 @@ public final class SelfSigned {
 
   /** The key store is the file k, with the password "secret". */
   public static String optionsIn(Shell shell, String... hosts) throws Exception {
+    return optionsIn(shell, 90, hosts);
+  }
+
+  public static String optionsIn(Shell shell, int validDays, String... hosts) throws Exception {
     String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
     String name = "CN=" + hosts[0];
     shell.run(
@@ -24,6 +28,8 @@ public final class SelfSigned {
         "-genkeypair",
         "-keyalg",
         "EC",
+        "-validity",
+        String.valueOf(validDays),
         "-dname",
         name,
         "-ext",

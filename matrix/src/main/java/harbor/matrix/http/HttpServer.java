@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,11 +47,11 @@ public final class HttpServer implements AutoCloseable {
   private final EventLoopGroup loops;
 
   /**
-   * @param https null for plain HTTP
+   * @param https asked at each new connection; null for plain HTTP
    */
   public HttpServer(
       InetSocketAddress address,
-      @Nullable SslContext https,
+      @Nullable Supplier<SslContext> https,
       Routes routes,
       HttpLimits limits,
       EventLoopGroup loops)
@@ -99,7 +100,7 @@ public final class HttpServer implements AutoCloseable {
     /** Connections beyond the limit that are kept just long enough to be told so. */
     private static final int TURNED_AWAY_MAX = 256;
 
-    private final @Nullable SslContext https;
+    private final @Nullable Supplier<SslContext> https;
     private final Routes routes;
     private final HttpLimits limits;
     private final ChannelGroup connections;
@@ -114,7 +115,7 @@ public final class HttpServer implements AutoCloseable {
     private final RateLimit requests;
 
     Greeter(
-        @Nullable SslContext https,
+        @Nullable Supplier<SslContext> https,
         Routes routes,
         HttpLimits limits,
         ChannelGroup connections,
@@ -140,7 +141,7 @@ public final class HttpServer implements AutoCloseable {
         return;
       }
       connections.add(channel);
-      if (https != null) addTls(https, channel, peer);
+      if (https != null) addTls(https.get(), channel, peer);
       channel
           .pipeline()
           .addLast(

@@ -19,6 +19,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.regex.Matcher;
@@ -29,24 +30,35 @@ import org.jspecify.annotations.Nullable;
 public final class Https {
   private static final Pattern PKCS8 = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----");
 
+  /** How long before a certificate's end people are told of it. */
+  public static final Duration NOTICE = Duration.ofDays(14);
+
+  /** From here on it may well end during the event. */
+  public static final Duration LAST_NOTICE = Duration.ofDays(3);
+
   private Https() {}
 
+  static Instant notAfter(Path chainFile) throws IOException {
+    return chainIn(chainFile)[0].getNotAfter().toInstant();
+  }
+
   /**
-   * Why browsers will refuse a certificate at this time, or null. It is no reason not to start: the
-   * node still relays, and its own clock may be what is wrong.
+   * Why browsers refuse a certificate now or soon, or null. It is no reason not to start: the node
+   * still relays, and its own clock may be what is wrong.
    */
-  public static @Nullable String complaintAbout(Path chainFile, Instant now) throws IOException {
+  static @Nullable String complaintAbout(Path chainFile, Instant now) throws IOException {
     X509Certificate first = chainIn(chainFile)[0];
     Instant from = first.getNotBefore().toInstant();
     Instant until = first.getNotAfter().toInstant();
     if (now.isAfter(until)) return chainFile + " expired at " + until + ": browsers refuse it";
-    return now.isBefore(from) ? chainFile + " is valid only from " + from : null;
+    if (now.isBefore(from)) return chainFile + " is valid only from " + from;
+    return now.plus(NOTICE).isAfter(until) ? chainFile + " ends at " + until + ": renew it" : null;
   }
 
   /**
    * @throws IOException with one line that says which file is wrong, and how
    */
-  public static SslContext of(Path chainFile, Path keyFile) throws IOException {
+  static SslContext of(Path chainFile, Path keyFile) throws IOException {
     X509Certificate[] chain = chainIn(chainFile);
     byte[] encoded = keyIn(keyFile);
     PublicKey certified = chain[0].getPublicKey();

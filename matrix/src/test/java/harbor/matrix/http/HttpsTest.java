@@ -54,11 +54,42 @@ class HttpsTest {
 
     assertThat(Https.of(certificate, key).isServer()).isTrue();
     assertThat(Https.complaintAbout(certificate, Instant.now().plusSeconds(60))).isNull();
+    assertThat(
+            Https.complaintAbout(
+                certificate, Https.notAfter(certificate).minusSeconds(13 * 86_400)))
+        .contains("renew it");
     assertThat(Https.complaintAbout(certificate, Instant.MAX)).contains("expired");
     assertRefused(certificate, pem("PRIVATE KEY", other), "is not the key of");
     assertRefused(certificate, pem(algorithm + " PRIVATE KEY", secret), "openssl pkcs8");
     assertRefused(certificate, certificate, certificate + " holds no PEM private key");
     assertRefused(key, certificate, key + " holds no PEM certificate");
+  }
+
+  @Test
+  void aRenewalIsTakenUpOnlyOnceBothOfItsFilesAreThere() throws Exception {
+    KeyStore old = selfSigned("EC");
+    Path chain = pem("CERTIFICATE", old.getCertificate("mykey").getEncoded());
+    Path key = pem("PRIVATE KEY", old.getKey("mykey", PASSWORD.toCharArray()).getEncoded());
+    ServedCertificate served = new ServedCertificate(chain, key);
+    SslContext first = served.get();
+    Files.delete(folder.resolve("store"));
+    KeyStore renewed = selfSigned("RSA");
+
+    Files.delete(chain);
+    served.poll(Instant.now());
+    Files.writeString(chain, "-----BEGIN CERTIFICATE-----\nMII");
+    served.poll(Instant.now());
+    Files.write(
+        chain,
+        Files.readAllBytes(pem("CERTIFICATE", renewed.getCertificate("mykey").getEncoded())));
+    served.poll(Instant.now());
+    assertThat(served.get()).isSameAs(first);
+
+    byte[] secret = renewed.getKey("mykey", PASSWORD.toCharArray()).getEncoded();
+    Files.write(key, Files.readAllBytes(pem("PRIVATE KEY", secret)));
+    served.poll(Instant.now());
+    assertThat(served.get()).isNotSameAs(first);
+    assertThat(served.notAfter()).isEqualTo(Https.notAfter(chain));
   }
 
   @Test
@@ -78,7 +109,7 @@ class HttpsTest {
     EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (HttpServer server =
-            new HttpServer(any, https, new Routes(), HttpLimits.forHeap(1 << 28), loops);
+            new HttpServer(any, () -> https, new Routes(), HttpLimits.forHeap(1 << 28), loops);
         SSLSocket socket = (SSLSocket) client.getSocketFactory().createSocket()) {
       workers.clear();
       socket.connect(server.address());
@@ -103,7 +134,7 @@ class HttpsTest {
     EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (HttpServer server =
-            new HttpServer(any, https, new Routes(), HttpLimits.forHeap(1 << 28), loops);
+            new HttpServer(any, () -> https, new Routes(), HttpLimits.forHeap(1 << 28), loops);
         SSLSocket socket = (SSLSocket) client.getSocketFactory().createSocket()) {
       socket.connect(server.address());
       socket.setSoTimeout(30_000);

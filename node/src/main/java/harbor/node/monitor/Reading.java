@@ -5,9 +5,11 @@ import harbor.node.UndeliveredCounts;
 import harbor.node.store.Space;
 import harbor.room.identity.UserId;
 import harbor.sync.link.Link;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All of a node's meters at one moment. Counts run from its start, so a rate is the difference of
@@ -94,9 +96,19 @@ public record Reading(
   /**
    * @param guests people whose device this node hosts, and who have called lately
    * @param connections open to the client API, from anyone
+   * @param certificateEnd null under plain HTTP
    */
   public record Clients(
-      int guests, int connections, int connectionsMax, Map<String, Long> closesByReason) {}
+      int guests,
+      int connections,
+      int connectionsMax,
+      Map<String, Long> closesByReason,
+      @Nullable Instant certificateEnd) {
+    public Clients(
+        int guests, int connections, int connectionsMax, Map<String, Long> closesByReason) {
+      this(guests, connections, connectionsMax, closesByReason, null);
+    }
+  }
 
   /** An idle node is not refused a write, so it learns of a full disk only by looking. */
   public boolean canStore() {
