@@ -2,6 +2,7 @@ package harbor.cli.venue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import harbor.cli.venue.plan.DnsmasqFile;
 import harbor.cli.venue.plan.Holder;
 import harbor.cli.venue.plan.HostNames;
 import harbor.cli.venue.plan.Plan;
@@ -62,7 +63,8 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
     }
     mention(out, write(folder.resolve("badges.csv"), table.toString()), "the same codes, to send");
     HostNames names = new HostNames(plan);
-    list("dns-hosts", names.hostsFile(), "for the venue's DNS server", out);
+    list("dnsmasq.conf", DnsmasqFile.lines(names), "for the venue's DNS server", out);
+    list("dns-hosts", names.hostsFile(), "the same, if that is no dnsmasq", out);
     list("certificate-names", names.certificateNames(), "to get one certificate for", out);
     if (names.hidesHome()) {
       out.printf(

@@ -17,6 +17,38 @@ class CertificateCheckIT {
 
   @TempDir Path folder;
 
+  @Test
+  void anEndIsAnnouncedAndARenewalIsServedWithoutARestart() throws Exception {
+    new PrintedVenue(
+        folder, "address = https://chat.example.org:8443", "gateway-addresses = 127.0.0.1");
+    Files.writeString(folder.resolve("hosts"), "127.0.0.1 chat.example.org gw1.chat.example.org");
+    String[] names = {"chat.example.org", "gw1.chat.example.org"};
+    List<String> check = new ArrayList<>(List.of("env", TRUSTING));
+    check.addAll(Shell.harbor("venue check-network " + PrintedVenue.FILES));
+    try (Namespaces network = new Namespaces(folder, 0)) {
+      Shell host = network.host(1);
+      RunningNode gateway =
+          new RunningNode(
+              host,
+              "gateway --data gateway --badge f/setup/gateway-hall/badge --bluetooth off"
+                  + (" --api-port 8443" + SelfSigned.optionsIn(host, 10, names)));
+      try {
+        gateway.url();
+        assertThat(gateway.output()).contains("cert.pem ends at");
+        assertThat(host.attempt(check).output())
+            .contains("LIMITED  The badges' link opens", "but its certificate ends at");
+
+        Files.delete(folder.resolve("k"));
+        SelfSigned.optionsIn(host, names);
+        Shell.await("it has read the files", () -> gateway.output().contains("now serving"));
+
+        assertThat(host.attempt(check).output()).contains("OK       The badges' link opens");
+      } finally {
+        gateway.kill();
+      }
+    }
+  }
+
   /**
    * One node stands for all servers. Its certificate lacks gw2 and home2, and the DNS lacks gw3 and
    * home3.

@@ -78,6 +78,20 @@ class VenueNetworkIT {
   }
 
   @Test
+  void theCheckNoticesALineThatDropsLargePackets() throws Exception {
+    Shell laptop = network.host(3);
+    // Each packet is then seen at the size that it has on a wire.
+    Namespaces.sh(laptop, "ip link set wlan0 gso_max_segs 1");
+    Namespaces.sh(
+        laptop,
+        "nft 'add chain inet test out { type filter hook output priority 0; };"
+            + " add rule inet test out ip daddr 192.0.2.2 meta length > 1400 drop'");
+
+    assertThat(check(laptop).output())
+        .contains("LIMITED  The line to the home server at 192.0.2.2:8428 drops large packets");
+  }
+
+  @Test
   void theCheckNoticesWhenSomethingElseAnswersAtTheBadgesAddress() throws Exception {
     Shell laptop = network.host(3);
     Process portal = laptop.builder(List.of("python3", "-m", "http.server", "8080")).start();

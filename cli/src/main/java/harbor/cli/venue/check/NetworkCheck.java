@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harbor.cli.venue.plan.HostNames;
 import harbor.cli.venue.plan.Plan;
+import harbor.matrix.http.Https;
 import harbor.node.link.Network;
 import harbor.node.link.badge.BadgeLink;
 import harbor.node.link.lan.LanProbe;
@@ -18,12 +19,15 @@ import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
 import java.net.UnknownHostException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLException;
 
 /** Tries, from this machine, each path that a browser, the Android app or a gateway would take. */
@@ -31,7 +35,11 @@ public record NetworkCheck(Plan plan, Venue venue) {
   /** For each answer. It leaves time to send a lost packet again, several times. */
   private static final int PATIENCE_MILLIS = 8_000;
 
+  private static final int LOOK_UP_SECONDS_MAX = 3;
   private static final int USUAL_API_PORT = 8008;
+  private static final String GIVE_DNS =
+      "Give the venue the file dnsmasq.conf, or dns-hosts for another DNS server. It must answer"
+          + " every question about these names by itself, also with the internet down.";
 
   public List<Finding> run() throws IOException {
     List<Finding> findings = new ArrayList<>();
@@ -43,6 +51,7 @@ public record NetworkCheck(Plan plan, Venue venue) {
       for (InetSocketAddress each : gateways)
         findings.addAll(gateway(each.getHostString(), probe.about(each)));
     }
+    findings.addAll(slowNames());
     URI address = plan.address();
     if (address != null) findings.addAll(badgeAddress(address));
     List<URI> origins = new HostNames(plan).namedGateways();
@@ -99,6 +108,24 @@ public record NetworkCheck(Plan plan, Venue venue) {
             + " venue to pass the group 239.255.72.66 on UDP port 8427.");
   }
 
+  /** These come before any other look-up, since Java remembers the answers. */
+  private List<Finding> slowNames() {
+    HostNames names = new HostNames(plan);
+    String shared = names.sharedName();
+    if (shared == null) return List.of();
+    List<String> all = new ArrayList<>(List.of(shared));
+    names.namedGateways().forEach(each -> all.add(String.valueOf(each.getHost())));
+    List<Finding> findings = new ArrayList<>();
+    for (String name : all) {
+      long began = System.nanoTime();
+      boolean isKnown = !addressesOf(name).isEmpty();
+      long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - began);
+      if (isKnown && seconds >= LOOK_UP_SECONDS_MAX)
+        findings.add(Finding.blocked("Looking up " + name + " takes " + seconds + " s.", GIVE_DNS));
+    }
+    return findings;
+  }
+
   private List<Finding> badgeAddress(URI address) {
     String name = String.valueOf(address.getHost());
     String askForDns =
@@ -111,9 +138,10 @@ public record NetworkCheck(Plan plan, Venue venue) {
     if (found.isEmpty())
       return List.of(Finding.blocked("The name " + name + " is not known here.", askForDns));
     Finding opens = webApp("The badges' link", address, "");
-    if (plan.gatewayHosts().stream().anyMatch(each -> found.containsAll(addressesOf(each))))
-      return List.of(opens);
-    String fact = name + " leads to " + found.get(0) + ", which is not a gateway.";
+    List<String> others = new ArrayList<>(found);
+    for (String each : plan.gatewayHosts()) others.removeAll(addressesOf(each));
+    if (others.isEmpty()) return List.of(opens);
+    String fact = name + " leads to " + others.get(0) + ", which is not a gateway.";
     return List.of(Finding.limited(fact, askForDns), opens);
   }
 
@@ -123,8 +151,7 @@ public record NetworkCheck(Plan plan, Venue venue) {
     if (addressesOf(name).equals(addressesOf(gateway)))
       return webApp("A gateway's own name", origin, "");
     return Finding.blocked(
-        "The name " + name + " does not lead to " + gateway + " alone.",
-        "Give the venue the file dns-hosts for its DNS, which must answer with the internet down.");
+        "The name " + name + " does not lead to " + gateway + " alone.", GIVE_DNS);
   }
 
   private static List<String> addressesOf(String name) {
@@ -140,7 +167,9 @@ public record NetworkCheck(Plan plan, Venue venue) {
 
   private static Finding webApp(String what, URI address, String ifUnreachable) {
     try {
-      if (answersAsHarbor(address)) return Finding.ok(what + " opens: " + address);
+      HttpURLConnection request = askForVersions(address);
+      Instant end = certificateEnd(request);
+      if (answersAsHarbor(request)) return opens(what + " opens: " + address, end);
       return Finding.blocked(
           "Something other than Harbor answers at " + address + ", probably a sign-in page.",
           "Ask the venue to turn off its captive portal, or to exempt the gateways from it.");
@@ -154,13 +183,33 @@ public record NetworkCheck(Plan plan, Venue venue) {
     }
   }
 
-  private static boolean answersAsHarbor(URI address) throws IOException {
+  private static Finding opens(String fact, Instant certificateEnd) {
+    if (Instant.now().plus(Https.NOTICE).isBefore(certificateEnd)) return Finding.ok(fact);
+    boolean isImminent = Instant.now().plus(Https.LAST_NOTICE).isAfter(certificateEnd);
+    return new Finding(
+        isImminent ? Finding.Verdict.BLOCKED : Finding.Verdict.LIMITED,
+        fact + ", but its certificate ends at " + certificateEnd + ".",
+        "Renew the certificate, and put it over the old files on every server.");
+  }
+
+  private static Instant certificateEnd(HttpURLConnection request) throws IOException {
+    return request instanceof HttpsURLConnection secure
+        ? ((X509Certificate) secure.getServerCertificates()[0]).getNotAfter().toInstant()
+        : Instant.MAX;
+  }
+
+  private static HttpURLConnection askForVersions(URI address) throws IOException {
     var request =
         (HttpURLConnection)
             address.resolve("/_matrix/client/versions").toURL().openConnection(Proxy.NO_PROXY);
     request.setInstanceFollowRedirects(false);
     request.setConnectTimeout(PATIENCE_MILLIS);
     request.setReadTimeout(PATIENCE_MILLIS);
+    request.connect();
+    return request;
+  }
+
+  private static boolean answersAsHarbor(HttpURLConnection request) throws IOException {
     if (request.getResponseCode() != HttpURLConnection.HTTP_OK) return false;
     try (InputStream in = request.getInputStream()) {
       return new String(in.readNBytes(4_096), UTF_8).contains("\"versions\"");
@@ -169,8 +218,13 @@ public record NetworkCheck(Plan plan, Venue venue) {
 
   private static Finding home(InetSocketAddress home) {
     String name = Network.name(home);
-    if (connects(home.getHostString(), home.getPort()))
-      return Finding.ok("The home server's port answers: " + name);
+    HomeProbe probe = new HomeProbe(home, PATIENCE_MILLIS);
+    if (probe.answersFullPackets()) return Finding.ok("The home server's port answers: " + name);
+    if (probe.answersSmallPackets()) {
+      return Finding.limited(
+          "The line to the home server at " + name + " drops large packets without a word.",
+          "Ask the venue to clamp TCP's segment size (MSS) to its line, or to let ICMP through.");
+    }
     return Finding.blocked(
         "The home server cannot be reached at " + name + ". The halls still work by themselves.",
         "See that the home server runs. If so, ask the venue to let TCP out to port "
