@@ -24,6 +24,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "harbor",
     description = "Keeps a conference talking when the venue's internet fails.",
+    footer = "%nAs root, 'harbor install FOLDER' has systemd run a folder from 'venue make'.",
     versionProvider = Version.class,
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,44 @@ class ReleaseIT {
                     "--mode=simulated",
                     "--out=tiny"))
         .contains("every promise held");
+  }
+
+  /** scripts/try-package installs it in a booted Debian, which takes too long for here. */
+  @Test
+  void itsDebianPackageHasTheSameProgramWithTheSystemsFiles() throws Exception {
+    String version = Files.readString(installed.resolve("VERSION")).strip();
+    String number = version.substring(0, version.indexOf('-'));
+    String file = "harbor_" + number + "_all.deb";
+    venue.shell.run("dpkg-deb", "-x", file, "root");
+
+    assertThat(venue.shell.run("dpkg-deb", "-f", file, "Version")).isEqualTo(number);
+    venue.shell.run("diff", "-r", "opt", "root/opt/harbor");
+    assertThat(venue.shell.run("dpkg-deb", "-c", file))
+        .contains("./usr/bin/harbor -> /opt/harbor/harbor", "systemd/system/harbor@.service")
+        .contains("sysusers.d/harbor.conf", "sysctl.d/60-harbor.conf");
+    try (ZipFile jar = new ZipFile(installed.resolve("lib/harbor.jar").toFile())) {
+      assertThat(jar.stream().map(ZipEntry::getName).filter(each -> each.endsWith(".so")))
+          .contains(
+              "org/sqlite/native/Linux/aarch64/libsqlitejdbc.so",
+              "com/sun/jna/linux-aarch64/libjnidispatch.so",
+              "META-INF/native/libnetty_tcnative_linux_aarch_64.so");
+    }
+  }
+
+  @Test
+  void itsInstallCommandRefusesAFolderThatCouldNotRunOrWouldRunTwice() throws Exception {
+    Path setup = Files.createDirectory(folder.resolve("gateway-hall"));
+    List<String> install = List.of(installed + "/harbor", "install", "gateway-hall");
+    assertThat(venue.shell.attempt(install).output()).contains("is no set-up folder");
+
+    Files.writeString(setup.resolve("badge"), "");
+    Files.writeString(setup.resolve("start"), "harbor gateway --https-cert fullchain.pem");
+    assertThat(venue.shell.attempt(install).output()).contains("put fullchain.pem into");
+
+    Files.createDirectory(setup.resolve("data"));
+    Shell.Outcome used = venue.shell.attempt(install);
+    assertThat(used.output()).contains("a node has run in gateway-hall");
+    assertThat(used.exitCode()).isOne();
   }
 
   @Test
