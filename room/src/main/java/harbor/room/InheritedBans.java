@@ -85,6 +85,8 @@ public final class InheritedBans {
   }
 
   private Action.@Nullable Ban dueTo(UserId heir, Room room) {
+    // The lineages cost a pass over every user, which most joins need not pay.
+    if (!room.hasSanctions()) return null;
     Badge badge = history.badgeOf(heir);
     if (badge != null && badge.role() == Role.ORGANISER) return null;
     return dueTo(heir, lineages().inheritedBy(heir, history), room, history);

@@ -60,6 +60,9 @@ public interface Room {
 
   int joinedCount();
 
+  /** Whether anyone has ever been kicked, banned or unbanned here. */
+  boolean hasSanctions();
+
   /** A hash of the ids of all the current state events. */
   EventId stateDigest();
 

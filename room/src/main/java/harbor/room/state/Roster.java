@@ -107,6 +107,10 @@ public final class Roster {
     return joinedCount;
   }
 
+  public boolean hasSanctions() {
+    return !walk.sanctioned().isEmpty();
+  }
+
   private static @Nullable Step last(List<Step> steps) {
     return steps.isEmpty() ? null : steps.get(steps.size() - 1);
   }
