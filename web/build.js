@@ -3,6 +3,7 @@
 // lazy/NAME.ts becomes NAME.js too: a page loads it when it needs it, with import("/NAME.js").
 // chat/later/screens.ts becomes screens-HASH.js, which takes what it shares with the app from chat.js.
 // What is in src/main/static is served as it is.
+// chat.html lists the app's files with their digests, and the service worker keeps just those.
 import { execFileSync } from "node:child_process";
 import { createHash } from "node:crypto";
 import * as fs from "node:fs";
@@ -17,6 +18,7 @@ if (changed("node_modules/.package-lock.json") < changed("package-lock.json")) {
   execFileSync("npm", ["ci", "--ignore-scripts", "--no-audit", "--no-fund"], { stdio: "inherit" });
 }
 const { build } = await import("esbuild");
+const { messagesPlugin } = await import("./messages.js");
 
 const pages = fs.readdirSync(SOURCES).filter((page) => changed(`${SOURCES}/${page}/index.html`));
 const options = {
@@ -28,6 +30,7 @@ const options = {
   // They all parse `?.`. It would be written out, at 2 kB, for a fault of Chrome before 91.
   supported: { "optional-chain": true },
   loader: { ".svg": "dataurl" },
+  plugins: [messagesPlugin()],
   outdir: SITE,
   write: false,
 };
@@ -98,12 +101,20 @@ const smallest = async ({ path, text }) =>
 
 // Zopfli's gzip is 4% smaller than zlib's.
 const { gzipAsync } = (await import("@gfx/zopfli")).default;
-const keep = async (name, bytes) =>
+const digests = new Map();
+async function keep(name, bytes) {
+  digests.set(name, createHash("sha256").update(bytes).digest("base64"));
   fs.writeFileSync(`${SITE}/${name}.gz`, await gzipAsync(Buffer.from(bytes), { numiterations: 5 }));
+}
 fs.rmSync(SITE, { recursive: true, force: true });
 fs.mkdirSync(SITE, { recursive: true });
 for (const file of outputFiles)
   await keep(withHash(basename(file.path)), withHash(await smallest(file)));
 for (const file of fs.readdirSync(STATIC)) await keep(file, fs.readFileSync(`${STATIC}/${file}`));
-for (const page of pages)
-  await keep(`${page}.html`, fs.readFileSync(`${SOURCES}/${page}/index.html`));
+const appFiles = ["chat.js", screensFile, "chat.css", "app.webmanifest", "icon.png"]
+  .map((name) => `/${name}:${digests.get(name)}`)
+  .join(" ");
+for (const page of pages) {
+  const html = fs.readFileSync(`${SOURCES}/${page}/index.html`, "utf8");
+  await keep(`${page}.html`, html.replace("APP_FILES", appFiles));
+}
