@@ -29,11 +29,15 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Picks whom to tell of each new message and invitation. It runs on the node's thread. */
 final class Notifier implements Listener {
   /** An announcement goes to everyone, and must not hold up the node's thread. */
   private static final int USERS_PER_TURN = 200;
+
+  /** Each is read for everyone whom the message mentions, so later ones tell nobody. */
+  private static final int EDITS_MAX = 16;
 
   private static final Executor SOON =
       CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS);
@@ -104,6 +108,8 @@ final class Notifier implements Listener {
     } else if ((placed.kind() == Kind.MESSAGE || placed.kind() == Kind.INVITE)
         && room.entry(placed).verdict().isAccepted()) {
       admit(new News(placed.id(), room.id(), false), ageMillis);
+    } else if (placed.kind() == Kind.EDIT && placed.target() != null && !tellsAll(room)) {
+      admit(new News(placed.target(), room.id(), false, placed.id()), ageMillis);
     }
   }
 
@@ -174,6 +180,7 @@ final class Notifier implements Listener {
     int count = Math.min(users.size(), USERS_PER_TURN);
     for (UserId user : users.subList(0, count)) {
       if (user.equals(sender) || !(news.isUrgent() || isFor(user, entry, room))) continue;
+      if (news.edit() != null && !isFirstMentionedBy(news.edit(), user, entry, room)) continue;
       for (Subscription to : subscriptions.of(user)) {
         if (news.isUrgent() || to.wants(room.id(), sender, AccountData.choicesOf(replica, user)))
           queue.add(to, news, () -> node.ask(same -> Optional.ofNullable(wording.payloadOf(news))));
@@ -191,8 +198,26 @@ final class Notifier implements Listener {
     if (membership == Membership.INVITED)
       return room.isSealed() || entry.placed().kind() == Kind.INVITE;
     return membership == Membership.JOINED
-        && (room.isSealed()
-            || RoomView.isAnnouncements(room, replica)
-            || Mentions.areFor(user, entry, room, names));
+        && (tellsAll(room) || Mentions.areFor(user, entry, room, names));
+  }
+
+  private boolean tellsAll(Room room) {
+    return room.isSealed() || RoomView.isAnnouncements(room, replica);
+  }
+
+  /** So that nobody is told of one message twice, however often it is edited. */
+  private boolean isFirstMentionedBy(EventId edit, UserId user, Entry message, Room room) {
+    Placed wording = null;
+    for (EventId next : room.editsOf(message.placed().id()).stream().limit(EDITS_MAX).toList()) {
+      if (mentions(user, message, wording, room)) return false;
+      wording = replica.history().placed(next);
+      if (next.equals(edit)) return mentions(user, message, wording, room);
+    }
+    return false;
+  }
+
+  private boolean mentions(UserId user, Entry message, @Nullable Placed edit, Room room) {
+    Entry version = new Entry(message.placed(), message.verdict(), edit, null);
+    return Mentions.areFor(user, version, room, names);
   }
 }

@@ -43,7 +43,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A home server, at which Ben's browser has subscribed. Olga is an organiser. */
 class NotifierTest {
@@ -300,15 +299,21 @@ class NotifierTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/kb14-present-names-and-listed-levels.md",
-      withExceptions = AssertionError.class)
   void aMentionThatAnEditAddsIsPushed() throws Exception {
     EventId message = act(eve, lobby, new Action.Post("Look", null));
     act(eve, lobby, new Action.Edit(message, "@Ben, look"));
-    act(olga, news, new Action.Post("Lunch", null));
 
     assertThat(nextBody()).isEqualTo("@Ben, look");
+  }
+
+  @Test
+  void anEditTellsNobodyWhomAnEarlierWordingMentioned() throws Exception {
+    EventId message = act(eve, lobby, new Action.Post("@Ben, look", null));
+    assertThat(nextBody()).isEqualTo("@Ben, look");
+    for (String text : List.of("@Ben, look here", "Look", "@Ben, look again"))
+      act(eve, lobby, new Action.Edit(message, text));
+
+    assertNothingElseComes();
   }
 
   @Test
