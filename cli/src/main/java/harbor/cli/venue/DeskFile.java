@@ -53,7 +53,8 @@ public record DeskFile(
       List<String> gateways) {
     public String card(PrintedBadge badge) {
       return BadgeSheet.single(
-          new Plan(name, wifi, address, home, gateways, List.of(), List.of(), false, List.of()),
+          new Plan(
+              name, wifi, address, home, gateways, List.of(), List.of(), false, List.of(), false),
           badge);
     }
   }

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param desks the keys of the gateways that also issue badges
  * @param givesRoles whether the files say who organises. If not, all keep the role that they have
  * @param rooms the announcements first
+ * @param listsAttendees whether servers find people by their badges' names before they sign in
  */
 public record Plan(
     String name,
@@ -38,7 +39,8 @@ public record Plan(
     List<Holder> holders,
     List<String> desks,
     boolean givesRoles,
-    List<RoomPlan> rooms) {
+    List<RoomPlan> rooms,
+    boolean listsAttendees) {
   /** As in Matrix. */
   static final int ROOM_NAME_BYTES_MAX = 255;
 
@@ -64,6 +66,7 @@ public record Plan(
         "gateway-addresses",
         "desks",
         "organisers",
+        "list-attendees",
         "programme",
         "programme-rooms",
         "time-zone");
@@ -89,7 +92,14 @@ public record Plan(
         holders,
         desks.stream().map(Holder::key).toList(),
         attendees.givesRoles(),
-        Programme.addTo(rooms(sections, attendees, notes), top, notes));
+        Programme.addTo(rooms(sections, attendees, notes), top, notes),
+        isYes(top.get("list-attendees")));
+  }
+
+  private static boolean isYes(Section.Value value) throws IOException {
+    if (value.text().equalsIgnoreCase("yes")) return true;
+    if (value.text().isEmpty() || value.text().equalsIgnoreCase("no")) return false;
+    throw value.place().mistake("expected yes or no");
   }
 
   /** Removes and returns the section on the list of attendees. */
