@@ -116,7 +116,7 @@ export const messagesPlugin = (compile = ({ text }) => parsed(text)) => ({
 });
 
 /** A capitalised word, or two words. In a template, `_` stands for each value. */
-const PROSE = /(^|[\s“(])[A-Z][a-z]+(?![\w-])|[A-Za-z’_]{2,}[,.:]? [a-z]{2,}\b|(^|\s)_ [a-z]{2,}\b/;
+const PROSE = /(^|[\s“(])[A-Z][a-z]+(?![\w-])|[A-Za-z’_][,.:]? [a-z]{2,}\b/;
 const SAME_IN_EVERY_LANGUAGE = /^Harbor$|^_?Harbor$|^(Ctrl|Alt) |^Bearer |^harbor:/;
 const SHOWN_ATTRIBUTE = /^(aria-label|alt|label|lead|placeholder|text|title|verb)$/;
 const KEY = /^(Arrow\w+|Enter|Escape|Tab)$/;
@@ -138,7 +138,7 @@ function isStray(node, around) {
   if (!user || isMessage(user) || user.key === node || KEY.test(text)) return false;
   if (/^(TSLiteralType|SwitchCase|ImportDeclaration)$/.test(user.type)) return false;
   if (user.type === "BinaryExpression" && user.operator !== "+") return false;
-  const callee = user.callee?.property ?? user.callee;
+  const callee = user.callee?.property ?? user.callee?.consequent ?? user.callee;
   if (NOT_SHOWN.test(callee?.name ?? "")) return false;
   const holder = user.type === "JSXExpressionContainer" ? outer : user;
   if (holder?.type === "JSXElement" || holder?.type === "JSXFragment") return true;

@@ -2,6 +2,7 @@
 import { spawnSync } from "node:child_process";
 import * as fs from "node:fs";
 import { build } from "esbuild";
+import { messagesPlugin } from "./messages.js";
 
 const BUNDLES = "target/test-js";
 
@@ -9,6 +10,7 @@ fs.rmSync(BUNDLES, { recursive: true, force: true });
 const { metafile } = await build({
   entryPoints: ["src/test/ts/**/*.test.ts"],
   bundle: true,
+  plugins: [messagesPlugin()],
   platform: "node",
   format: "esm",
   sourcemap: "inline",

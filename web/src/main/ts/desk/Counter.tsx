@@ -1,7 +1,7 @@
 import { useSignal } from "@preact/signals";
 import { useEffect, useState } from "preact/hooks";
 import { SearchBox } from "../chat/ui/SearchBox";
-import { counted } from "../chat/ui/words";
+import { counted } from "../common/counted";
 import { ask, change, changes, close, issued, type Person, type State, trouble } from "./desk";
 import { dialog, Erase, Replace, Retire, TakeBack, Unlock, WalkIn } from "./dialogs";
 import { NewBadge } from "./NewBadge";

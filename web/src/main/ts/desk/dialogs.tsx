@@ -26,7 +26,11 @@ export function WalkIn({ typed }: { typed: string }) {
   const hasNamesake = useSignal(false);
   async function admit({ name, email, namesake }: Record<string, string>) {
     try {
-      await issue({ name: mustShow(name, "The name"), email, namesake: Boolean(namesake) });
+      await issue({
+        name: mustShow(name, "The name needs something that can be seen."),
+        email,
+        namesake: Boolean(namesake),
+      });
     } catch (failure) {
       hasNamesake.value = failure instanceof Refusal && failure.errcode === "CHAT.HARBOR_NAMESAKE";
       throw failure;

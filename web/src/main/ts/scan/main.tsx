@@ -1,5 +1,6 @@
 import { render } from "preact";
 import { useState } from "preact/hooks";
+import { t } from "../common/i18n";
 import { ScanStep } from "../chat/entry/ScanStep";
 import { advice } from "../chat/entry/signIn";
 import { android } from "../common/android";
@@ -12,7 +13,7 @@ function Scan() {
   async function offer(text: string | Promise<string>) {
     setBusy(true);
     try {
-      setProblem(android ? android.offerBadge(await text) : "This page is for the Android app.");
+      setProblem(android ? android.offerBadge(await text) : t("This page is for the Android app."));
     } catch (failure) {
       setProblem(advice(failure));
     }

@@ -1,4 +1,4 @@
-import { counted } from "../chat/ui/words";
+import { counted } from "../common/counted";
 import type { Gateway, Overview, Report } from "./overview";
 import { count, lasting, wait } from "./units";
 

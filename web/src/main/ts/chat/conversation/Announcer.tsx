@@ -1,8 +1,8 @@
 import { useEffect, useState } from "preact/hooks";
+import { afterColon, t } from "../../common/i18n";
 import { isReadable } from "../model/messages";
 import type { Room } from "../model/Room";
 import { whereItIs } from "./DeliveryMark";
-import { counted } from "./words";
 
 const GATHER_MILLIS = 1_000;
 const READ_OUT_MAX = 3;
@@ -18,12 +18,24 @@ export function Announcer({ room }: { room: Room }) {
     let gathered: string[] = [];
     const timer = setInterval(() => {
       const many = gathered.length > READ_OUT_MAX;
-      setNews(many ? `${counted(gathered.length, "message")} arrived` : gathered.join(". "));
+      setNews(
+        many
+          ? t("{count, plural, one {# message} other {# messages}} arrived", {
+              count: gathered.length,
+            })
+          : gathered.join(". "),
+      );
       gathered = [];
     }, GATHER_MILLIS);
     const stop = session.onMessage((where, { sender, text, order }) => {
-      const when = order < room.reading.upTo.peek() ? ", earlier" : "";
-      if (where === room) gathered.push(`${room.state.nameOf(sender)}${when}: ${text}`);
+      if (where !== room) return;
+      const name = room.state.nameOf(sender);
+      const isEarlier = order < room.reading.upTo.peek();
+      gathered.push(
+        isEarlier
+          ? t("{name}, earlier: {text}", { name, text })
+          : t("{name}: {text}", { name, text }),
+      );
     });
     return () => {
       clearInterval(timer);
@@ -50,11 +62,14 @@ function progressIn(room: Room): string {
       session.connection.value !== "live" ||
       room.outgoing.value.some((it) => it.refusal || delayed.value.has(session.outbox.queueOf(it)));
     if (!isHeldUp) return "";
-    return unsent.length === 1
-      ? "Your last message is not sent yet"
-      : `${unsent.length} messages of yours are not sent yet`;
+    return t(
+      "{count, plural, one {Your last message is not sent yet} other {# messages of yours are not sent yet}}",
+      { count: unsent.length },
+    );
   }
   const own = [...room.messages.value].reverse().find(({ sender }) => sender === session.user);
   const delivery = own && isReadable(own) && session.deliveries.of(own.id);
-  return delivery ? `Your last message: ${whereItIs(delivery, session).toLowerCase()}` : "";
+  return delivery
+    ? t("Your last message: {place}", { place: afterColon(whereItIs(delivery, session)) })
+    : "";
 }

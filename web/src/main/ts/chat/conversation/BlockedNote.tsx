@@ -1,3 +1,4 @@
+import { t } from "../../common/i18n";
 import type { Room } from "../model/Room";
 import { Icon } from "../ui/Icon";
 
@@ -10,11 +11,12 @@ export function BlockedNote({ room }: { room: Room }) {
     <p class="privacy-note warning" role="status">
       <Icon name="ban" size={16} />
       <span>
-        You have blocked this person. They can read what you write, but you will not see their
-        answers.
+        {t(
+          "You have blocked this person. They can read what you write, but you will not see their answers.",
+        )}
       </span>
       <button type="button" class="pill" onClick={() => blocked.unblock(partner)}>
-        Unblock
+        {t("Unblock")}
       </button>
     </p>
   );

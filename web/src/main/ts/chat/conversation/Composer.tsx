@@ -1,5 +1,6 @@
 import { useSignal } from "@preact/signals";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { t } from "../../common/i18n";
 import { lettersTooMany } from "../model/Draft";
 import { whyNotStored } from "../model/requests";
 import type { Room } from "../model/Room";
@@ -10,7 +11,6 @@ import { Quote } from "./Quote";
 import { useAttach } from "./useAttach";
 import { keepFocus, useCompletion } from "./useCompletion";
 import { useSlowMode } from "./useSlowMode";
-import { counted } from "./words";
 
 /** Its keyboard has no Shift+Enter, so Enter begins a line there, and the button sends. */
 const isPhone = () => matchMedia("(hover: none) and (pointer: coarse)").matches;
@@ -44,7 +44,11 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
     field.current!.focus();
     const outcome = await draft.submit();
     if (outcome === "too long")
-      setProblem(`That is too long by ${counted(lettersTooMany(text), "letter")}.`);
+      setProblem(
+        t("That is too long by {count, plural, one {# letter} other {# letters}}.", {
+          count: lettersTooMany(text),
+        }),
+      );
     else setProblem(outcome === "not stored" ? whyNotStored() : undefined);
     if (outcome === "sent" && !editing) onSent();
   };
@@ -75,21 +79,26 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
       )}
       {isRescued && (
         <p class="problem" role="alert">
-          The message that you edited is gone. Your text is kept here, to send as a new one.
+          {t("The message that you edited is gone. Your text is kept here, to send as a new one.")}
         </p>
       )}
       {wait > 0 && !editing && (
         <p class="slow-mode" role="timer">
-          <Icon name="clock" size={15} /> Slow mode: the next message can go in {wait} s
+          <Icon name="clock" size={15} />{" "}
+          {t("Slow mode: the next message can go in {seconds, number} s", { seconds: wait })}
         </p>
       )}
       {(editing || replyTo) && (
         <div class="composer-context">
           <Icon name={editing ? "edit" : "reply"} />
-          {editing ? <strong>Editing your message</strong> : <Quote room={room} id={replyTo!} />}
+          {editing ? (
+            <strong>{t("Editing your message")}</strong>
+          ) : (
+            <Quote room={room} id={replyTo!} />
+          )}
           <IconButton
             icon="close"
-            label={editing ? "Cancel edit" : "Cancel reply"}
+            label={editing ? t("Cancel edit") : t("Cancel reply")}
             onClick={() => draft.cancel()}
           />
         </div>
@@ -100,8 +109,10 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
           ref={field}
           rows={1}
           dir="auto"
-          aria-label="Message"
-          placeholder={slow ? `Slow mode: one every ${slow} s` : "Message"}
+          aria-label={t("Message")}
+          placeholder={
+            slow ? t("Slow mode: one every {seconds, number} s", { seconds: slow }) : t("Message")
+          }
           enterkeyhint={isPhone() ? "enter" : "send"}
           value={text}
           onKeyDown={onKeyDown}
@@ -119,7 +130,7 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
         />
         <button
           class="primary"
-          aria-label={editing ? "Save" : "Send"}
+          aria-label={editing ? t("Save") : t("Send")}
           disabled={showsNothing(text)}
           onMouseDown={keepFocus}
         >

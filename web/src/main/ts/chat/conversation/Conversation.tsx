@@ -1,5 +1,6 @@
 import type { ComponentChild } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
+import { afterColon, t } from "../../common/i18n";
 import { keepTrying } from "../model/requests";
 import type { Room } from "../model/Room";
 import { MODERATOR } from "../model/RoomState";
@@ -33,7 +34,7 @@ export function Conversation({ room, focus }: { room: Room; focus?: string }) {
       <Restorable room={room} />
       {hasGap && (
         <p class="reach-note alarm" role="status">
-          Some earlier messages are missing here. Still trying to load them.
+          {t("Some earlier messages are missing here. Still trying to load them.")}
         </p>
       )}
       {opened ? <History room={room} list={list} /> : <div class="history" />}
@@ -48,24 +49,29 @@ export function Conversation({ room, focus }: { room: Room; focus?: string }) {
 }
 
 function obstacleIn(room: Room): ComponentChild {
-  const { membership, mayPost, state, removal } = room;
-  const why = removal.value ? `: ${removalFrom(room)}` : "";
-  if (membership.value === "ban") return `You cannot post here${why}.`;
-  if (membership.value !== "join") return `Only members can post here${why}.`;
-  if (state.archived.value) return "This room is archived.";
+  const { membership, mayPost, state } = room;
+  const removal = removalFrom(room);
+  const reason = removal && afterColon(removal);
+  if (membership.value === "ban")
+    return reason ? t("You cannot post here: {reason}", { reason }) : t("You cannot post here.");
+  if (membership.value !== "join")
+    return reason
+      ? t("Only members can post here: {reason}", { reason })
+      : t("Only members can post here.");
+  if (state.archived.value) return t("This room is archived.");
   const successor = successorOf(room);
   if (successor)
     return (
       <a href={hrefOf("room", successor.id)}>
-        You each began a conversation. Go on in the other one.
+        {t("You each began a conversation. Go on in the other one.")}
       </a>
     );
   if (mayPost.value) return undefined;
-  if (state.levelOf(room.session.user) < 0) return "You may not post here.";
+  if (state.levelOf(room.session.user) < 0) return t("You may not post here.");
   const isForModerators = (state.levels.value?.events_default ?? 0) <= MODERATOR;
   return isForModerators
-    ? "Only moderators can post here."
-    : "Only organisers and admins can post here.";
+    ? t("Only moderators can post here.")
+    : t("Only organisers and admins can post here.");
 }
 
 /** Keeps what is shown true while the room is open. Not `opened` while it seeks the first unread. */

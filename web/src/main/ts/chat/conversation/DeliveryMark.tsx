@@ -1,4 +1,5 @@
 import { useEffect } from "preact/hooks";
+import { t } from "../../common/i18n";
 import type { Delivery } from "../model/events";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
@@ -13,14 +14,17 @@ const ICONS: Record<Delivery, IconName> = {
 };
 
 /** What holds the user's messages first. Even the home server warns until another has a copy. */
-export function nodeOf(session: Session): string {
+export function nodeOf(session: Session): "device" | "server" | "gateway" {
   if (!session.hosted.value) return "device";
   return session.status.value?.role === "home" ? "server" : "gateway";
 }
 
 export function whereItIs(delivery: Delivery, session: Session): string {
-  if (delivery === "reached_home") return "Reached the home server";
-  return `${delivery === "left_this_device" ? "Left" : "Only on"} this ${nodeOf(session)}`;
+  if (delivery === "reached_home") return t("Reached the home server");
+  const node = nodeOf(session);
+  return delivery === "left_this_device"
+    ? t("Left this {node, select, device {device} server {server} other {gateway}}", { node })
+    : t("Only on this {node, select, device {device} server {server} other {gateway}}", { node });
 }
 
 /** The good news is only an icon, unless `spelt`. The warning is always in words. */
@@ -30,7 +34,7 @@ export function DeliveryMark(props: { delivery: Delivery; room: Room; spelt: boo
   const isKeyHere = session.hosts && readers.awaited.value.length > 0;
   const words =
     isKeyHere && props.delivery === "only_on_this_device"
-      ? "Only in this browser"
+      ? t("Only in this browser")
       : whereItIs(props.delivery, session);
   const spelt = props.spelt || props.delivery === "only_on_this_device";
   return (
@@ -47,5 +51,11 @@ export function AbsentMark({ room, id }: { room: Room; id: string }) {
     const timer = setInterval(() => room.timeline.explain(id).catch(() => {}), ASK_EVERY_MILLIS);
     return () => clearInterval(timer);
   }, [id]);
-  return <span class="late">Not on this {nodeOf(room.session)} yet</span>;
+  return (
+    <span class="late">
+      {t("Not on this {node, select, device {device} server {server} other {gateway}} yet", {
+        node: nodeOf(room.session),
+      })}
+    </span>
+  );
 }

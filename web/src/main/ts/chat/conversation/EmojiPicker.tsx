@@ -1,4 +1,5 @@
 import { useMemo } from "preact/hooks";
+import { t } from "../../common/i18n";
 import { FormDialog, Mistake } from "../ui/FormDialog";
 
 /** Unicode's blocks of emoji, the faces first. */
@@ -24,16 +25,16 @@ export function EmojiPicker({ onPick, onClose }: { onPick(key: string): void; on
     const key = fields.emoji!.trim();
     const isEmoji = /\p{Extended_Pictographic}|\p{Regional_Indicator}|\u20e3/u.test(key);
     if (!isEmoji || /[\p{L}\s]/u.test(key) || new TextEncoder().encode(key).length > KEY_BYTES_MAX)
-      throw new Mistake("Type or paste one emoji.");
+      throw new Mistake(t("Type or paste one emoji."));
     onPick(key);
   };
   return (
-    <FormDialog title="React" verb="React" onSubmit={submit} onClose={onClose}>
+    <FormDialog title={t("React")} verb={t("React")} onSubmit={submit} onClose={onClose}>
       <label class="field">
-        Any emoji
+        {t("Any emoji")}
         <input name="emoji" autocomplete="off" />
       </label>
-      <div class="emoji-grid" role="group" aria-label="Emoji" onKeyDown={moveInGrid}>
+      <div class="emoji-grid" role="group" aria-label={t("Emoji")} onKeyDown={moveInGrid}>
         {emoji.map((key, i) => (
           <button
             type="button"
@@ -55,7 +56,10 @@ export function EmojiPicker({ onPick, onClose }: { onPick(key: string): void; on
 function moveInGrid(event: KeyboardEvent) {
   const grid = event.currentTarget as HTMLElement;
   const columns = getComputedStyle(grid).gridTemplateColumns.split(" ").length;
-  const step = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -columns, ArrowDown: columns }[event.key];
+  const right = document.dir === "rtl" ? -1 : 1;
+  const step = { ArrowLeft: -right, ArrowRight: right, ArrowUp: -columns, ArrowDown: columns }[
+    event.key
+  ];
   if (!step) return;
   event.preventDefault();
   const buttons = [...grid.children] as HTMLElement[];

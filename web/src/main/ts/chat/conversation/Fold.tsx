@@ -1,3 +1,4 @@
+import { t } from "../../common/i18n";
 import type { Message } from "../model/messages";
 import { mayRestore, restore } from "../model/restorable";
 import type { Room } from "../model/Room";
@@ -16,13 +17,13 @@ interface Props {
 export function Fold({ room, run, isOpen, onToggle }: Props) {
   const { sender } = run[0]!;
   const isOwn = sender === room.session.user;
-  const name = isOwn ? undefined : `\u2068${room.state.nameOf(sender)}\u2069`;
+  const name = isOwn ? undefined : room.state.nameOf(sender);
   return (
     <article class="fold" tabIndex={-1}>
       <button type="button" aria-expanded={isOpen} onClick={onToggle}>
         <Icon name="down" size={16} /> {headingOf(run.length, name)}
       </button>
-      {isOpen && <p class="quiet">{isOwn ? WHY_OWN : WHY}</p>}
+      {isOpen && <p class="quiet">{whyFolded(isOwn)}</p>}
       {isOpen && mayRestore(room) && (
         <ActionButton
           class="pill"
@@ -33,25 +34,29 @@ export function Fold({ room, run, isOpen, onToggle }: Props) {
             )
           }
         >
-          {run.length === 1 ? "Restore" : "Restore all"}
+          {run.length === 1 ? t("Restore") : t("Restore all")}
         </ActionButton>
       )}
     </article>
   );
 }
 
-const WHY =
-  "The sender has since lost the right to post here. This is dated before that, but nobody could confirm the date.";
-const WHY_OWN =
-  "You wrote this out of reach of whoever took away your right to post. Others see it folded, unless a moderator restores it.";
+const whyFolded = (isOwn: boolean) =>
+  !isOwn
+    ? t(
+        "The sender has since lost the right to post here. This is dated before that, but nobody could confirm the date.",
+      )
+    : t(
+        "You wrote this out of reach of whoever took away your right to post. Others see it folded, unless a moderator restores it.",
+      );
 
 function headingOf(count: number, name: string | undefined): string {
-  const many = count.toLocaleString();
-  if (!name)
-    return count === 1
-      ? "An unconfirmed message of yours"
-      : `${many} unconfirmed messages of yours`;
-  return count === 1
-    ? `An unconfirmed message from ${name}`
-    : `${many} unconfirmed messages from ${name}`;
+  return name
+    ? t(
+        "{count, plural, one {An unconfirmed message} other {# unconfirmed messages}} from {name}",
+        { count, name },
+      )
+    : t("{count, plural, one {An unconfirmed message} other {# unconfirmed messages}} of yours", {
+        count,
+      });
 }

@@ -1,6 +1,7 @@
 import { useComputed, useSignal, useSignalEffect } from "@preact/signals";
 import type { RefObject } from "preact";
 import { useCallback, useEffect, useState } from "preact/hooks";
+import { t } from "../../common/i18n";
 import { firstFrom, orderOf } from "../model/events";
 import { keepViewing } from "../model/gaps";
 import type { Message } from "../model/messages";
@@ -17,7 +18,7 @@ import { OutgoingRow } from "./OutgoingRow";
 import { PassedPointer } from "./PassedPointer";
 import { continues, rowsOf, withGap, type Row } from "./rows";
 import { RowWindow } from "./RowWindow";
-import { counted, dayOf, sameDay } from "./words";
+import { dayOf, sameDay } from "./words";
 import { MemberCard, ReportDialog, VenueBan } from "../later/later";
 
 const LOAD_WITHIN_ROWS = 60;
@@ -107,7 +108,7 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
         const row = rows.value[firstFrom(rows.value, `${order}+`, ({ key }) => key) - 1]!;
         pointOut((await list.current?.goTo(row.key))?.querySelector("article"));
       },
-      () => toast("That message cannot be shown just now."),
+      () => toast(t("That message cannot be shown just now.")),
     );
   });
 
@@ -124,7 +125,7 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
     return (
       <div key={row.key}>
         {newDay && <p class="divider day">{dayOf(row.time)}</p>}
-        {unread && <p class="divider unread">New messages</p>}
+        {unread && <p class="divider unread">{t("New messages")}</p>}
         {row.kind === "start" && <Start room={room} />}
         {row.kind === "gap" && <GapRow room={room} />}
         {row.kind === "notice" && <Notice room={room} event={row.event} />}
@@ -162,7 +163,7 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
       <PassedPointer room={room} viewFrom={view.value?.from ?? "~"} />
       <RowWindow
         handle={list}
-        label="Messages"
+        label={t("Messages")}
         rows={rows.value}
         initial={firstUnread}
         draw={draw}
@@ -171,8 +172,9 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
       />
       {view.value?.atEnd === false && (
         <button class="to-end" onClick={() => list.current!.goToEnd()}>
-          {fresh > 0 && counted(fresh, "new message")}
-          <span class="unseen"> Go to the latest</span>
+          {fresh > 0 &&
+            t("{count, plural, one {# new message} other {# new messages}}", { count: fresh })}
+          <span class="unseen"> {t("Go to the latest")}</span>
           <Icon name="down" size={20} />
         </button>
       )}

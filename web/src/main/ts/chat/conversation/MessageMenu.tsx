@@ -1,4 +1,5 @@
 import { useState } from "preact/hooks";
+import { t } from "../../common/i18n";
 import { pollIn } from "../stage/polls";
 import { EmojiPicker } from "./EmojiPicker";
 import { Icon } from "../ui/Icon";
@@ -62,51 +63,51 @@ export function MessageMenu({
   const [isPicking, setPicking] = useState(false);
   if (isPicking)
     return <EmojiPicker onPick={(key) => toggleReaction(room, message, key)} onClose={onClose} />;
-  const report = { label: "Report", icon: "warning", onSelect: onReport } as const;
+  const report = { label: t("Report", {}, "verb"), icon: "warning", onSelect: onReport } as const;
   if (!isReadable(message) && !folded)
-    return <Menu label="Message actions" anchor={anchor} onClose={onClose} items={[report]} />;
+    return <Menu label={t("Message actions")} anchor={anchor} onClose={onClose} items={[report]} />;
   return (
     <Menu
-      label="Message actions"
+      label={t("Message actions")}
       anchor={anchor}
       onClose={onClose}
       items={[
         mayAnswer && {
-          label: "Reply",
+          label: t("Reply"),
           icon: "reply",
           onSelect: () => room.draft.reply(message.id),
         },
         mayAnswer &&
           own &&
           isEditable(message) && {
-            label: "Edit",
+            label: t("Edit"),
             icon: "edit",
             onSelect: () => room.draft.edit(message),
           },
-        { label: "Copy text", icon: "copy", onSelect: () => copy((folded ?? message).text) },
-        !own && { label: "About the sender", icon: "person", onSelect: onPerson },
+        { label: t("Copy text"), icon: "copy", onSelect: () => copy((folded ?? message).text) },
+        !own && { label: t("About the sender"), icon: "person", onSelect: onPerson },
         !own && report,
         !!folded &&
           mayRestore(room) && {
-            label: "Restore",
+            label: t("Restore"),
             icon: "check",
             onSelect: () => restore(room, [message.id]).catch(tellOf),
           },
         mayPin(room) &&
           (pinned || !folded) && {
-            label: pinned ? "Unpin" : "Pin",
+            label: pinned ? t("Unpin") : t("Pin"),
             icon: "pin",
             onSelect: togglePin,
           },
         joined &&
           (own || room.state.may(user, "redact")) && {
-            label: "Delete",
+            label: t("Delete"),
             icon: "trash",
             danger: true,
             onSelect: onDelete,
           },
         mayBanFromVenue(room, message.sender) && {
-          label: "Ban from the venue",
+          label: t("Ban from the venue"),
           icon: "shield",
           danger: true,
           onSelect: onBan,
@@ -114,11 +115,11 @@ export function MessageMenu({
       ]}
     >
       {mayAnswer && (
-        <div class="reaction-picker" role="group" aria-label="React">
+        <div class="reaction-picker" role="group" aria-label={t("React")}>
           {REACTIONS.map((key) => (
             <button onClick={then(() => toggleReaction(room, message, key))}>{key}</button>
           ))}
-          <button aria-label="Another emoji" onClick={() => setPicking(true)}>
+          <button aria-label={t("Another emoji")} onClick={() => setPicking(true)}>
             <Icon name="plus" />
           </button>
         </div>
@@ -130,17 +131,17 @@ export function MessageMenu({
 export function DeleteDialog({ room, id, onClose }: { room: Room; id: string; onClose(): void }) {
   return (
     <FormDialog
-      title="Delete this message?"
-      verb="Delete"
+      title={t("Delete this message?")}
+      verb={t("Delete")}
       danger
       onSubmit={() => attempt(room, { kind: "redact", target: id })}
       onClose={onClose}
     >
       <p>
-        It is hidden from everyone as the deletion reaches them.{" "}
+        {t("It is hidden from everyone as the deletion reaches them.")}{" "}
         {mayBeBy(id, room.session.user) || room.state.roll.isStaff(room.session.user)
-          ? "Devices erase it a day later."
-          : "Devices keep their copy, unless its author or an organiser deletes it."}
+          ? t("Devices erase it a day later.")
+          : t("Devices keep their copy, unless its author or an organiser deletes it.")}
       </p>
     </FormDialog>
   );

@@ -1,3 +1,4 @@
+import { sentences, t } from "../../common/i18n";
 import { FileMark, useWhereabouts } from "../files/FileMark";
 import { deliveryWith } from "../files/Files";
 import { FileView } from "../files/FileView";
@@ -15,7 +16,7 @@ import { Quote } from "./Quote";
 import { Reactions } from "./Reactions";
 import { awaitsRestoring } from "./Restorable";
 import { Text } from "./Text";
-import { clockOf, NOT_HERE, whyWithdrawn } from "./words";
+import { clockOf, whyWithdrawn } from "./words";
 import { StaffMark } from "../members/StaffMark";
 
 interface Props {
@@ -67,7 +68,7 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
   const opensCard = { class: "person", onClick: () => onPerson(sender) };
   const byline = (
     <bdi class={`sender ${tintOf(sender)}`} title={sender}>
-      {own ? "You" : name}
+      {own ? t("You") : name}
     </bdi>
   );
   return (
@@ -104,14 +105,14 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
           <div class="words">
             {!poll && file?.name !== "" && <Content room={room} message={message} />}
             <span class="meta">
-              {late && !message.isRestored && <span class="late">Arrived late</span>}
+              {late && !message.isRestored && <span class="late">{t("Arrived late")}</span>}
               {message.isAbsent && <AbsentMark room={room} id={id} />}
               {isAnnouncements(room) && replacementOf(room, id) && (
-                <span class="late">Replaced by a correction</span>
+                <span class="late">{t("Replaced by a correction")}</span>
               )}
-              {folded && <span class="late">Unconfirmed</span>}
-              {message.isRestored && <span class="late">Restored</span>}
-              {edit && <span>edited</span>}
+              {folded && <span class="late">{t("Unconfirmed")}</span>}
+              {message.isRestored && <span class="late">{t("Restored")}</span>}
+              {edit && <span>{t("edited")}</span>}
               <time>{clockOf(message.time)}</time>
               {delivery && <DeliveryMark delivery={delivery} room={room} spelt={last} />}
             </span>
@@ -122,7 +123,7 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
       {hasMenu && (
         <button
           class="icon-button message-more"
-          aria-label="Message actions"
+          aria-label={t("Message actions")}
           aria-haspopup="dialog"
           tabIndex={-1}
           onClick={(event) => openMenu(event.currentTarget)}
@@ -145,11 +146,19 @@ function Content({ room, message }: { room: Room; message: Message }) {
     return (
       <p class="text">
         {words && <s dir="auto">{words}</s>}
-        {withdrawn === UNEXPLAINED ? `It is ${NOT_HERE}` : `Withdrawn: ${whyWithdrawn(withdrawn)}`}.
-        {awaitsRestoring(id) && " A moderator can restore it."}
+        {sentences(
+          withdrawn === UNEXPLAINED
+            ? t("It is not available here just now.")
+            : t("Withdrawn: {reason}.", { reason: whyWithdrawn(withdrawn, "user") }),
+          awaitsRestoring(id) && t("A moderator can restore it."),
+        )}
       </p>
     );
   }
   if (!deletion) return <Text room={room} text={text} mentioned={mentioned} edit={edit} />;
-  return <p class="text">Message deleted{deletion.sender !== sender && " by a moderator"}</p>;
+  return (
+    <p class="text">
+      {deletion.sender === sender ? t("Message deleted") : t("Message deleted by a moderator")}
+    </p>
+  );
 }

@@ -1,3 +1,4 @@
+import { sentences, t } from "../../common/i18n";
 import { FileView } from "../files/FileView";
 import { type Deed, fileOf, type Outgoing } from "../model/Outbox";
 import type { Room } from "../model/Room";
@@ -9,12 +10,12 @@ import { Text } from "./Text";
 import { lacksQuote, whyHeldUp, whyRefused } from "./words";
 
 function textOf(deed: Deed, room: Room): string {
-  if (deed.kind === "react") return `Your reaction ${deed.key}`;
+  if (deed.kind === "react") return t("Your reaction {emoji}", { emoji: deed.key });
   if (deed.kind === "redact") {
     const key = room.timeline.get(deed.target)?.content["m.relates_to"]?.key;
-    return key ? `Taking back ${key}` : "Your deletion";
+    return key ? t("Taking back {emoji}", { emoji: key }) : t("Your deletion");
   }
-  return deed.kind === "edit" ? `Your edit: ${deed.text}` : deed.text;
+  return deed.kind === "edit" ? t("Your edit: {text}", { text: deed.text }) : deed.text;
 }
 
 /** Something of the user's that is not in the history yet. */
@@ -35,7 +36,7 @@ export function OutgoingRow({ room, entry }: { room: Room; entry: Outgoing }) {
     outbox.discard(id);
   };
   const cancel = async (then = () => {}) =>
-    (await outbox.cancel(id)) ? then() : toast("It is on its way. Delete it once it shows.");
+    (await outbox.cancel(id)) ? then() : toast(t("It is on its way. Delete it once it shows."));
   return (
     <article
       class="message own"
@@ -44,7 +45,7 @@ export function OutgoingRow({ room, entry }: { room: Room; entry: Outgoing }) {
     >
       <div class="message-body">
         <div class="bubble">
-          <span class="unseen">You</span>
+          <span class="unseen">{t("You")}</span>
           {deed.kind === "post" && deed.replyTo && <Quote room={room} id={deed.replyTo} />}
           {file && <FileView session={room.session} file={file} text={textOf(deed, room)} />}
           <div class="words">
@@ -53,10 +54,15 @@ export function OutgoingRow({ room, entry }: { room: Room; entry: Outgoing }) {
               <span class="delivery" role={refusal ? "alert" : undefined}>
                 <Icon name={refusal || waiting ? "warning" : "clock"} size={15} />
                 {refusal
-                  ? `${isSigned ? "Sent, but not shown" : "Not sent"}. ${whyRefused(refusal, nodeOf(room.session))}`
+                  ? sentences(
+                      isSigned ? t("Sent, but not shown.") : t("Not sent."),
+                      whyRefused(refusal, nodeOf(room.session)),
+                    )
                   : !waiting
-                    ? "Sending"
-                    : `Only in this browser. ${blocked ? "Waiting for the one above." : "Still trying."}`}
+                    ? t("Sending")
+                    : blocked
+                      ? t("Only in this browser. Waiting for the one above.")
+                      : t("Only in this browser. Still trying.")}
               </span>
             </span>
           </div>
@@ -66,31 +72,39 @@ export function OutgoingRow({ room, entry }: { room: Room; entry: Outgoing }) {
             <span class="quiet">{whyHeldUp(obstacle, entry, nodeOf(room.session))}</span>
             {lacksQuote(obstacle, entry) && (
               <>
-                <button onClick={() => outbox.decideQuote(id, "drop")}>Send without it</button>
+                <button onClick={() => outbox.decideQuote(id, "drop")}>
+                  {t("Send without it")}
+                </button>
                 {!entry.quote && (
-                  <button onClick={() => outbox.decideQuote(id, "keep")}>Keep waiting</button>
+                  <button onClick={() => outbox.decideQuote(id, "keep")}>
+                    {t("Keep waiting")}
+                  </button>
                 )}
               </>
             )}
-            <button onClick={() => outbox.giveUp(id)}>Stop trying</button>
+            <button onClick={() => outbox.giveUp(id)}>{t("Stop trying")}</button>
           </div>
         )}
         {waiting && !refusal && !obstacle && outbox.mayCancel(entry) && (
           <div class="remedies">
             {editable && (
-              <button onClick={() => cancel(() => room.draft.restore(deed))}>Edit</button>
+              <button onClick={() => cancel(() => room.draft.restore(deed))}>{t("Edit")}</button>
             )}
-            <button onClick={() => cancel()}>Cancel</button>
+            <button onClick={() => cancel()}>{t("Cancel")}</button>
           </div>
         )}
         {refusal && (
           <div class="remedies">
             {isSigned && (
-              <span class="quiet">It cannot be taken back, and will show if that changes.</span>
+              <span class="quiet">
+                {t("It cannot be taken back, and will show if that changes.")}
+              </span>
             )}
-            <button onClick={() => outbox.retry(id)}>Try again</button>
-            {editable && <button onClick={takeBack}>Edit</button>}
-            <button onClick={() => outbox.discard(id)}>{isSigned ? "Dismiss" : "Discard"}</button>
+            <button onClick={() => outbox.retry(id)}>{t("Try again")}</button>
+            {editable && <button onClick={takeBack}>{t("Edit")}</button>}
+            <button onClick={() => outbox.discard(id)}>
+              {isSigned ? t("Dismiss") : t("Discard")}
+            </button>
           </div>
         )}
       </div>

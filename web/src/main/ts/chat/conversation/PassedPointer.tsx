@@ -1,7 +1,7 @@
+import { numeral, t } from "../../common/i18n";
 import type { Room } from "../model/Room";
 import { unreadInWords } from "../rooms/counts";
 import { Icon } from "../ui/Icon";
-import { counted } from "./words";
 
 /** Leads to the unread messages behind the marker, and to the mentions among them. */
 export function PassedPointer({ room, viewFrom }: { room: Room; viewFrom: string }) {
@@ -18,20 +18,26 @@ export function PassedPointer({ room, viewFrom }: { room: Room; viewFrom: string
       <button onClick={() => room.jumpTo(first.id)}>
         <Icon name={first.order < viewFrom ? "up" : "down"} size={18} />
         {areAllLate
-          ? `${counted(passed.length, "earlier message")} arrived`
-          : `${count.endsWith("+") || areAllLoaded ? count : `${count}+`} unread`}
+          ? t("{count, plural, one {# earlier message} other {# earlier messages}} arrived", {
+              count: passed.length,
+            })
+          : t("{count} unread", {
+              count: count.endsWith("+") || areAllLoaded ? count : `${count}+`,
+            })}
       </button>
       {mentions[0] && (
         <button
-          aria-label={`Go to ${counted(mentions.length, "unread mention")}`}
+          aria-label={t("Go to {count, plural, one {# unread mention} other {# unread mentions}}", {
+            count: mentions.length,
+          })}
           onClick={() => room.jumpTo(mentions[0]!.id)}
         >
-          @ {mentions.length}
+          @ {numeral(mentions.length)}
         </button>
       )}
       <button
-        aria-label="Mark them as read"
-        title="Mark them as read"
+        aria-label={t("Mark them as read")}
+        title={t("Mark them as read")}
         onClick={() => reading.dismissPassed()}
       >
         <Icon name="close" size={18} />

@@ -1,5 +1,6 @@
 import { useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
+import { t } from "../../common/i18n";
 import { isReadable } from "../model/messages";
 import { mayPin, pinsIn, setPin, type Pin } from "../model/pins";
 import type { Room } from "../model/Room";
@@ -35,12 +36,14 @@ export function Pins({ room }: { room: Room }) {
       {pins[0] && (
         <button type="button" class="pin-bar" onClick={() => (open.value = true)}>
           <Icon name="pin" size={18} />
-          <Quote room={room} id={pins[0].message} lead="Pinned:" />
-          {pins.length > 1 && <span class="tag">{pins.length - 1} more</span>}
+          <Quote room={room} id={pins[0].message} lead={t("Pinned:")} />
+          {pins.length > 1 && (
+            <span class="tag">{t("{count, number} more", { count: pins.length - 1 })}</span>
+          )}
         </button>
       )}
       {open.value && (
-        <Dialog title="Pinned messages" onClose={close}>
+        <Dialog title={t("Pinned messages")} onClose={close}>
           <ul class="rows pins">
             {pins.map((pin) => (
               <Row
@@ -52,7 +55,7 @@ export function Pins({ room }: { room: Room }) {
               />
             ))}
           </ul>
-          {pins.length === 0 && <p class="footnote">Nothing is pinned.</p>}
+          {pins.length === 0 && <p class="footnote">{t("Nothing is pinned.")}</p>}
         </Dialog>
       )}
     </>
@@ -83,14 +86,14 @@ function Row({ room, pin: { message: id, urgent }, isLast, close }: RowProps) {
   return (
     <li>
       <button type="button" class="quote-link" onClick={goTo}>
-        <Quote room={room} id={id} lead="Go to:" />
+        <Quote room={room} id={id} lead={t("Go to:")} />
       </button>
       {urgent ? (
         <UrgentActions room={room} id={id} />
       ) : (
         mayPin(room) && (
           <ActionButton class="pill" act={() => setPin(room, id).then(() => isLast && close())}>
-            Unpin
+            {t("Unpin")}
           </ActionButton>
         )
       )}

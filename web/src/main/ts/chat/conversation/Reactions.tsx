@@ -1,3 +1,4 @@
+import { numeral, series, t } from "../../common/i18n";
 import { ownVoteOn } from "../stage/ownVote";
 import { choiceOf, pollIn } from "../stage/polls";
 import type { RoomEvent } from "../model/events";
@@ -41,18 +42,15 @@ export function Reactions({ room, message }: { room: Room; message: Message }) {
   }
   const commonest = [...senders].sort(([, a], [, b]) => b.size - a.size).slice(0, SHOWN_MAX);
   return (
-    <div class="reactions" role="group" aria-label="Reactions">
+    <div class="reactions" role="group" aria-label={t("Reactions")}>
       {commonest.map(([key, users]) => (
         <button
           key={key}
           aria-pressed={users.has(room.session.user)}
-          title={[...users]
-            .slice(0, NAMED_MAX)
-            .map((user) => room.state.nameOf(user))
-            .join(", ")}
+          title={series([...users].slice(0, NAMED_MAX).map((user) => room.state.nameOf(user)))}
           onClick={() => toggleReaction(room, message, key)}
         >
-          <bdi>{key}</bdi> {users.size}
+          <bdi>{key}</bdi> {numeral(users.size)}
         </button>
       ))}
     </div>

@@ -1,6 +1,7 @@
 import { signal, useSignal } from "@preact/signals";
 import { useEffect, useRef } from "preact/hooks";
 import { HARBOR } from "../../common/api";
+import { rich, t } from "../../common/i18n";
 import { roomPath } from "../model/requests";
 import { declinedIn, hasOwnWithdrawn, mayRestore, restorable, restore } from "../model/restorable";
 import type { Room } from "../model/Room";
@@ -66,13 +67,20 @@ export function Restorable({ room }: { room: Room }) {
 }
 
 function Wait({ all }: { all: Talk[] }) {
-  const [they, wait] = countOf(all) === 1 ? ["it", "waits"] : ["them", "wait"];
+  const count = countOf(all);
   return (
     <p class="restorable" role="status">
       <Icon name="clock" size={18} />
       <span>
-        {howMany(all)} of yours {wait} for a moderator to restore {they}. You wrote {they} while you
-        could still post, but out of reach of whoever changed that.
+        {hasMessage(all)
+          ? t(
+              "{count, plural, one {A message of yours waits for a moderator to restore it. You wrote it} other {# messages of yours wait for a moderator to restore them. You wrote them}} while you could still post, but out of reach of whoever changed that.",
+              { count },
+            )
+          : t(
+              "{count, plural, one {A change of yours waits for a moderator to restore it. You wrote it} other {# changes of yours wait for a moderator to restore them. You wrote them}} while you could still post, but out of reach of whoever changed that.",
+              { count },
+            )}
       </span>
     </p>
   );
@@ -97,20 +105,33 @@ function Offer({ room, all, ask }: { room: Room; all: Talk[]; ask(): Promise<voi
     restorable.value = { ...restorable.value };
   };
   const names = [...new Set(open.map((each) => room.state.nameOf(each.sender)))];
+  const [count, name] = [
+    countOf(open),
+    names.length > 1 ? t("{name} and others", { name: names[0] }) : names[0],
+  ];
   return (
     <div class="restorable">
       <button type="button" class="quote-link" onClick={() => (reviewing.value = true)}>
-        {howMany(open)} from <bdi>{names[0]}</bdi>
-        {names.length > 1 && " and others"} came too late to count. <u>Read first</u>
+        {hasMessage(open)
+          ? rich(
+              "{count, plural, one {A message} other {# messages}} from {name} came too late to count.",
+              { count, name },
+            )
+          : rich(
+              "{count, plural, one {A change} other {# changes}} from {name} came too late to count.",
+              { count, name },
+            )}{" "}
+        <u>{t("Read first")}</u>
       </button>
       <ActionButton class="pill" act={() => bringBack(open)}>
-        Restore
+        {t("Restore")}
       </ActionButton>
       {reviewing.value && (
-        <Dialog title="Restore these?" onClose={() => (reviewing.value = false)}>
+        <Dialog title={t("Restore these?")} onClose={() => (reviewing.value = false)}>
           <p class="quiet">
-            By their times, they were written before their authors lost the right to post here. A
-            time can be false. What you restore is labelled, and notifies nobody.
+            {t(
+              "By their times, they were written before their authors lost the right to post here. A time can be false. What you restore is labelled, and notifies nobody.",
+            )}
           </p>
           <ul class="rows restorable-list">
             {open.map((each) => (
@@ -123,13 +144,13 @@ function Offer({ room, all, ask }: { room: Room; all: Talk[]; ask(): Promise<voi
                   <span dir="auto">{wordsOf(each)}</span>
                 </p>
                 <ActionButton class="pill" act={() => bringBack([each])}>
-                  Restore
+                  {t("Restore")}
                 </ActionButton>
               </li>
             ))}
           </ul>
           <button type="button" class="action" onClick={decline}>
-            Leave them withdrawn
+            {t("Leave them withdrawn")}
           </button>
         </Dialog>
       )}
@@ -139,13 +160,13 @@ function Offer({ room, all, ask }: { room: Room; all: Talk[]; ask(): Promise<voi
 
 const countOf = (all: Talk[]) => all.filter((each) => each.kind === "message").length || all.length;
 
-function howMany(all: Talk[]): string {
-  const thing = all.some((each) => each.kind === "message") ? "message" : "change";
-  return countOf(all) === 1 ? `A ${thing}` : `${countOf(all)} ${thing}s`;
-}
+const hasMessage = (all: Talk[]) => all.some((each) => each.kind === "message");
 
 function wordsOf({ kind, body }: Talk): string {
-  if (kind === "redaction") return "A deletion of their own";
-  if (body === undefined) return "Deleted";
-  return kind === "message" ? body : `${kind === "edit" ? "An edit" : "A reaction"}: ${body}`;
+  if (kind === "redaction") return t("A deletion of their own");
+  if (body === undefined) return t("Deleted");
+  if (kind === "message") return body;
+  return kind === "edit"
+    ? t("An edit: {text}", { text: body })
+    : t("A reaction: {emoji}", { emoji: body });
 }

@@ -1,6 +1,7 @@
 import type { Signal } from "@preact/signals";
 import { useRef, useState } from "preact/hooks";
 import { android } from "../../common/android";
+import { t } from "../../common/i18n";
 import { SendFile } from "../files/SendFile";
 import { isAnnouncements, type Room } from "../model/Room";
 import { NewPoll } from "../stage/Poll";
@@ -25,7 +26,7 @@ export function useAttach(room: Room, chosen: Signal<File[]>, onSent: () => void
     <button
       type="button"
       class="icon-button"
-      aria-label="Attach"
+      aria-label={t("Attach")}
       aria-haspopup="dialog"
       onClick={(event) => setAnchor(event.currentTarget)}
     >
@@ -45,19 +46,19 @@ export function useAttach(room: Room, chosen: Signal<File[]>, onSent: () => void
       />
       {anchor && (
         <Menu
-          label="Attach"
+          label={t("Attach")}
           anchor={anchor}
           onClose={() => setAnchor(undefined)}
           items={[
-            { label: "Picture or file", icon: "clip", onSelect: () => files.current!.click() },
+            { label: t("Picture or file"), icon: "clip", onSelect: () => files.current!.click() },
             !android &&
               matchMedia("(pointer: coarse)").matches && {
-                label: "Take a photo",
+                label: t("Take a photo"),
                 icon: "camera",
                 onSelect: () => camera.current!.click(),
               },
             !isAnnouncements(room) && {
-              label: "Poll",
+              label: t("Poll"),
               icon: "votes",
               onSelect: () => setPolling(true),
             },

@@ -1,4 +1,5 @@
 import { useId, useMemo, useState } from "preact/hooks";
+import { t } from "../../common/i18n";
 import type { Room } from "../model/Room";
 import { badgeOf, type Member, isVenueItself } from "../model/Roll";
 import { folded, mentionBegun } from "../text/names";
@@ -53,7 +54,13 @@ export function useCompletion(room: Room, field: () => HTMLTextAreaElement) {
       "aria-activedescendant": open ? `${id}-${chosen}` : undefined,
     },
     list: open && (
-      <ul class="completions" id={id} role="listbox" aria-label="People" onMouseDown={keepFocus}>
+      <ul
+        class="completions"
+        id={id}
+        role="listbox"
+        aria-label={t("People")}
+        onMouseDown={keepFocus}
+      >
         {offered.map((member, i) => (
           <li
             id={`${id}-${i}`}

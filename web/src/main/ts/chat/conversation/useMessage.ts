@@ -1,4 +1,5 @@
 import { useEffect, useState } from "preact/hooks";
+import { t } from "../../common/i18n";
 import type { RoomEvent } from "../model/events";
 import type { Message } from "../model/messages";
 import { keepTrying } from "../model/requests";
@@ -39,11 +40,12 @@ export function useMessage(room: Room, id: string): Message | "missing" | undefi
 
 export function gistOf(message: Message | "missing" | undefined, room: Room): string {
   if (!message) return "…";
-  if (message === "missing" || message.withdrawn === UNEXPLAINED) return "Not available";
-  if (message.isBlocked) return "Blocked";
+  if (message === "missing" || message.withdrawn === UNEXPLAINED) return t("Not available");
+  if (message.isBlocked) return t("Blocked");
   const removal = room.session.screening.removalOf(message.sender);
-  if (removal) return removal === "erased" ? "Erased" : "Withdrawn: its sender was banned";
-  if (message.withdrawn) return `Withdrawn: ${whyWithdrawn(message.withdrawn, "its sender")}`;
-  if (message.folded) return "An unconfirmed message";
-  return message.deletion ? "Deleted" : shortened(message.text, GIST_MAX);
+  if (removal) return removal === "erased" ? t("Erased") : t("Withdrawn: its sender was banned");
+  if (message.withdrawn)
+    return t("Withdrawn: {reason}", { reason: whyWithdrawn(message.withdrawn, "sender") });
+  if (message.folded) return t("An unconfirmed message");
+  return message.deletion ? t("Deleted") : shortened(message.text, GIST_MAX);
 }

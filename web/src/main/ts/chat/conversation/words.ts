@@ -1,4 +1,5 @@
 /** Times, verdicts and refusals, in words for the user. */
+import { locale, sentences, t } from "../../common/i18n";
 import {
   ASIDE_PATIENCE_MILLIS,
   type Objection,
@@ -12,49 +13,71 @@ const dateOf = (time: number) => new Date(Math.min(time, 8e15));
 
 // No formatter is kept, since it would keep the time zone that the device has left.
 export const clockOf = (time: number) =>
-  dateOf(time).toLocaleTimeString([], { hour: "numeric", minute: "2-digit" });
+  dateOf(time).toLocaleTimeString(locale, { hour: "numeric", minute: "2-digit" });
 
 export const sameDay = (a: number, b: number) =>
   dateOf(a).toDateString() === dateOf(b).toDateString();
 
 export function dayOf(time: number): string {
-  if (sameDay(time, Date.now())) return "Today";
+  if (sameDay(time, Date.now())) return t("Today");
   const now = new Date();
-  if (sameDay(time, now.setDate(now.getDate() - 1))) return "Yesterday";
-  return dateOf(time).toLocaleDateString([], { weekday: "long", day: "numeric", month: "long" });
+  if (sameDay(time, now.setDate(now.getDate() - 1))) return t("Yesterday");
+  return dateOf(time).toLocaleDateString(locale, {
+    weekday: "long",
+    day: "numeric",
+    month: "long",
+  });
 }
-
-export const counted = (count: number, thing: string) =>
-  `${count.toLocaleString()} ${thing}${count === 1 ? "" : "s"}`;
 
 /** How a moderator has put the user out, if one has. */
 export function removalFrom({ removal, state, session }: Room): string | undefined {
   const { sender, content } = removal.value ?? {};
   if (!sender || !content) return undefined;
-  const deed = content.membership === "ban" ? "banned" : "removed";
-  const reason =
-    content.reason && !session.screening.hidesWordsOf(sender)
-      ? `: \u2068${content.reason}\u2069`
-      : "";
-  return `you were ${deed} by \u2068${state.nameOf(sender)}\u2069${reason}`;
+  const name = state.nameOf(sender);
+  const isBan = content.membership === "ban";
+  const reason = session.screening.hidesWordsOf(sender) ? "" : String(content.reason || "");
+  if (!reason)
+    return isBan
+      ? t("You were banned by {name}.", { name })
+      : t("You were removed by {name}.", { name });
+  return isBan
+    ? t("You were banned by {name}: {reason}.", { name, reason })
+    : t("You were removed by {name}: {reason}.", { name, reason });
 }
 
-/** For a message that has gone from the history, while the node has not said why: it may lack it. */
-export const NOT_HERE = "not available here just now";
-
-/** Why a message does not count. `who` is its sender, or undefined for the user. */
-export function whyWithdrawn(verdict: string, who?: string): string {
-  const [was, whose] = who ? [`${who} was`, `${who}’s`] : ["you were", "your"];
+/** Why a message does not count. Its author is the user, or "its sender", or has that name. */
+export function whyWithdrawn(verdict: string, who: "user" | "sender" | "named", name = ""): string {
   const reasons: Record<string, string> = {
-    banned: `${was} banned`,
-    kicked: `${was} removed from the room`,
-    not_joined: `${was} not a member`,
-    not_invited: `${was} not invited`,
-    revoked: `${whose} badge or device was revoked`,
-    level_too_low: `${was} not allowed to post`,
-    demoted: `${was} no longer allowed to post`,
+    banned: t("{who, select, user {you were} sender {its sender was} other {{name} was}} banned", {
+      who,
+      name,
+    }),
+    kicked: t(
+      "{who, select, user {you were} sender {its sender was} other {{name} was}} removed from the room",
+      { who, name },
+    ),
+    not_joined: t(
+      "{who, select, user {you were} sender {its sender was} other {{name} was}} not a member",
+      { who, name },
+    ),
+    not_invited: t(
+      "{who, select, user {you were} sender {its sender was} other {{name} was}} not invited",
+      { who, name },
+    ),
+    revoked: t(
+      "{who, select, user {your} sender {its sender’s} other {{name}’s}} badge or device was revoked",
+      { who, name },
+    ),
+    level_too_low: t(
+      "{who, select, user {you were} sender {its sender was} other {{name} was}} not allowed to post",
+      { who, name },
+    ),
+    demoted: t(
+      "{who, select, user {you were} sender {its sender was} other {{name} was}} no longer allowed to post",
+      { who, name },
+    ),
   };
-  return reasons[verdict] ?? "the room no longer counts it";
+  return reasons[verdict] ?? t("the room no longer counts it");
 }
 
 /** Whether it is a reply that waits for what it answers. */
@@ -65,24 +88,42 @@ export const lacksQuote = ({ errcode }: Objection, { deed }: Outgoing) =>
 
 export function whyHeldUp(obstacle: Objection, entry: Outgoing, node: string): string {
   if (obstacle.errcode === "CHAT.HARBOR_STORAGE_FULL") return whyRefused(obstacle, node);
-  if (obstacle.errcode === "M_FORBIDDEN") return "Slow mode is on. It goes when its turn comes.";
-  if (!lacksQuote(obstacle, entry)) return `This ${node} has not yet got all that you have seen.`;
+  if (obstacle.errcode === "M_FORBIDDEN") return t("Slow mode is on. It goes when its turn comes.");
+  if (!lacksQuote(obstacle, entry))
+    return t(
+      "This {node, select, device {device} server {server} other {gateway}} has not yet got all that you have seen.",
+      { node },
+    );
   const millis = entry.asideSince === undefined ? TARGET_PATIENCE_MILLIS : ASIDE_PATIENCE_MILLIS;
   const then =
     entry.quote === "keep"
-      ? "Yours waits until it has."
-      : `If that does not come in ${counted(millis / 60_000, "minute")}, yours goes without the quote.`;
-  return `This ${node} has not got what you answered. ${then}`;
+      ? t("Yours waits until it has.")
+      : t(
+          "If that does not come in {count, plural, one {# minute} other {# minutes}}, yours goes without the quote.",
+          { count: millis / 60_000 },
+        );
+  return sentences(
+    t(
+      "This {node, select, device {device} server {server} other {gateway}} has not got what you answered.",
+      { node },
+    ),
+    then,
+  );
 }
 
 export function whyRefused({ errcode, error, verdict }: Objection, node: string) {
   const reasons: Record<string, string> = {
-    "CHAT.HARBOR_STORAGE_FULL": `This ${node}’s storage is full.`,
-    "CHAT.HARBOR_ALLOWANCE_SPENT": "Your badge has sent all it may. Ask the organiser for another.",
-    banned: "You are banned from this room.",
-    not_joined: "You are not in this room.",
-    revoked: "Your badge or device was revoked.",
-    level_too_low: "Only moderators can do that here.",
+    "CHAT.HARBOR_STORAGE_FULL": t(
+      "This {node, select, device {device} server {server} other {gateway}}’s storage is full.",
+      { node },
+    ),
+    "CHAT.HARBOR_ALLOWANCE_SPENT": t(
+      "Your badge has sent all it may. Ask the organiser for another.",
+    ),
+    banned: t("You are banned from this room."),
+    not_joined: t("You are not in this room."),
+    revoked: t("Your badge or device was revoked."),
+    level_too_low: t("Only moderators can do that here."),
   };
   return reasons[verdict ?? errcode] ?? error;
 }

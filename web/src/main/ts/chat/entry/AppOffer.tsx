@@ -1,4 +1,6 @@
 import { useEffect, useState } from "preact/hooks";
+import { t } from "../../common/i18n";
+import { sizeOf } from "../ui/words";
 
 /** It names the app, so that no other can take the badge's secret by claiming the scheme. */
 const intoTheApp = (code: string) =>
@@ -18,11 +20,11 @@ export function AppOffer({ code }: { code?: string }) {
   return (
     <aside class="entry-offer">
       <a href={offer.path} download="harbor.apk">
-        Get the Android app ({(offer.bytes / 1e6).toFixed(1)} MB)
+        {t("Get the Android app ({size})", { size: sizeOf(offer.bytes) })}
       </a>
-      <p class="quiet">It also chats over Bluetooth, away from this Wi-Fi.</p>
+      <p class="quiet">{t("It also chats over Bluetooth, away from this Wi-Fi.")}</p>
       {code && /^harbor:badge\/[\w/-]+(\?[\w.:+=&[\]-]*)?$/.test(code) && (
-        <a href={intoTheApp(code)}>Open this badge in the app</a>
+        <a href={intoTheApp(code)}>{t("Open this badge in the app")}</a>
       )}
     </aside>
   );

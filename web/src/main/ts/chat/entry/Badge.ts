@@ -1,5 +1,6 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
+import { t } from "../../common/i18n";
 import { expect, Reader } from "../roaming/drafts";
 import { userOf } from "../roaming/intents";
 import {
@@ -51,8 +52,8 @@ export class Badge {
   static parse(text: string): Badge {
     const [, version, code = ""] =
       CODE.exec(text.replace(/\s/g, "").replace(/%3A/gi, ":").replace(/%2F/gi, "/")) ?? [];
-    if (!version) throw new BadBadge("That is not the code of a Harbor badge.");
-    if (version !== "1") throw new BadBadge("This badge needs a newer version of Harbor.");
+    if (!version) throw new BadBadge(t("That is not the code of a Harbor badge."));
+    if (version !== "1") throw new BadBadge(t("This badge needs a newer version of Harbor."));
     try {
       const bytes = fromBase64(code);
       const [venue, seed] = [bytes.slice(0, KEY_BYTES), bytes.slice(-KEY_BYTES)];
@@ -62,7 +63,7 @@ export class Badge {
     } catch {
       // A part is missing.
     }
-    throw new BadBadge("This code is damaged, or a part of it is missing. Try again.");
+    throw new BadBadge(t("This code is damaged, or a part of it is missing. Try again."));
   }
 
   get user(): string {
@@ -171,6 +172,6 @@ function exactly(length: number, text: string): Uint8Array {
   const bytes = fromBase64(text);
   if (bytes.length === length) return bytes;
   throw new BadBadge(
-    "This page asked for a signature that it should not need. Tell the organiser.",
+    t("This page asked for a signature that it should not need. Tell the organiser."),
   );
 }

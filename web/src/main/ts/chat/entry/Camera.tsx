@@ -1,4 +1,5 @@
 import { useEffect, useRef } from "preact/hooks";
+import { t } from "../../common/i18n";
 import { readFrame } from "./scanning";
 import { pause } from "../model/requests";
 
@@ -36,7 +37,7 @@ export function Camera({ onCode, onFailure }: Props) {
   }, []);
   return (
     <div class="entry-camera">
-      <video ref={screen} autoPlay muted playsInline aria-label="Camera" />
+      <video ref={screen} autoPlay muted playsInline aria-label={t("Camera")} />
     </div>
   );
 }

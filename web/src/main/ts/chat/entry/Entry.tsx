@@ -2,6 +2,7 @@ import { type ComponentChildren, Fragment } from "preact";
 import { useEffect, useLayoutEffect, useState } from "preact/hooks";
 import { android } from "../../common/android";
 import { Refusal } from "../../common/api";
+import { t } from "../../common/i18n";
 import { pause } from "../model/requests";
 import { toast } from "../ui/Toasts";
 import { Badge } from "./Badge";
@@ -94,12 +95,12 @@ export function Entry({ children }: Props) {
       const follow = async (login: Login) => {
         if (!(await wouldOustAnother(login))) return enter(withArrival(login));
         setStage(keptStage());
-        toast("That link is for someone else. To use it, sign out first.", { danger: true });
+        toast(t("That link is for someone else. To use it, sign out first."), { danger: true });
       };
       loginOf(stage.token).then(follow, async (failure) => {
         await noteEnd(failure);
         const spent = failure instanceof Refusal && failure.status === 401;
-        setStage(keptStage(spent ? "That link no longer signs you in." : advice(failure)));
+        setStage(keptStage(spent ? t("That link no longer signs you in.") : advice(failure)));
       });
     }
   }, [stage]);

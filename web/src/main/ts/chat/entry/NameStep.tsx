@@ -1,4 +1,5 @@
 import { useEffect, useRef, useState } from "preact/hooks";
+import { t } from "../../common/i18n";
 import { isBlank } from "../text/scripts";
 import { LinkWarning } from "./LinkWarning";
 
@@ -20,20 +21,20 @@ export function NameStep({ suggested, replaced, busy, problem, onName, onBack }:
   useEffect(() => field.current!.focus(), []);
   const name = typed.trim();
   const tooLong = new TextEncoder().encode(name).length > NAME_BYTES_MAX;
-  const complaint = tooLong ? "That name is too long." : problem;
+  const complaint = tooLong ? t("That name is too long.") : problem;
   return (
     <>
       <div class="entry-initial" aria-hidden="true">
         {[...name][0]?.toUpperCase()}
       </div>
-      <h1>What should people call you?</h1>
-      <p class="quiet">Everyone at the event sees this name. You can change it later.</p>
+      <h1>{t("What should people call you?")}</h1>
+      <p class="quiet">{t("Everyone at the event sees this name. You can change it later.")}</p>
       {replaced && (
         <p class="problem">
-          This browser is signed in with badge {replaced}. If you go on, that login ends, and you
-          write under the badge that you have just opened. What {replaced} has not sent yet waits
-          until that badge signs in here again. Its key in this browser is deleted, so it cannot
-          read the encrypted messages that it has now again.
+          {t(
+            "This browser is signed in with badge {badge}. If you go on, that login ends, and you write under the badge that you have just opened. What {badge} has not sent yet waits until that badge signs in here again. Its key in this browser is deleted, so it cannot read the encrypted messages that it has now again.",
+            { badge: replaced },
+          )}
         </p>
       )}
       {replaced && <LinkWarning />}
@@ -44,7 +45,7 @@ export function NameStep({ suggested, replaced, busy, problem, onName, onBack }:
         }}
       >
         <label class="field">
-          Your name
+          {t("Your name")}
           <input
             ref={field}
             value={typed}
@@ -59,12 +60,12 @@ export function NameStep({ suggested, replaced, busy, problem, onName, onBack }:
           </p>
         )}
         <button class="primary" disabled={busy || tooLong || isBlank(name)}>
-          {busy ? "Joining…" : "Start chatting"}
+          {busy ? t("Joining…") : t("Start chatting")}
         </button>
       </form>
       <div class="entry-others">
         <button disabled={busy} onClick={onBack}>
-          Use another badge
+          {t("Use another badge")}
         </button>
       </div>
     </>

@@ -1,4 +1,5 @@
 import { useEffect, useState } from "preact/hooks";
+import { t } from "../../common/i18n";
 import { badgeOf } from "../model/Roll";
 import { AppOffer } from "./AppOffer";
 import { Badge } from "./Badge";
@@ -80,7 +81,7 @@ export function Onboarding({ code, problem: earlier, onLogin, onStay }: Props) {
       {kept && (
         <div class="entry-others">
           <button disabled={busy} onClick={onStay}>
-            Stay signed in with badge {badgeOf(kept.user)}
+            {t("Stay signed in with badge {badge}", { badge: badgeOf(kept.user) })}
           </button>
         </div>
       )}

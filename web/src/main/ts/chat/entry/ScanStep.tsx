@@ -1,4 +1,5 @@
 import { useEffect, useRef, useState } from "preact/hooks";
+import { t } from "../../common/i18n";
 import { Icon } from "../ui/Icon";
 import { Camera } from "./Camera";
 import { hasLiveCamera, readPhoto } from "./scanning";
@@ -42,18 +43,18 @@ export function ScanStep({ purpose, busy, problem, onCode, onProblem }: Props) {
           onFailure={() => {
             setLive(false);
             setWay(undefined);
-            onProblem("The camera could not be opened. Use a photo of your badge instead.");
+            onProblem(t("The camera could not be opened. Use a photo of your badge instead."));
           }}
         />
       ) : (
         <BadgePicture />
       )}
-      {!purpose && <h1>Welcome to Harbor</h1>}
+      {!purpose && <h1>{t("Welcome to Harbor")}</h1>}
       <p class="quiet">
         {way === "camera"
-          ? "Hold your badge’s code in the frame."
+          ? t("Hold your badge’s code in the frame.")
           : (purpose ??
-            "The event’s chat, with or without the internet. Your badge is all you need.")}
+            t("The event’s chat, with or without the internet. Your badge is all you need."))}
       </p>
       {problem && (
         <p class="problem" role="alert">
@@ -68,7 +69,7 @@ export function ScanStep({ purpose, busy, problem, onCode, onProblem }: Props) {
           }}
         >
           <label class="field">
-            Badge code
+            {t("Badge code")}
             <input
               ref={pasted}
               required
@@ -79,7 +80,7 @@ export function ScanStep({ purpose, busy, problem, onCode, onProblem }: Props) {
             />
           </label>
           <button class="primary" disabled={busy}>
-            Continue
+            {t("Continue")}
           </button>
         </form>
       ) : (
@@ -90,23 +91,27 @@ export function ScanStep({ purpose, busy, problem, onCode, onProblem }: Props) {
             onClick={() => (live ? choose("camera") : photo.current!.click())}
           >
             <Icon name="camera" />
-            {busy ? "Reading your badge…" : live ? "Scan your badge" : "Take a photo of your badge"}
+            {busy
+              ? t("Reading your badge…")
+              : live
+                ? t("Scan your badge")
+                : t("Take a photo of your badge")}
           </button>
         )
       )}
       <div class="entry-others">
-        {way && <button onClick={() => choose(undefined)}>Back</button>}
+        {way && <button onClick={() => choose(undefined)}>{t("Back")}</button>}
         {live && way !== "paste" && (
-          <button onClick={() => photo.current!.click()}>Use a photo</button>
+          <button onClick={() => photo.current!.click()}>{t("Use a photo")}</button>
         )}
-        {!way && <button onClick={() => choose("paste")}>Paste the code</button>}
+        {!way && <button onClick={() => choose("paste")}>{t("Paste the code")}</button>}
       </div>
       <input
         ref={photo}
         type="file"
         accept="image/*"
         hidden
-        aria-label="Photo of your badge"
+        aria-label={t("Photo of your badge")}
         onChange={(event) => takePhoto(event.currentTarget)}
       />
     </>

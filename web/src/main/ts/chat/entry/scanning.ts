@@ -1,3 +1,4 @@
+import { t } from "../../common/i18n";
 import type * as Reader from "../../lazy/qr-reader";
 import { BadBadge } from "./Badge";
 
@@ -20,7 +21,7 @@ export async function readPhoto(file: Blob): Promise<string> {
   try {
     await photo.decode();
   } catch {
-    throw new BadBadge("That file is not a picture.");
+    throw new BadBadge(t("That file is not a picture."));
   } finally {
     URL.revokeObjectURL(photo.src);
   }
@@ -28,7 +29,7 @@ export async function readPhoto(file: Blob): Promise<string> {
     const text = readQr(pixels(photo, photo.naturalWidth, photo.naturalHeight, side), true);
     if (text) return text;
   }
-  throw new BadBadge("No code was found in that photo. Hold the badge flat, and come closer.");
+  throw new BadBadge(t("No code was found in that photo. Hold the badge flat, and come closer."));
 }
 
 let frames = 0;

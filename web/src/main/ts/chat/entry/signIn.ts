@@ -1,4 +1,5 @@
 import { call, HARBOR, Refusal } from "../../common/api";
+import { t } from "../../common/i18n";
 import { pause, requestWithin } from "../model/requests";
 import { logIn } from "../roaming/Hosts";
 import { logTablesOf } from "../roaming/SignedLog";
@@ -91,17 +92,18 @@ async function patiently<T>(attempt: () => Promise<T>): Promise<T> {
   }
 }
 
-const ADVICE: Record<string, string> = {
-  "CHAT.HARBOR_OTHER_VENUE":
+const adviceByCode = (): Record<string, string> => ({
+  "CHAT.HARBOR_OTHER_VENUE": t(
     "This badge is for another event. Use the one that you were given here.",
-  "CHAT.HARBOR_REVOKED": "This badge has been revoked. Ask the organiser for a new one.",
-  "CHAT.HARBOR_ALLOWANCE_SPENT": "This badge is used up. Ask the organiser for a new one.",
-  "CHAT.HARBOR_STORAGE_FULL": "Harbor is out of storage here. Tell the organiser.",
-  M_LIMIT_EXCEEDED: "Many people are signing in just now. Try again in a moment.",
-};
+  ),
+  "CHAT.HARBOR_REVOKED": t("This badge has been revoked. Ask the organiser for a new one."),
+  "CHAT.HARBOR_ALLOWANCE_SPENT": t("This badge is used up. Ask the organiser for a new one."),
+  "CHAT.HARBOR_STORAGE_FULL": t("Harbor is out of storage here. Tell the organiser."),
+  M_LIMIT_EXCEEDED: t("Many people are signing in just now. Try again in a moment."),
+});
 
 export function advice(failure: unknown): string {
-  if (failure instanceof Refusal) return ADVICE[failure.errcode] ?? failure.message;
+  if (failure instanceof Refusal) return adviceByCode()[failure.errcode] ?? failure.message;
   if (failure instanceof BadBadge) return failure.message;
-  return "Harbor cannot be reached. Check that you are on the event’s Wi-Fi, and try again.";
+  return t("Harbor cannot be reached. Check that you are on the event’s Wi-Fi, and try again.");
 }

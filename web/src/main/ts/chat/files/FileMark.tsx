@@ -1,4 +1,5 @@
 import { useEffect, useState } from "preact/hooks";
+import { afterColon, sentences, t } from "../../common/i18n";
 import { whereItIs } from "../conversation/DeliveryMark";
 import type { Delivery } from "../model/events";
 import { pause } from "../model/requests";
@@ -40,10 +41,10 @@ export function FileMark({ session, where }: { session: Session; where: Whereabo
     <p class={hasLeft ? "file-mark" : "file-mark stuck"}>
       <Icon name={hasLeft ? "check" : "warning"} size={15} />
       {typeof where === "object"
-        ? `File: only in this browser. ${where.refusal}`
+        ? sentences(t("File: only in this browser."), where.refusal)
         : where === "only_in_this_browser"
-          ? "File: only in this browser"
-          : `File: ${whereItIs(where, session).toLowerCase()}`}
+          ? t("File: only in this browser")
+          : t("File: {place}", { place: afterColon(whereItIs(where, session)) })}
     </p>
   );
 }

@@ -1,18 +1,17 @@
 import { decode, isBlurhashValid } from "blurhash";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { android } from "../../common/android";
+import { t } from "../../common/i18n";
 import type { Session } from "../model/Session";
 import { Dialog } from "../ui/Dialog";
 import { Icon } from "../ui/Icon";
+import { sizeOf } from "../ui/words";
 import { type Attachment, isPicture, mediaIdOf } from "./attachment";
 import { type Fetched, useAddress, useFile } from "./useFile";
 
 /** A larger picture is fetched only when it is tapped, as any other file is. */
 const UNASKED_BYTES_MAX = 2 << 20;
 const BLUR_SIDE = 32;
-
-export const sizeOf = ({ size }: Attachment) =>
-  size < 999_500 ? `${Math.max(1, Math.round(size / 1e3))} kB` : `${(size / 1e6).toFixed(1)} MB`;
 
 interface Props {
   session: Session;
@@ -48,7 +47,7 @@ export function FileView({ session, file, text }: Props) {
     : { href: address, download: name };
   const save = (
     <a class="file-save" {...link}>
-      Save ({sizeOf(file)})
+      {t("Save ({size})", { size: sizeOf(file.size) })}
     </a>
   );
   if (!isPicture(file) || isBroken || fetched.isUnfit) {
@@ -70,11 +69,11 @@ export function FileView({ session, file, text }: Props) {
         onClick={() => (address ? open() : setTapped(true))}
       >
         {address ? (
-          <img src={address} alt={`Picture: ${name}`} onError={() => setBroken(true)} />
+          <img src={address} alt={t("Picture: {name}", { name })} onError={() => setBroken(true)} />
         ) : (
           <>
             <Blur hash={file.preview} />
-            <span class="unseen">Picture: {name}</span>
+            <span class="unseen">{t("Picture: {name}", { name })}</span>
             <span class="picture-note">{note}</span>
           </>
         )}
@@ -90,12 +89,16 @@ export function FileView({ session, file, text }: Props) {
 }
 
 function noteOn(file: Attachment, state: Fetched, wanted: boolean, tapped: boolean): string {
-  if (state.isDamaged) return "Damaged, and cannot be opened";
+  if (state.isDamaged) return t("Damaged, and cannot be opened");
   if (state.refusal) return state.refusal;
+  const size = sizeOf(file.size);
   if (state.received)
-    return `${Math.floor((100 * state.received) / file.size)}% of ${sizeOf(file)}`;
-  if (wanted && state.received === undefined) return "Loading";
-  return tapped ? "Looking for a device that has it" : `Fetch ${sizeOf(file)}`;
+    return t("{share, number, percent} of {size}", {
+      share: Math.floor((100 * state.received) / file.size) / 100,
+      size,
+    });
+  if (wanted && state.received === undefined) return t("Loading");
+  return tapped ? t("Looking for a device that has it") : t("Fetch {size}", { size });
 }
 
 function Blur({ hash }: { hash: string }) {

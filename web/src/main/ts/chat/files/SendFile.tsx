@@ -1,11 +1,12 @@
 import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
+import { rich, t } from "../../common/i18n";
 import { lettersTooMany } from "../model/Draft";
 import { notStored, pause } from "../model/requests";
 import type { Room } from "../model/Room";
 import { FormDialog, Mistake } from "../ui/FormDialog";
 import { toast } from "../ui/Toasts";
 import { isPicture } from "./attachment";
-import { sizeOf } from "./FileView";
+import { sizeOf } from "../ui/words";
 import { prepare, type Prepared } from "./prepare";
 import { blobOf, useAddress } from "./useFile";
 
@@ -30,7 +31,8 @@ export function SendFile({ room, chosen, onSent, onClose }: Props) {
     Promise.all([prepare(chosen), lastTapPassed]).then(
       ([prepared]) => setReady(prepared),
       (failure) => {
-        const why = failure instanceof Mistake ? failure.message : "That file could not be read.";
+        const why =
+          failure instanceof Mistake ? failure.message : t("That file could not be read.");
         toast(why, { danger: true });
         onClose();
       },
@@ -43,7 +45,7 @@ export function SendFile({ room, chosen, onSent, onClose }: Props) {
   const { attachment, encrypted, isStripped } = ready;
   const send = async (fields: Record<string, string>) => {
     const caption = fields.caption!.trim();
-    if (lettersTooMany(caption) > 0) throw new Mistake("That caption is too long.");
+    if (lettersTooMany(caption) > 0) throw new Mistake(t("That caption is too long."));
     const text = caption || attachment.name;
     const file = { ...attachment, name: text === attachment.name ? "" : attachment.name };
     const { replyTo } = room.draft.now.value;
@@ -51,23 +53,23 @@ export function SendFile({ room, chosen, onSent, onClose }: Props) {
     if (!isOpen.current) return room.session.files.drop(file);
     if (!(await room.send({ kind: "post", text, replyTo, file }))) throw notStored();
     if (!isOpen.current)
-      toast("It was too late to cancel. You can delete the message.", { danger: true });
+      toast(t("It was too late to cancel. You can delete the message."), { danger: true });
     lastTapPassed = pause(DOUBLE_TAP_MILLIS);
     if (replyTo) room.draft.cancel();
     onSent();
   };
-  const title = isPicture(attachment) ? "Send this picture?" : "Send this file?";
+  const title = isPicture(attachment) ? t("Send this picture?") : t("Send this file?");
   return (
-    <FormDialog title={title} verb="Send" onSubmit={send} onClose={onClose}>
+    <FormDialog title={title} verb={t("Send")} onSubmit={send} onClose={onClose}>
       {isPicture(attachment) && <img class="whole-picture" src={address} alt="" />}
       <p class="quiet">
-        <bdi>{attachment.name}</bdi>, {sizeOf(attachment)}.{" "}
+        {rich("{name}, {size}.", { name: attachment.name, size: sizeOf(attachment.size) })}{" "}
         {isStripped
-          ? "Where and when it was taken has been removed."
-          : "It goes as it is, with any place or name that it records."}
+          ? t("Where and when it was taken has been removed.")
+          : t("It goes as it is, with any place or name that it records.")}
       </p>
       <label class="field">
-        Caption
+        {t("Caption")}
         <input name="caption" dir="auto" autocomplete="off" />
       </label>
     </FormDialog>

@@ -2,6 +2,7 @@
 import { gcm } from "@noble/ciphers/aes.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { encode } from "blurhash";
+import { t } from "../../common/i18n";
 import { hashOf, ID_BYTES } from "../roaming/drafts";
 import { shortened } from "../text/scripts";
 import { Mistake } from "../ui/FormDialog";
@@ -32,7 +33,7 @@ export async function prepare(file: File): Promise<Prepared> {
   const { blob, ...about } = isStripped
     ? await shrink(file)
     : { blob: file, name: file.name, width: 0, height: 0, preview: "" };
-  if (blob.size > FILE_BYTES_MAX) throw new Mistake("A file can have 8 MB at most.");
+  if (blob.size > FILE_BYTES_MAX) throw new Mistake(t("A file can have 8 MB at most."));
   const plain = new Uint8Array(await blob.arrayBuffer());
   const key = crypto.getRandomValues(new Uint8Array(KEY_BYTES));
   const encrypted = gcm(key, new Uint8Array(12)).encrypt(plain);
@@ -77,7 +78,9 @@ async function shrink(file: File) {
     await image.decode();
   } catch {
     throw new Mistake(
-      "This browser cannot read that picture, and so cannot remove where it was taken. Save it as a JPEG first.",
+      t(
+        "This browser cannot read that picture, and so cannot remove where it was taken. Save it as a JPEG first.",
+      ),
     );
   } finally {
     URL.revokeObjectURL(image.src);

@@ -1,5 +1,6 @@
 import { signal } from "@preact/signals";
 import type { FunctionComponent } from "preact";
+import { t } from "../../common/i18n";
 import { pause } from "../model/requests";
 import { Dialog } from "../ui/Dialog";
 import { Bar } from "../ui/Pane";
@@ -10,7 +11,8 @@ type Screens = typeof All;
 // The build puts the file's hash in its name, so that no page runs the halves of two releases.
 const FILE = "/screens-HASH.js";
 const RETRY_MILLIS = 3_000;
-const NOT_LOADED = "This screen has not been loaded yet. It shows once Harbor can be reached.";
+const notLoaded = () =>
+  t("This screen has not been loaded yet. It shows once Harbor can be reached.");
 
 const screens = signal<Screens>();
 const hasFailed = signal(false);
@@ -34,15 +36,15 @@ function later<Name extends keyof Screens>(name: Name): Screens[Name] {
     if (Screen) return <Screen {...props} />;
     if (!hasFailed.value) return null;
     return props.onClose ? (
-      <Dialog title="Loading…" onClose={props.onClose}>
-        <p>{NOT_LOADED}</p>
+      <Dialog title={t("Loading…")} onClose={props.onClose}>
+        <p>{notLoaded()}</p>
       </Dialog>
     ) : (
       <section class="pane">
         <Bar>
-          <h1>Loading…</h1>
+          <h1>{t("Loading…")}</h1>
         </Bar>
-        <p class="footnote">{NOT_LOADED}</p>
+        <p class="footnote">{notLoaded()}</p>
       </section>
     );
   }) as Screens[Name];

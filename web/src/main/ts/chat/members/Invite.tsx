@@ -1,4 +1,5 @@
 import { useSignal, useSignalEffect } from "@preact/signals";
+import { t } from "../../common/i18n";
 import { roomPath } from "../model/requests";
 import type { Room } from "../model/Room";
 import { badgeOf, isVenueItself } from "../model/Roll";
@@ -24,11 +25,16 @@ export function Invite({ room, onClose }: { room: Room; onClose(): void }) {
     onceCaughtUp(async () => {
       const [holder, badge] = [await holderOf(room.session, user), badgeOf(user)];
       if (holder === "server")
-        throw new Mistake(`Badge ${badge} is one of the venue’s servers, and not a person.`);
+        throw new Mistake(
+          t("Badge {badge} is one of the venue’s servers, and not a person.", { badge }),
+        );
       if (holder === "unknown" && doubted.value !== user) {
         doubted.value = user;
         throw new Mistake(
-          `Nobody is known to have signed in with badge ${badge} yet. Check the number. If it is right, invite them anyway.`,
+          t(
+            "Nobody is known to have signed in with badge {badge} yet. Check the number. If it is right, invite them anyway.",
+            { badge },
+          ),
         );
       }
       await room.session.request("POST", roomPath(room.id, "invite"), { user_id: user });
@@ -44,19 +50,19 @@ export function Invite({ room, onClose }: { room: Room; onClose(): void }) {
   const inVenue = usePeople(room.session, term.value)?.people ?? [];
   const found = candidates(room, term.value, inVenue);
   return (
-    <Dialog title="Invite people" onClose={onClose}>
-      <SearchBox label="Name or badge number" term={term} focused />
+    <Dialog title={t("Invite people")} onClose={onClose}>
+      <SearchBox label={t("Name or badge number")} term={term} focused />
       {problem.value && (
         <p class="problem" role="alert">
           {problem.value}
         </p>
       )}
       {room.readers.isSealed.value && (
-        <p class="quiet">They can read what is written from their invitation on.</p>
+        <p class="quiet">{t("They can read what is written from their invitation on.")}</p>
       )}
       <ul class="rows candidates">
         {found.length === 0 && (
-          <li class="footnote">Nobody found. Try the number on their badge.</li>
+          <li class="footnote">{t("Nobody found. Try the number on their badge.")}</li>
         )}
         {found.map(({ user, name, staff }) => (
           <li key={user} class="row">
@@ -65,19 +71,21 @@ export function Invite({ room, onClose }: { room: Room; onClose(): void }) {
             {staff && <StaffMark />}
             {room.state.members.value.get(user)?.membership === "invite" ? (
               <span class="tag" role="status">
-                Invited
+                {t("Invited")}
               </span>
             ) : (
               <ActionButton
                 class="pill"
                 label={
                   doubted.value === user
-                    ? `Invite ${name} anyway`
-                    : `Invite ${name}${staff ? ", staff" : ""}`
+                    ? t("Invite {name} anyway", { name })
+                    : staff
+                      ? t("Invite {name}, staff", { name })
+                      : t("Invite {name}", { name })
                 }
                 act={() => invite(user)}
               >
-                {doubted.value === user ? "Invite anyway" : "Invite"}
+                {doubted.value === user ? t("Invite anyway") : t("Invite")}
               </ActionButton>
             )}
           </li>
@@ -94,7 +102,7 @@ function candidates(room: Room, term: string, inVenue: Person[]): Person[] {
   const known = new Map(members.filter(([user]) => !screening.removalOf(user)));
   const user = userNumbered(term);
   const found: Person[] = user
-    ? [known.get(user) ?? { user, name: `Badge ${badgeOf(user)}` }]
+    ? [known.get(user) ?? { user, name: t("Badge {badge}", { badge: badgeOf(user) }) }]
     : [...matching([...known.values()], term), ...inVenue.filter(({ user }) => !known.has(user))];
   const isOut = ({ user }: Person) =>
     !["join", "ban"].includes(room.state.members.value.get(user)?.membership ?? "");

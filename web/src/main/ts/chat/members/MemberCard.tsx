@@ -1,4 +1,5 @@
 import { useSignal } from "@preact/signals";
+import { t } from "../../common/i18n";
 import type { Room } from "../model/Room";
 import { badgeOf, type Member, isVenueItself } from "../model/Roll";
 import { openDirect } from "../people/direct";
@@ -18,9 +19,9 @@ import { VenueBan } from "./VenueBan";
 export function standingOf(room: Room, { user, membership }: Member): string | undefined {
   return {
     join: titleOf(room.state.levelOf(user)),
-    invite: "Invited",
-    ban: "Banned",
-    leave: "Left",
+    invite: t("Invited"),
+    ban: t("Banned"),
+    leave: t("Left"),
   }[membership];
 }
 
@@ -67,17 +68,18 @@ export function MemberCard({ room, member, onClose }: Props) {
     <Dialog title={member.name} onClose={onClose}>
       <p class="member-standing quiet">
         <Avatar id={member.user} name={member.name} />
-        Badge {badgeOf(member.user)} · {standingOf(room, member) ?? "Member"}
+        {t("Badge {badge}", { badge: badgeOf(member.user) })} ·{" "}
+        {standingOf(room, member) ?? t("Member")}
         {member.staff && <StaffMark />}
       </p>
       {member.user !== session.user && !isVenueItself(member.user) && (
         <ActionButton class="action" act={() => openDirect(session, member.user).then(onClose)}>
-          <Icon name="lock" /> Write privately
+          <Icon name="lock" /> {t("Write privately")}
         </ActionButton>
       )}
       {member.user !== session.user && !isVenueItself(member.user) && (
         <button type="button" class="action" onClick={() => (reporting.value = true)}>
-          <Icon name="warning" /> Report to the staff
+          <Icon name="warning" /> {t("Report to the staff")}
         </button>
       )}
       {[...deedsUpon(room, member), ...blocking].map((deed) => (
@@ -92,12 +94,12 @@ export function MemberCard({ room, member, onClose }: Props) {
       ))}
       {mayBanFromVenue(room, member.user) && (
         <button type="button" class="action danger" onClick={() => (banning.value = true)}>
-          <Icon name="shield" /> Ban from the venue
+          <Icon name="shield" /> {t("Ban from the venue")}
         </button>
       )}
       {mayBanFromVenue(room, member.user) && (
         <button type="button" class="action danger" onClick={() => (erasing.value = true)}>
-          <Icon name="trash" /> Erase this person
+          <Icon name="trash" /> {t("Erase this person")}
         </button>
       )}
     </Dialog>

@@ -1,5 +1,6 @@
 import { useComputed, useSignal, useSignalEffect } from "@preact/signals";
 import { useLayoutEffect, useRef } from "preact/hooks";
+import { t } from "../../common/i18n";
 import type { Room } from "../model/Room";
 import { badgeOf, type Member, isVenueItself } from "../model/Roll";
 import { Avatar } from "../ui/Avatar";
@@ -30,11 +31,11 @@ export function MemberList({ room }: { room: Room }) {
   const member = room.state.members.value.get(chosen.value);
   return (
     <>
-      <SearchBox label="Find a member" term={term} />
+      <SearchBox label={t("Find a member")} term={term} />
       <ul
         ref={list}
         class="rows members"
-        aria-label="Members"
+        aria-label={t("Members")}
         style={{ height: `${members.length * ROW_PX}px` }}
       >
         {inView.map((each, i) => (
@@ -48,13 +49,13 @@ export function MemberList({ room }: { room: Room }) {
               <Avatar id={each.user} name={each.name} size="small" />
               <bdi class="name">{each.name}</bdi>
               {each.staff && <StaffMark />}
-              {each.user === room.session.user && <span class="tag">You</span>}
+              {each.user === room.session.user && <span class="tag">{t("You")}</span>}
               <span class={`tag ${each.membership}`}>{standingOf(room, each)}</span>
             </button>
           </li>
         ))}
       </ul>
-      {members.length === 0 && <p class="footnote">Nobody here has that name.</p>}
+      {members.length === 0 && <p class="footnote">{t("Nobody here has that name.")}</p>}
       {member && <MemberCard room={room} member={member} onClose={() => (chosen.value = "")} />}
     </>
   );

@@ -1,4 +1,5 @@
 import { useSignal } from "@preact/signals";
+import { dotted, sentences, t } from "../../common/i18n";
 import { roomPath, Unconfirmed } from "../model/requests";
 import { isAnnouncements, type Room } from "../model/Room";
 import { audienceOf } from "../rooms/audience";
@@ -29,9 +30,9 @@ export function RoomDetails({ room }: { room: Room }) {
     </button>
   );
   return (
-    <section class="pane" aria-label="About this room">
+    <section class="pane" aria-label={t("About this room")}>
       <Bar up={hrefOf("room", room.id)}>
-        <h1>About this room</h1>
+        <h1>{t("About this room")}</h1>
       </Bar>
       <div class="scroll">
         <div class="column">
@@ -41,29 +42,32 @@ export function RoomDetails({ room }: { room: Room }) {
             {state.topic.value && <p dir="auto">{state.topic.value}</p>}
             {state.isOrphaned.value && !state.partner.value && (
               <p class="quiet">
-                Whoever made this room was banned from the venue, and the name that they gave it
-                went too. An organiser can rename a room that anyone may join.
+                {t(
+                  "Whoever made this room was banned from the venue, and the name that they gave it went too. An organiser can rename a room that anyone may join.",
+                )}
               </p>
             )}
             <p class="quiet">
-              {audienceOf(room)}
-              {!isAnnouncements(room) &&
-                (state.joinRule.value === "public" ? " · Anyone may join" : " · By invitation")}
-              {room.readers.isSealed.value ? " · End-to-end encrypted" : " · Not encrypted"}
-              {room.official.value && " · Made by the organisers"}
+              {dotted(
+                audienceOf(room),
+                !isAnnouncements(room) &&
+                  (state.joinRule.value === "public" ? t("Anyone may join") : t("By invitation")),
+                room.readers.isSealed.value ? t("End-to-end encrypted") : t("Not encrypted"),
+                room.official.value && t("Made by the organisers"),
+              )}
             </p>
           </div>
           <div class="offers">
-            {takesInvitations(room) && offer(Invite, "invite", "Invite")}
+            {takesInvitations(room) && offer(Invite, "invite", t("Invite"))}
             {state.may(session.user, "state_default") &&
               !room.reporter.value &&
-              offer(Edit, "edit", "Edit room")}
-            {linkTo(room) && offer(DoorSign, "code", "QR code")}
-            {room.readers.isSealed.value && offer(WhoCanRead, "lock", "Devices")}
+              offer(Edit, "edit", t("Edit room"))}
+            {linkTo(room) && offer(DoorSign, "code", t("QR code"))}
+            {room.readers.isSealed.value && offer(WhoCanRead, "lock", t("Devices"))}
             <button type="button" onClick={() => session.setMuted(room.id, !isMuted)}>
-              <Icon name={isMuted ? "bell" : "muted"} /> {isMuted ? "Unmute" : "Mute"}
+              <Icon name={isMuted ? "bell" : "muted"} /> {isMuted ? t("Unmute") : t("Mute")}
             </button>
-            {offer(Leave, "leave", "Leave")}
+            {offer(Leave, "leave", t("Leave"))}
           </div>
           <MemberList room={room} />
         </div>
@@ -96,7 +100,7 @@ function Edit({ room, onClose }: DialogProps) {
     archived: room.state.setting("archived") ?? "",
   }).value;
   const save = async (fields: Record<string, string>) => {
-    mustShow(fields.name, "The name");
+    mustShow(fields.name, t("The name needs something that can be seen."));
     const changes = Object.entries(before)
       .map(([key, old]) => ({ key, old, value: fields[key]?.trim() ?? old }))
       .filter(({ old, value }) => value !== old);
@@ -115,32 +119,34 @@ function Edit({ room, onClose }: DialogProps) {
     }
   };
   return (
-    <FormDialog title="Edit room" verb="Save" onSubmit={save} onClose={onClose}>
+    <FormDialog title={t("Edit room")} verb={t("Save")} onSubmit={save} onClose={onClose}>
       <label class="field">
-        Name
+        {t("Name")}
         <input name="name" defaultValue={before.name} maxLength={80} required />
       </label>
       <label class="field">
-        Topic
+        {t("Topic")}
         <textarea name="topic" defaultValue={before.topic} maxLength={500} rows={3} />
       </label>
       <label class="field">
-        Slow mode, for all but moderators
+        {t("Slow mode, for all but moderators")}
         <select name="slow_mode">
           {[...new Set(["", "10", "30", "120", before.slow_mode])].map((seconds) => (
             <option value={seconds} selected={seconds === before.slow_mode}>
-              {seconds ? `One message every ${seconds} s` : "Off"}
+              {seconds
+                ? t("One message every {seconds, number} s", { seconds: Number(seconds) })
+                : t("Off")}
             </option>
           ))}
         </select>
       </label>
       {!isAnnouncements(room) && (
         <label class="field">
-          Status
+          {t("Status")}
           <select name="archived">
-            <option value="">Open</option>
+            <option value="">{t("Open", {}, "status of a room")}</option>
             <option value="true" selected={before.archived === "true"}>
-              Archived: nobody can post
+              {t("Archived: nobody can post")}
             </option>
           </select>
         </label>
@@ -156,16 +162,19 @@ function Leave({ room, onClose }: DialogProps) {
   };
   return (
     <FormDialog
-      title={`Leave ${room.state.name.value}?`}
-      verb="Leave"
+      title={t("Leave {room}?", { room: room.state.name.value })}
+      verb={t("Leave")}
       danger
       onSubmit={leave}
       onClose={onClose}
     >
       <p>
-        Your messages stay. You can come back{" "}
-        {room.state.joinRule.value === "public" ? "at any time" : "only if invited"}.
-        {isAnnouncements(room) && " Urgent announcements will still reach you, but no others."}
+        {sentences(
+          room.state.joinRule.value === "public"
+            ? t("Your messages stay. You can come back at any time.")
+            : t("Your messages stay. You can come back only if invited."),
+          isAnnouncements(room) && t("Urgent announcements will still reach you, but no others."),
+        )}
       </p>
     </FormDialog>
   );

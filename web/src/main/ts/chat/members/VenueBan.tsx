@@ -1,4 +1,5 @@
 import { HARBOR } from "../../common/api";
+import { t } from "../../common/i18n";
 import { badgeOf } from "../model/Roll";
 import { SEEN } from "../model/requests";
 import type { Room } from "../model/Room";
@@ -17,7 +18,9 @@ interface Props {
 export function VenueBan({ room, user, name = room.state.roll.nameOf(user), onClose }: Props) {
   const badge = badgeOf(user);
   const anyway = useAnyway(
-    "Do not wait, even if that withdraws bans, invitations or deletions of theirs that I have seen",
+    t(
+      "Do not wait, even if that withdraws bans, invitations or deletions of theirs that I have seen",
+    ),
   );
   const { session } = room;
   const ban = (atOnce: boolean) => {
@@ -26,19 +29,20 @@ export function VenueBan({ room, user, name = room.state.roll.nameOf(user), onCl
   };
   return (
     <FormDialog
-      title={`Ban ${name} from the venue?`}
-      verb="Ban from the venue"
+      title={t("Ban {name} from the venue?", { name })}
+      verb={t("Ban from the venue")}
       danger
       onSubmit={anyway.submit(ban)}
       onClose={onClose}
     >
       <p>
-        All their messages go, in every room. Rooms that they made leave the directory and lose
-        their names, but what others said there stays. Their badge stops working.{" "}
-        <b>You cannot undo this.</b>
+        {t(
+          "All their messages go, in every room. Rooms that they made leave the directory and lose their names, but what others said there stays. Their badge stops working.",
+        )}{" "}
+        <b>{t("You cannot undo this.")}</b>
       </p>
       <label class="field">
-        Type their badge number, {badge}
+        {t("Type their badge number, {badge}", { badge })}
         <input pattern={`[uU]?${badge.slice(1)}`} autocomplete="off" required />
       </label>
       {anyway.choice}

@@ -1,3 +1,4 @@
+import { sentences, series, t } from "../../common/i18n";
 import { MEMBER, roomPath, SEEN } from "../model/requests";
 import type { Room } from "../model/Room";
 import type { Member } from "../model/Roll";
@@ -22,39 +23,46 @@ export interface Deed {
 }
 
 export function titleOf(level: number): string | undefined {
-  if (level >= CREATOR) return level === ORGANISER ? "Organiser" : "Creator";
-  return level >= ADMIN ? "Admin" : level >= MODERATOR ? "Moderator" : undefined;
+  if (level >= CREATOR) return level === ORGANISER ? t("Organiser") : t("Creator");
+  return level >= ADMIN ? t("Admin") : level >= MODERATOR ? t("Moderator") : undefined;
 }
 
-const UNSEEN_ACTS =
-  "Any use of their powers that this device has not received yet is withdrawn everywhere, even if others have seen it.";
-export const BAN_CONSEQUENCE =
-  "They cannot come back until unbanned. Their earlier messages stay if this device or a server has them. Any others may be withdrawn everywhere.";
-const TALK_FOLDED =
-  "Their earlier messages stay. Any that neither this device nor a server has yet are shown folded, as unconfirmed.";
-const WITHDRAW_ANYWAY = "Do not wait, even if that withdraws messages of theirs that I have seen";
-const FOLD_ANYWAY =
-  "Do not wait, even if that folds messages or undoes other acts of theirs that I have seen";
+const unseenActs = () =>
+  t(
+    "Any use of their powers that this device has not received yet is withdrawn everywhere, even if others have seen it.",
+  );
+export const consequenceOfBan = () =>
+  t(
+    "They cannot come back until unbanned. Their earlier messages stay if this device or a server has them. Any others may be withdrawn everywhere.",
+  );
+const talkFolded = () =>
+  t(
+    "Their earlier messages stay. Any that neither this device nor a server has yet are shown folded, as unconfirmed.",
+  );
+
+const foldAnyway = () =>
+  t("Do not wait, even if that folds messages or undoes other acts of theirs that I have seen");
 
 /** What anyone may do about anyone else, for themselves alone. */
 export function blockingOf({ blocked }: Session, user: string, name: string): Deed {
   return blocked.has(user)
     ? {
-        label: "Unblock",
+        label: t("Unblock"),
         icon: "check",
-        question: `Unblock ${name}?`,
-        verb: "Unblock",
-        consequence: "You will see their messages and invitations again, the earlier ones too.",
+        question: t("Unblock {name}?", { name }),
+        verb: t("Unblock"),
+        consequence: t("You will see their messages and invitations again, the earlier ones too."),
         perform: async () => blocked.unblock(user),
       }
     : {
-        label: "Block",
+        label: t("Block"),
         icon: "ban",
-        question: `Block ${name}?`,
-        verb: "Block",
+        question: t("Block {name}?", { name }),
+        verb: t("Block"),
         danger: true,
-        consequence:
+        consequence: t(
           "You will not see their messages, topics or invitations, in any room. They are not told, and can still read what you write. You can undo this in Settings.",
+        ),
         perform: async () => blocked.block(user),
       };
 }
@@ -78,33 +86,36 @@ function removals(room: Room, { user, name, membership }: Member): Deed[] {
   const ask = (deed: string) => (anyway?: boolean) =>
     session.request("POST", roomPath(id, deed), { user_id: user, ...keeping(room, user, anyway) });
   const unban: Deed = {
-    label: "Unban",
+    label: t("Unban"),
     icon: "check",
-    question: `Unban ${name}?`,
-    consequence: `They may ${state.joinRule.value === "public" ? "join" : "be invited"} again. What they wrote while banned stays withdrawn.`,
-    verb: "Unban",
+    question: t("Unban {name}?", { name }),
+    consequence:
+      state.joinRule.value === "public"
+        ? t("They may join again. What they wrote while banned stays withdrawn.")
+        : t("They may be invited again. What they wrote while banned stays withdrawn."),
+    verb: t("Unban"),
     perform: () => session.request("POST", roomPath(id, "unban"), { user_id: user }),
   };
   const kick: Deed = {
-    label: "Kick",
+    label: t("Kick"),
     icon: "leave",
-    question: `Kick ${name}?`,
+    question: t("Kick {name}?", { name }),
     consequence:
       state.joinRule.value === "public"
-        ? "They can come back, and their messages stay."
-        : `They can come back if invited. ${TALK_FOLDED}`,
-    anyway: FOLD_ANYWAY,
-    verb: "Kick",
+        ? t("They can come back, and their messages stay.")
+        : sentences(t("They can come back if invited."), talkFolded()),
+    anyway: foldAnyway(),
+    verb: t("Kick"),
     danger: true,
     perform: ask("kick"),
   };
   const ban: Deed = {
-    label: "Ban",
+    label: t("Ban"),
     icon: "ban",
-    question: `Ban ${name}?`,
-    consequence: BAN_CONSEQUENCE,
-    anyway: WITHDRAW_ANYWAY,
-    verb: "Ban",
+    question: t("Ban {name}?", { name }),
+    consequence: consequenceOfBan(),
+    anyway: t("Do not wait, even if that withdraws messages of theirs that I have seen"),
+    verb: t("Ban"),
     danger: true,
     perform: ask("ban"),
   };
@@ -116,48 +127,54 @@ function changesOfLevel(room: Room, { user, name, membership }: Member): Deed[] 
   const levels = room.state.levels.value;
   const [own, theirs] = [room.state.levelOf(room.session.user), room.state.levelOf(user)];
   if (!levels || own < (levels.events["m.room.power_levels"] ?? Infinity)) return [];
-  const promotion = (level: number, title: string): Deed => ({
-    label: `Make ${title}`,
+  const promotion = (level: number): Deed => ({
+    label: level === ADMIN ? t("Make admin") : t("Make moderator"),
     icon: "shield",
-    question: `Make ${name} ${level === ADMIN ? "an" : "a"} ${title}?`,
-    consequence: `They will be able to ${powersAt(level, levels)}.${level === own ? " They will be your equal, so you cannot undo this." : ""}`,
-    verb: "Promote",
+    question:
+      level === ADMIN
+        ? t("Make {name} an admin?", { name })
+        : t("Make {name} a moderator?", { name }),
+    consequence: sentences(
+      powersAt(level, levels),
+      level === own && t("They will be your equal, so you cannot undo this."),
+    ),
+    verb: t("Promote"),
     perform: () => setLevel(room, user, level),
   });
   const demotion: Deed = {
-    label: "Demote to member",
+    label: t("Demote to member"),
     icon: "person",
-    question: `Demote ${name}?`,
-    consequence:
-      levels.events_default > levels.users_default ? `${UNSEEN_ACTS} ${TALK_FOLDED}` : UNSEEN_ACTS,
-    anyway: FOLD_ANYWAY,
-    verb: "Demote",
+    question: t("Demote {name}?", { name }),
+    consequence: sentences(
+      unseenActs(),
+      levels.events_default > levels.users_default && talkFolded(),
+    ),
+    anyway: foldAnyway(),
+    verb: t("Demote"),
     danger: true,
     perform: (anyway) => setLevel(room, user, undefined, keeping(room, user, anyway)),
   };
   const mayRaiseTo = (level: number) => membership === "join" && theirs < level && level <= own;
   return [
-    ...(mayRaiseTo(MODERATOR) ? [promotion(MODERATOR, "moderator")] : []),
-    ...(mayRaiseTo(ADMIN) ? [promotion(ADMIN, "admin")] : []),
+    ...(mayRaiseTo(MODERATOR) ? [promotion(MODERATOR)] : []),
+    ...(mayRaiseTo(ADMIN) ? [promotion(ADMIN)] : []),
     ...(theirs > levels.users_default && theirs < CREATOR ? [demotion] : []),
   ];
 }
 
 function powersAt(level: number, levels: Levels): string {
   const powers: [number | undefined, string][] = [
-    [levels.events_default, "post"],
-    [levels.redact, "delete others' messages"],
-    [levels.kick, "kick"],
-    [levels.ban, "ban"],
-    [levels.state_default, "change the topic"],
-    [levels.events["m.room.power_levels"], "promote others"],
+    [levels.events_default, t("post", {}, "They will be able to…")],
+    [levels.redact, t("delete others' messages", {}, "They will be able to…")],
+    [levels.kick, t("kick", {}, "They will be able to…")],
+    [levels.ban, t("ban", {}, "They will be able to…")],
+    [levels.state_default, t("change the topic", {}, "They will be able to…")],
+    [levels.events["m.room.power_levels"], t("promote others", {}, "They will be able to…")],
   ];
-  return (
-    powers
-      .filter(([needed = Infinity]) => level >= needed)
-      .map(([, power]) => power)
-      .join(", ") || "do no more than now"
-  );
+  const held = powers.filter(([needed = Infinity]) => level >= needed).map(([, power]) => power);
+  return held.length > 0
+    ? t("They will be able to {powers}.", { powers: series(held) })
+    : t("They will be able to do no more than now.");
 }
 
 /** The levels are put whole, so they are read just before: a stale copy would undo another's change. */

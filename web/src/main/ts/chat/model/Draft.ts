@@ -117,6 +117,7 @@ export class Draft {
     // The first line keeps its indent, as pasted code needs.
     const text = part.text.trimEnd().replace(/^\s*\n/, "");
     if (showsNothing(text)) return "empty";
+    // i18n-ignore
     if (lettersTooMany(text) > 0) return "too long";
     const fate = editing ? this.fateOf(editing) : {};
     if (fate.gone) {
@@ -142,6 +143,7 @@ export class Draft {
     if (!stored) {
       if (now.text.includes(text)) this.become({ ...writing, text: now.text });
       else this.restore(deed);
+      // i18n-ignore
       return "not stored";
     }
     const rest = isShown ? now.text.slice(part.text.length) : now.text;

@@ -1,4 +1,5 @@
 import { batch, signal } from "@preact/signals";
+import { t } from "../../common/i18n";
 import { type Attachment, contentWith } from "../files/attachment";
 import { Refusal } from "../../common/api";
 import type { Named } from "../text/names";
@@ -47,7 +48,7 @@ export interface Objection {
   verdict?: string;
 }
 
-const CANCELLED: Objection = { errcode: "M_FORBIDDEN", error: "It was stopped." };
+const cancelled = (): Objection => ({ errcode: "M_FORBIDDEN", error: t("It was stopped.") });
 
 export interface Outgoing {
   /** The transaction id. These sort in the order of writing. */
@@ -211,7 +212,7 @@ export class Outbox {
   /** Takes back what is still on its way. False if it is too late, since a node may have it. */
   async cancel(id: string): Promise<boolean> {
     const entry = this.shelf.get<Outgoing>(id);
-    if (!entry || !this.mayCancel(entry) || !(await this.refuse(id, CANCELLED))) return false;
+    if (!entry || !this.mayCancel(entry) || !(await this.refuse(id, cancelled()))) return false;
     this.discard(id);
     return true;
   }

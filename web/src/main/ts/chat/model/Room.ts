@@ -313,7 +313,9 @@ export class Room {
 
   private fateOf(id: string): Fate {
     const { deletion, withdrawn = UNEXPLAINED, folded, text } = this.message(id) ?? {};
+    // i18n-ignore
     if (deletion) return { gone: deletion.sender === this.session.user ? "by user" : "by others" };
+    // i18n-ignore
     if (withdrawn !== UNEXPLAINED || folded) return { gone: "by others" };
     return this.outgoing.peek().some(({ deed }) => deed.kind === "edit") ? {} : { text };
   }

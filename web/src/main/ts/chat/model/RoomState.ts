@@ -1,4 +1,5 @@
 import { computed, signal } from "@preact/signals";
+import { series, t } from "../../common/i18n";
 import { isBlank } from "../text/scripts";
 import type { Keeper } from "./Absences";
 import { orderOf, type RoomEvent, SEALED, type StateEvent } from "./events";
@@ -22,7 +23,7 @@ export type Levels = Record<Right | "users_default", number> & {
   events: Record<string, number>;
 };
 
-export const roomName = (given = "") => (isBlank(given) ? "Unnamed room" : given);
+export const roomName = (given = "") => (isBlank(given) ? t("Unnamed room") : given);
 
 const slotOf = (event: StateEvent) => `${event.type} ${event.state_key}`;
 const inSlot = (event: StateEvent) => [slotOf(event), event] as const;
@@ -43,7 +44,10 @@ export class RoomState implements Keeper {
 
   readonly name = computed(() => {
     const partner = this.partner.value;
-    if (partner) return this.nameOf(partner) + (this.joinedCount.value > 2 ? " and others" : "");
+    if (partner)
+      return this.joinedCount.value > 2
+        ? t("{name} and others", { name: this.nameOf(partner) })
+        : this.nameOf(partner);
     return roomName(this.givenName.value ?? (this.isOrphaned.value ? this.someNames() : ""));
   });
   /** The other person, if it is a direct conversation that nobody has given a name. */
@@ -133,6 +137,7 @@ export class RoomState implements Keeper {
 
   /** The events that decide what the user may do here. */
   idsThatEntitle(user: string): string[] {
+    // i18n-ignore
     const slots = ["m.room.power_levels ", "chat.harbor.setting archived"];
     const events = [
       ...slots.map((slot) => this.settings.peek().get(slot)),
@@ -180,7 +185,7 @@ export class RoomState implements Keeper {
     const others = this.others().sort((a, b) => a.length - b.length || (a < b ? -1 : 1));
     const names = others.slice(0, NAMED_MAX).map((user) => this.nameOf(user));
     if (others.length > NAMED_MAX) names.push("…");
-    return names.length > 0 ? `Room with ${names.join(", ")}` : "";
+    return names.length > 0 ? t("Room with {names}", { names: series(names) }) : "";
   }
 
   private shownText(type: string, field: string, isDirect?: boolean): string | undefined {

@@ -1,5 +1,6 @@
 import { computed, signal } from "@preact/signals";
 import { HARBOR } from "../../common/api";
+import { t } from "../../common/i18n";
 import { isNotFound, type Keeper } from "./Absences";
 import { asWithdrawn, type RoomEvent, type StateEvent, verdictOf } from "./events";
 import type { Message } from "./messages";
@@ -13,7 +14,8 @@ export type Removal = "banned" | "erased";
 /** By the id of each act. */
 export type Removals = Record<string, { why: Removal; users: string[] }>;
 
-const NAMES = { banned: "Banned person", erased: "Erased person" };
+const nameAfter = (removal: Removal) =>
+  removal === "banned" ? t("Banned person") : t("Erased person");
 /** The node's own verdict on their talk. */
 const REVOKED = "revoked";
 
@@ -61,13 +63,13 @@ export class Screening implements Keeper {
   /** For a list of people, where the user looks someone up to unblock, report or ban them. */
   listedName(user: string, given: string): string {
     const removal = this.removalOf(user);
-    return removal ? NAMES[removal] : given;
+    return removal ? nameAfter(removal) : given;
   }
 
   /** For anywhere else. A name is words too, and its bearer can change it at will. */
   name(user: string, given: string): string {
     return this.isBlocked(user) && !this.removalOf(user)
-      ? `Blocked person (${badgeOf(user)})`
+      ? t("Blocked person ({badge})", { badge: badgeOf(user) })
       : this.listedName(user, given);
   }
 

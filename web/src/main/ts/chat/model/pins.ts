@@ -4,6 +4,7 @@
  */
 import { computed, type ReadonlySignal } from "@preact/signals";
 import { Refusal } from "../../common/api";
+import { t } from "../../common/i18n";
 import { orderOf, type RoomEvent, verdictOf } from "./events";
 import { fold, type Register, type Write } from "./pinRegisters";
 import { roomPath } from "./requests";
@@ -78,7 +79,7 @@ export async function setPin(room: Room, message: string, kind?: "pinned" | "urg
   const running = room.session.urgent.find(message);
   const first = running?.wordings?.[0] ?? message;
   if (kind === "pinned" && running && message === first)
-    throw new Refusal(403, "M_FORBIDDEN", "Its urgent announcement is pinned already.");
+    throw new Refusal(403, "M_FORBIDDEN", t("Its urgent announcement is pinned already."));
   const ends = !kind && running?.event_id === message && valueOf(room, first) !== "pinned";
   return put(room, ends ? first : message, kind ?? "");
 }

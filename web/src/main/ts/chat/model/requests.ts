@@ -1,4 +1,5 @@
 import { callUnlessSilent, CLIENT, Refusal } from "../../common/api";
+import { t } from "../../common/i18n";
 import { type Line, SLOW_HEARTBEAT_MILLIS } from "./stream";
 import { isDatabaseLost } from "./Table";
 
@@ -31,8 +32,8 @@ export const MEMBER = "chat.harbor.member";
 
 export const whyNotStored = () =>
   isDatabaseLost.value
-    ? "This browser has lost its storage, so it was not sent. Reload the page to mend that."
-    : "This browser has no room to store it, so it was not sent.";
+    ? t("This browser has lost its storage, so it was not sent. Reload the page to mend that.")
+    : t("This browser has no room to store it, so it was not sent.");
 export const notStored = () => new Refusal(507, "CHAT.HARBOR_BROWSER_FULL", whyNotStored());
 
 /** The browser has signed it, and no host has said that it has it. It goes to the next that will. */
@@ -41,8 +42,8 @@ export class Unconfirmed extends Error {
   constructor(readonly isPartial = false) {
     super(
       isPartial
-        ? "Harbor could not be reached halfway, so only a part of it will be done."
-        : "Not confirmed yet. It will be done as soon as Harbor can be reached.",
+        ? t("Harbor could not be reached halfway, so only a part of it will be done.")
+        : t("Not confirmed yet. It will be done as soon as Harbor can be reached."),
     );
   }
 }
@@ -50,7 +51,7 @@ export class Unconfirmed extends Error {
 /** The browser has signed it, and the room's rules reject it. */
 export class Rejected extends Refusal {
   constructor(verdict: string | undefined) {
-    super(403, "M_FORBIDDEN", "The room did not accept it.", undefined, verdict);
+    super(403, "M_FORBIDDEN", t("The room did not accept it."), undefined, verdict);
   }
 }
 

@@ -1,6 +1,7 @@
 /** Talk that was withdrawn although it was written before its author lost the right to post. */
 import { signal } from "@preact/signals";
 import { HARBOR } from "../../common/api";
+import { t } from "../../common/i18n";
 import { roomPath } from "./requests";
 import type { Room } from "./Room";
 import type { Session } from "./Session";
@@ -32,8 +33,8 @@ export const declinedIn = (room: Room) => room.shelf.get<string[]>("not restored
 export const waitingTalkIn = (room: Room) =>
   restorable.value[room.id]?.some((id) => !declinedIn(room).includes(id)) &&
   (mayRestore(room)
-    ? "Messages wait for you to restore them"
-    : "A moderator can restore your messages");
+    ? t("Messages wait for you to restore them")
+    : t("A moderator can restore your messages"));
 
 /** Tells when talk begins to wait in a room. Returns the way to stop that. */
 export function followRestorable(session: Session, tell: (room: Room, words: string) => void) {

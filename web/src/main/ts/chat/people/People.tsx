@@ -1,4 +1,5 @@
 import { useSignal } from "@preact/signals";
+import { t } from "../../common/i18n";
 import { StaffMark } from "../members/StaffMark";
 import { badgeOf } from "../model/Roll";
 import type { Session } from "../model/Session";
@@ -16,13 +17,13 @@ export function People({ session }: { session: Session }) {
   const found = usePeople(session, term.value);
   const awaited = found?.awaited;
   return (
-    <section class="pane" aria-label="Find people">
+    <section class="pane" aria-label={t("Find people")}>
       <Bar>
-        <SearchBox label="Name or badge number" term={term} focused />
+        <SearchBox label={t("Name or badge number")} term={term} focused />
       </Bar>
       <div class="scroll">
         <div class="column">
-          <ul class="rows" aria-label="People">
+          <ul class="rows" aria-label={t("People")}>
             {found?.people.map(({ user, name, staff }) => (
               <li key={user}>
                 <ActionButton class="row" act={() => openDirect(session, user)}>
@@ -37,8 +38,8 @@ export function People({ session }: { session: Session }) {
               <li>
                 <ActionButton class="row" act={() => openDirect(session, awaited)}>
                   <Avatar id={awaited} name={badgeOf(awaited)} size="small" />
-                  <span class="name">Badge {badgeOf(awaited)}</span>
-                  <span class="tag">Not signed in yet</span>
+                  <span class="name">{t("Badge {badge}", { badge: badgeOf(awaited) })}</span>
+                  <span class="tag">{t("Not signed in yet")}</span>
                 </ActionButton>
               </li>
             )}
@@ -48,8 +49,8 @@ export function People({ session }: { session: Session }) {
               {remarkOn(found)}
             </p>
           ) : (
-            <Blank icon="lock" title="Write to someone privately">
-              <p>Direct messages are end-to-end encrypted, and need no internet.</p>
+            <Blank icon="lock" title={t("Write to someone privately")}>
+              <p>{t("Direct messages are end-to-end encrypted, and need no internet.")}</p>
             </Blank>
           )}
         </div>
@@ -59,14 +60,18 @@ export function People({ session }: { session: Session }) {
 }
 
 function remarkOn(found: ReturnType<typeof usePeople>): string {
-  if (!found || found.searching) return "Searching…";
+  if (!found || found.searching) return t("Searching…");
   if (found.failure) return reasonOf(found.failure);
   if (found.awaited)
-    return "You can write now, and they read it once they have signed in. Check the number first: whoever has that badge gets it.";
-  if (found.limited) return "There are more. Type more of the name.";
+    return t(
+      "You can write now, and they read it once they have signed in. Check the number first: whoever has that badge gets it.",
+    );
+  if (found.limited) return t("There are more. Type more of the name.");
   if (found.incomplete)
-    return "No gateway is in reach, so only those whom phones nearby know of are found.";
+    return t("No gateway is in reach, so only those whom phones nearby know of are found.");
   return found.people.length > 0
     ? ""
-    : "Nobody of that name is known to have signed in. The number on their badge finds them all the same.";
+    : t(
+        "Nobody of that name is known to have signed in. The number on their badge finds them all the same.",
+      );
 }

@@ -1,6 +1,7 @@
 import { type Signal, useSignal } from "@preact/signals";
 import { useEffect, useState } from "preact/hooks";
 import { HARBOR } from "../../common/api";
+import { dotted, t } from "../../common/i18n";
 import { roomPath } from "../model/requests";
 import type { Session } from "../model/Session";
 import { ActionButton } from "../ui/ActionButton";
@@ -8,7 +9,7 @@ import { Icon } from "../ui/Icon";
 import { Bar, Blank } from "../ui/Pane";
 import { hrefOf, route } from "../ui/route";
 import { SearchBox } from "../ui/SearchBox";
-import { counted } from "../ui/words";
+
 import {
   alphabetically,
   byDay,
@@ -36,7 +37,7 @@ export function ProgrammeLink({ session }: { session: Session }) {
       <span class="avatar square">
         <Icon name="clock" />
       </span>
-      Now and next
+      {t("Now and next")}
     </a>
   );
 }
@@ -46,9 +47,9 @@ export function Programme({ session }: { session: Session }) {
   return (
     <section class="pane programme">
       <Bar>
-        <h1>Programme</h1>
+        <h1>{t("Programme")}</h1>
         <a class="pill" href={hrefOf("browse")}>
-          All rooms
+          {t("All rooms")}
         </a>
       </Bar>
       <div class="scroll">
@@ -56,7 +57,7 @@ export function Programme({ session }: { session: Session }) {
           {!isCurrent && <Fetching session={session} hasSome={talks.length > 0} />}
           {talks.length > 0 && <Talks session={session} talks={talks} />}
           {isCurrent && talks.length === 0 && (
-            <Blank icon="clock" title="There is no programme yet" />
+            <Blank icon="clock" title={t("There is no programme yet")} />
           )}
         </div>
       </div>
@@ -73,8 +74,8 @@ function Fetching({ session, hasSome }: { session: Session; hasSome: boolean }) 
     return (
       <p class="footnote" role="status">
         {hasSome
-          ? "The latest programme is on its way. This one may be incomplete."
-          : "Fetching the programme…"}
+          ? t("The latest programme is on its way. This one may be incomplete.")
+          : t("Fetching the programme…")}
       </p>
     );
   }
@@ -86,12 +87,14 @@ function Fetching({ session, hasSome }: { session: Session; hasSome: boolean }) 
     <Blank
       icon="clock"
       title={
-        hasSome ? "This phone lacks the latest programme" : "The programme is not on this phone yet"
+        hasSome
+          ? t("This phone lacks the latest programme")
+          : t("The programme is not on this phone yet")
       }
     >
-      <p>Over Bluetooth, a large one takes some minutes.</p>
+      <p>{t("Over Bluetooth, a large one takes some minutes.")}</p>
       <ActionButton class="primary" act={ask}>
-        Get the programme
+        {t("Get the programme")}
       </ActionButton>
     </Blank>
   );
@@ -110,12 +113,17 @@ function Talks({ session, talks }: { session: Session; talks: Talk[] }) {
   const first = groups[0]?.talks[0];
   return (
     <>
-      <SearchBox label="Find a talk or a speaker" term={term} />
+      <SearchBox label={t("Find a talk or a speaker")} term={term} />
       <div class="programme-choices">
-        <Choice label="Hall" any="All halls" chosen={hall} among={talks.map((each) => each.hall)} />
         <Choice
-          label="Track"
-          any="All tracks"
+          label={t("Hall")}
+          any={t("All halls")}
+          chosen={hall}
+          among={talks.map((each) => each.hall)}
+        />
+        <Choice
+          label={t("Track")}
+          any={t("All tracks")}
           chosen={track}
           among={talks.map((each) => each.track)}
         />
@@ -125,7 +133,7 @@ function Talks({ session, talks }: { session: Session; talks: Talk[] }) {
           aria-pressed={showsAll.value}
           onClick={() => (showsAll.value = !showsAll.value)}
         >
-          All days
+          {t("All days")}
         </button>
       </div>
       {groups.map((group) => (
@@ -141,15 +149,16 @@ function Talks({ session, talks }: { session: Session; talks: Talk[] }) {
       {isWhole && found.length > shownMax.value && (
         <p class="footnote">
           <button type="button" class="pill" onClick={() => (shownMax.value *= 2)}>
-            Show more talks
+            {t("Show more talks")}
           </button>
         </p>
       )}
       <p class="footnote" role="status">
-        {isWhole && `${counted(found.filter((each) => !each.isCancelled).length, "talk")}. `}
+        {isWhole &&
+          `${t("{count, plural, one {# talk} other {# talks}}.", { count: found.filter((each) => !each.isCancelled).length })} `}
         {first &&
           offsetMinutesAt(first) !== -new Date(first.start).getTimezoneOffset() &&
-          "Times are the venue’s, and not this device’s."}
+          t("Times are the venue’s, and not this device’s.")}
       </p>
     </>
   );
@@ -194,18 +203,26 @@ function Row({ session, talk }: { session: Session; talk: Talk }) {
       </span>
       <span class="lines">
         <bdi class="name">{talk.isCancelled ? <s>{talk.title}</s> : talk.title}</bdi>
-        <span class="preview">{[talk.hall, talk.track].filter(Boolean).join(" · ")}</span>
+        <span class="preview">{dotted(talk.hall, talk.track)}</span>
         <bdi class="preview">{talk.people}</bdi>
       </span>
       {talk.isCancelled ? (
-        <span class="tag">Cancelled</span>
+        <span class="tag">{t("Cancelled")}</span>
       ) : session.room(talk.room)?.membership.value === "join" ? (
-        <a class="pill" href={href} aria-label={`Open the room of ${talk.title}`}>
-          Open
+        <a
+          class="pill"
+          href={href}
+          aria-label={t("Open the room of {title}", { title: talk.title })}
+        >
+          {t("Open")}
         </a>
       ) : (
-        <ActionButton class="pill" label={`Join the room of ${talk.title}`} act={join}>
-          Join
+        <ActionButton
+          class="pill"
+          label={t("Join the room of {title}", { title: talk.title })}
+          act={join}
+        >
+          {t("Join")}
         </ActionButton>
       )}
     </li>

@@ -1,3 +1,4 @@
+import { locale, t } from "../../common/i18n";
 import { plain } from "../ui/SearchBox";
 
 export interface Talk {
@@ -29,15 +30,14 @@ export const inOrder = (talks: Talk[]) =>
 /** As the venue's clocks show it, wherever this device thinks it is. */
 export const clockOf = (time: string) => time.slice(11, 16);
 
-const DAY = new Intl.DateTimeFormat([], {
-  weekday: "long",
-  day: "numeric",
-  month: "long",
-  timeZone: "UTC",
-});
-
 const dateOf = ({ start }: Talk) => start.slice(0, 10);
-const dayOf = (talk: Talk) => DAY.format(Date.parse(dateOf(talk)));
+const dayOf = (talk: Talk) =>
+  new Date(dateOf(talk)).toLocaleDateString(locale, {
+    weekday: "long",
+    day: "numeric",
+    month: "long",
+    timeZone: "UTC",
+  });
 
 /** How far the venue's clocks are ahead of UTC at a talk. */
 export const offsetMinutesAt = ({ start }: Talk) =>
@@ -50,14 +50,16 @@ export function nowAndNext(talks: Talk[], now: number): Group[] {
   );
   const coming = talks.filter(({ start }) => Date.parse(start) > now);
   const groups = [
-    { heading: "Now", talks: running.sort((a, b) => alphabetically(a.hall, b.hall)) },
+    { heading: t("Now"), talks: running.sort((a, b) => alphabetically(a.hall, b.hall)) },
   ];
   const [first] = coming;
   if (first) {
     const today = new Date(now + offsetMinutesAt(first) * 60_000).toISOString();
     const halls = new Set<string>();
     groups.push({
-      heading: today.startsWith(dateOf(first)) ? "Next" : `Next, on ${dayOf(first)}`,
+      heading: today.startsWith(dateOf(first))
+        ? t("Next")
+        : t("Next, on {day}", { day: dayOf(first) }),
       talks: coming
         .filter(
           (talk) =>
@@ -73,9 +75,9 @@ export function nowAndNext(talks: Talk[], now: number): Group[] {
 export function byDay(talks: Talk[]): Group[] {
   const groups: Group[] = [];
   for (const talk of talks) {
-    const [heading, last] = [dayOf(talk), groups[groups.length - 1]];
-    if (last?.heading === heading) last.talks.push(talk);
-    else groups.push({ heading, talks: [talk] });
+    const last = groups[groups.length - 1];
+    if (last && dateOf(last.talks[0]!) === dateOf(talk)) last.talks.push(talk);
+    else groups.push({ heading: dayOf(talk), talks: [talk] });
   }
   return groups;
 }

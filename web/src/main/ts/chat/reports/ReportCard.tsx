@@ -1,5 +1,6 @@
 import { useSignal } from "@preact/signals";
 import { useEffect, useMemo } from "preact/hooks";
+import { dotted, sentences, t } from "../../common/i18n";
 import { briefTime } from "../ui/words";
 import { FileView } from "../files/FileView";
 import { isFinal, keepTrying, roomPath } from "../model/requests";
@@ -82,23 +83,20 @@ export function ReportCard({ room, venue, opensUnasked }: Props) {
             <bdi>{name}</bdi> <span class="tag">{badgeOf(subject)}</span>
           </>
         ) : (
-          "A report"
+          t("A report")
         )}
       </h3>
       <p class="quiet">
-        Reported by <bdi>{state.roll.nameOf(room.reporter.value!)}</bdi>
-        {first && ` · ${briefTime(first.time)}`}
-        {sceneName && (
-          <>
-            {" "}
-            · in <bdi>{sceneName}</bdi>
-          </>
-        )}
-        {by && status !== "open" && (
-          <>
-            {" "}
-            · {status === "unknown" ? "answered" : status} by <bdi>{state.nameOf(by)}</bdi>
-          </>
+        {dotted(
+          t("Reported by {name}", { name: state.roll.nameOf(room.reporter.value!) }),
+          first && briefTime(first.time),
+          sceneName && t("in {room}", { room: sceneName }),
+          by &&
+            status !== "open" &&
+            t("{status, select, taken {taken} done {done} other {answered}} by {name}", {
+              status,
+              name: state.nameOf(by),
+            }),
         )}
       </p>
       {report?.reason && (
@@ -109,36 +107,44 @@ export function ReportCard({ room, venue, opensUnasked }: Props) {
       {!report && isIn && (
         <p>
           {first?.isLocked
-            ? `${first.text} A colleague who can read it can share it again.`
-            : "Its text has not come yet, or was withdrawn."}
+            ? sentences(first.text, t("A colleague who can read it can share it again."))
+            : t("Its text has not come yet, or was withdrawn.")}
         </p>
       )}
       {exhibits.map((exhibit) => (
         <Quotation session={session} exhibit={exhibit} />
       ))}
-      {event && exhibits.length === 0 && <p class="quiet">The message itself is not at hand.</p>}
+      {event && exhibits.length === 0 && (
+        <p class="quiet">{t("The message itself is not at hand.")}</p>
+      )}
       <div class="report-buttons">
         {!isIn && (
           <ActionButton class="primary" act={join}>
-            Read
+            {t("Read")}
           </ActionButton>
         )}
         {isIn && (status === "open" || status === "unknown") && (
           <ActionButton class="primary" act={mark("taken")}>
-            Take
+            {t("Take")}
           </ActionButton>
         )}
-        {isIn && status !== "done" && <ActionButton act={mark("done")}>Mark as done</ActionButton>}
+        {isIn && status !== "done" && (
+          <ActionButton act={mark("done")}>{t("Mark as done")}</ActionButton>
+        )}
         {isIn && (status === "taken" || status === "done") && (
-          <ActionButton act={mark("open")}>Reopen</ActionButton>
+          <ActionButton act={mark("open")}>{t("Reopen")}</ActionButton>
         )}
         {isIn && (
           <a class="pill" href={hrefOf("room", room.id)}>
-            Conversation{room.reading.unread.value > 0 && ` (${room.reading.unread.value} new)`}
+            {room.reading.unread.value > 0
+              ? t("Conversation ({count, number} new)", { count: room.reading.unread.value })
+              : t("Conversation")}
           </a>
         )}
         {report && (
-          <ActionButton act={() => copy(room, report).then(shareStatus)}>Share again</ActionButton>
+          <ActionButton act={() => copy(room, report).then(shareStatus)}>
+            {t("Share again")}
+          </ActionButton>
         )}
       </div>
       {report && status !== "done" && (
@@ -155,7 +161,9 @@ export function ReportCard({ room, venue, opensUnasked }: Props) {
 
 function Quotation({ session, exhibit }: { session: Session; exhibit?: Exhibit }) {
   if (!exhibit)
-    return <p class="problem">A part of the evidence cannot be verified, and is not shown.</p>;
+    return (
+      <p class="problem">{t("A part of the evidence cannot be verified, and is not shown.")}</p>
+    );
   return (
     <figure>
       {exhibit.file && <FileView session={session} file={exhibit.file} text={exhibit.text} />}
@@ -163,10 +171,15 @@ function Quotation({ session, exhibit }: { session: Session; exhibit?: Exhibit }
         {exhibit.text}
       </blockquote>
       <figcaption class="quiet">
-        <Icon name="check" size={14} /> Signed by this person · {exhibit.isEdit ? "edit of " : ""}
-        {briefTime(exhibit.clock)}
-        {exhibit.isPrivate && " · in a private room"}
-        {exhibit.file && " · Save the file to keep it: it is erased with its message"}
+        <Icon name="check" size={14} />{" "}
+        {dotted(
+          t("Signed by this person"),
+          exhibit.isEdit
+            ? t("edit of {time}", { time: briefTime(exhibit.clock) })
+            : briefTime(exhibit.clock),
+          exhibit.isPrivate && t("in a private room"),
+          exhibit.file && t("Save the file to keep it: it is erased with its message"),
+        )}
       </figcaption>
     </figure>
   );

@@ -1,3 +1,4 @@
+import { sentences, t } from "../../common/i18n";
 import type { Room } from "../model/Room";
 import { FormDialog } from "../ui/FormDialog";
 import { hrefOf } from "../ui/route";
@@ -25,23 +26,29 @@ export function ReportDialog({ room, user, event, onClose }: Props) {
   };
   return (
     <FormDialog
-      title={event ? "Report this message?" : `Report ${name}?`}
-      verb="Send report"
+      title={event ? t("Report this message?") : t("Report {name}?", { name })}
+      verb={t("Send report")}
       onSubmit={send}
       onClose={onClose}
     >
       <p>
-        Only the organisers can read your report, and they can answer you. <bdi>{name}</bdi> is not
-        told.
-        {event &&
-          room.readers.isSealed.value &&
-          " They will see this message and its edits, and nothing else that was said here."}
+        {sentences(
+          t(
+            "Only the organisers can read your report, and they can answer you. {name} is not told.",
+            { name },
+          ),
+          event &&
+            room.readers.isSealed.value &&
+            t("They will see this message and its edits, and nothing else that was said here."),
+        )}
       </p>
       <label class="field">
-        What happened?
+        {t("What happened?")}
         <textarea name="reason" rows={4} maxLength={2000} required={!event} dir="auto" />
       </label>
-      <p class="quiet">If you are in danger, go to the staff or call the emergency number now.</p>
+      <p class="quiet">
+        {t("If you are in danger, go to the staff or call the emergency number now.")}
+      </p>
     </FormDialog>
   );
 }

@@ -1,3 +1,4 @@
+import { rich, t } from "../../common/i18n";
 import { Quote } from "../conversation/Quote";
 import type { Room } from "../model/Room";
 import { useName } from "../people/useName";
@@ -12,11 +13,9 @@ export function Reported({ room }: { room: Room }) {
   if (!report) return null;
   const scene = session.room(report.room ?? "");
   return (
-    <section class="reported" aria-label="What you reported">
-      <p>
-        You reported <bdi>{session.screening.name(report.subject, name)}</bdi>.
-      </p>
-      {scene && report.event && <Quote room={scene} id={report.event} lead="The message:" />}
+    <section class="reported" aria-label={t("What you reported")}>
+      <p>{rich("You reported {name}.", { name: session.screening.name(report.subject, name) })}</p>
+      {scene && report.event && <Quote room={scene} id={report.event} lead={t("The message:")} />}
     </section>
   );
 }

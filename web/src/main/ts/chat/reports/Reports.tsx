@@ -1,5 +1,6 @@
 import { useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
+import { numeral, t } from "../../common/i18n";
 import { keepTrying } from "../model/requests";
 import type { Session } from "../model/Session";
 import { Bar, Blank } from "../ui/Pane";
@@ -8,11 +9,11 @@ import { caseOf, queueOf } from "./queue";
 import type { Case } from "./report";
 import { ReportCard } from "./ReportCard";
 
-const HEADINGS: [Case["status"], string][] = [
-  ["open", "Open"],
-  ["unknown", "With a colleague"],
-  ["taken", "Taken"],
-  ["done", "Done"],
+const headings = (): [Case["status"], string][] => [
+  ["open", t("Open", {}, "status of reports")],
+  ["unknown", t("With a colleague")],
+  ["taken", t("Taken")],
+  ["done", t("Done")],
 ];
 
 /** Each join counts against the organiser's allowance, so more of one person's wait for a tap. */
@@ -30,22 +31,22 @@ export function Reports({ session }: { session: Session }) {
   return (
     <section class="pane">
       <Bar>
-        <h1>Reports</h1>
+        <h1>{t("Reports")}</h1>
       </Bar>
       <div class="scroll">
         <div class="column reports">
           {rooms.length === 0 && (
-            <Blank icon="shield" title="No reports">
-              <p>Anyone can report a message or a person. Only organisers see that here.</p>
+            <Blank icon="shield" title={t("No reports")}>
+              <p>{t("Anyone can report a message or a person. Only organisers see that here.")}</p>
             </Blank>
           )}
-          {HEADINGS.map(([status, heading]) => {
+          {headings().map(([status, heading]) => {
             const those = rooms.filter((room) => caseOf(room).status === status);
             return (
               those.length > 0 && (
                 <section key={status} aria-label={heading}>
                   <h2>
-                    {heading} ({those.length})
+                    {heading} ({numeral(those.length)})
                   </h2>
                   {those.map((room) => (
                     <ReportCard

@@ -1,3 +1,4 @@
+import { numeral, t } from "../../common/i18n";
 import type { Session } from "../model/Session";
 import { Icon } from "../ui/Icon";
 import { hrefOf } from "../ui/route";
@@ -11,10 +12,10 @@ export function ReportsLink({ session }: { session: Session }) {
       <span class="avatar square">
         <Icon name="shield" />
       </span>
-      Reports
+      {t("Reports")}
       {open > 0 && (
-        <span class="count" role="img" aria-label={`${open} open`}>
-          {open}
+        <span class="count" role="img" aria-label={t("{count, number} open", { count: open })}>
+          {numeral(open)}
         </span>
       )}
     </a>

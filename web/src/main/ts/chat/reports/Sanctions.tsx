@@ -1,5 +1,6 @@
 import { useSignal } from "@preact/signals";
-import { BAN_CONSEQUENCE } from "../members/deeds";
+import { t } from "../../common/i18n";
+import { consequenceOfBan } from "../members/deeds";
 import { VenueBan } from "../members/VenueBan";
 import { roomPath } from "../model/requests";
 import type { Room } from "../model/Room";
@@ -45,30 +46,30 @@ export function Sanctions({
   return (
     <>
       {isPublic && event && (
-        <ActionButton class="action danger" act={inScene(remove, "The message is deleted.")}>
-          <Icon name="trash" /> Delete the message
+        <ActionButton class="action danger" act={inScene(remove, t("The message is deleted."))}>
+          <Icon name="trash" /> {t("Delete the message")}
         </ActionButton>
       )}
       {isPublic && (
         <button type="button" class="action danger" onClick={() => (asking.value = "room")}>
-          <Icon name="ban" /> Ban from the room
+          <Icon name="ban" /> {t("Ban from the room")}
         </button>
       )}
       <button type="button" class="action danger" onClick={() => (asking.value = "ban")}>
-        <Icon name="shield" /> Ban from the venue
+        <Icon name="shield" /> {t("Ban from the venue")}
       </button>
       <button type="button" class="action danger" onClick={() => (asking.value = "erase")}>
-        <Icon name="trash" /> Erase this person
+        <Icon name="trash" /> {t("Erase this person")}
       </button>
       {asking.value === "room" && (
         <FormDialog
-          title={`Ban ${name} from that room?`}
-          verb="Ban"
+          title={t("Ban {name} from that room?", { name })}
+          verb={t("Ban")}
           danger
-          onSubmit={inScene(ban, `${name} is banned from that room.`)}
+          onSubmit={inScene(ban, t("{name} is banned from that room.", { name }))}
           onClose={close}
         >
-          <p>{BAN_CONSEQUENCE}</p>
+          <p>{consequenceOfBan()}</p>
         </FormDialog>
       )}
       {asking.value === "ban" && (

@@ -1,4 +1,5 @@
 import { HARBOR } from "../../common/api";
+import { t } from "../../common/i18n";
 import { roomPath } from "../model/requests";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
@@ -21,7 +22,7 @@ export const staffOf = (session: Session) => session.request<Staff>("GET", `${HA
 export function mustNotNameAReport(name: string): string {
   if (name !== REPORT_ROOM) return name;
   throw new Mistake(
-    "That name is kept for reports. To make one, choose Report on a message or a person.",
+    t("That name is kept for reports. To make one, choose Report on a message or a person."),
   );
 }
 
@@ -40,7 +41,7 @@ export async function file(session: Session, report: Omit<Report, "evidence">): 
   const staff = (await staffOf(session)).recipients.filter((user) => user !== subject);
   if (staff.length === 0)
     throw new Mistake(
-      "No organiser is known who could take this. Please go to the staff in person.",
+      t("No organiser is known who could take this. Please go to the staff in person."),
     );
   const evidence = room && event ? await gather(session, room, event) : "";
   // The host's last answer may never come, and the room is then made all the same.
@@ -60,7 +61,7 @@ export async function file(session: Session, report: Omit<Report, "evidence">): 
 
 async function post(texts: string[], add: (text: string) => Promise<boolean>) {
   for (const text of texts)
-    if (!(await add(text))) throw new Mistake("This browser has no room to store that.");
+    if (!(await add(text))) throw new Mistake(t("This browser has no room to store that."));
 }
 
 export const postIn = (room: Room, texts: string[]) =>

@@ -1,6 +1,8 @@
 /** A report is a sealed room with the staff, and all of it is in that room's messages: docs/client-api.md. */
+import { sentences, t } from "../../common/i18n";
 import type { Message } from "../model/messages";
 
+// i18n-ignore: every device knows a report by this name.
 export const REPORT_ROOM = "Report to the staff";
 
 const EVIDENCE = "harbor:evidence/";
@@ -33,6 +35,7 @@ export interface Case {
 
 export function textsOf({ subject, room, event, reason, evidence }: Report): string[] {
   const texts = [
+    // i18n-ignore: a form that programs read.
     `Report about ${[subject, room, event].filter(Boolean).join(" ")}\n${reason}`.trim(),
   ];
   for (let at = 0; at < evidence.length; at += PIECE_LENGTH)
@@ -40,6 +43,7 @@ export function textsOf({ subject, room, event, reason, evidence }: Report): str
   return texts;
 }
 
+// i18n-ignore: a form that programs read.
 export const textOfStatus = (status: Status) => `Status: ${status}`;
 
 /** The staff's last copy counts, or else the reporter's first report. So does the staff's last status. */
@@ -70,11 +74,21 @@ export function caseIn(
 /** A report's room as a conversation: with the reporter's words, and no ids, evidence or copies. */
 export function asConversation(messages: readonly Message[], reporter: string): Message[] {
   return messages.flatMap((message) => {
+    const status = STATUS.exec(message.text)?.[1];
+    if (status)
+      return {
+        ...message,
+        text: t("Status: {status, select, open {open} taken {taken} other {done}}", { status }),
+      };
     const heading = HEADING.exec(message.text);
     if (!heading) return message.text.startsWith(EVIDENCE) ? [] : message;
-    const what = heading[3] ? "a message" : heading[2] ? "a room" : "a person";
+    const what = heading[3]
+      ? t("I report a message.")
+      : heading[2]
+        ? t("I report a room.")
+        : t("I report a person.");
     return message.sender === reporter
-      ? { ...message, text: `I report ${what}. ${heading[4] ?? ""}`.trim() }
+      ? { ...message, text: sentences(what, heading[4]).trim() }
       : [];
   });
 }

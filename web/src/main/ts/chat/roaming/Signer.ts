@@ -1,4 +1,5 @@
 import { HARBOR, Refusal } from "../../common/api";
+import { t } from "../../common/i18n";
 import { BEHIND, isFinal, Rejected, type Request, Unconfirmed } from "../model/requests";
 import { Sealer, wantsSealing } from "../sealing/Sealer";
 import { chainOf, expect, hashOf, idOf, parse, type Parsed, withBody } from "./drafts";
@@ -112,7 +113,7 @@ export class Signer {
   ): Promise<Signed> {
     const signed =
       (await this.log.outcomeOf(name)) ?? (await this.signOnce(send, ask, intent, name, place));
-    if (signed === "barred") throw new Refusal(403, "M_FORBIDDEN", "It was stopped.");
+    if (signed === "barred") throw new Refusal(403, "M_FORBIDDEN", t("It was stopped."));
     if (!signed.upload) return signed;
     // A signed event may reach a host at any time, so the user must not be offered to discard it.
     const verdicts = await this.uploader.deliver(send, [signed]).catch(() => {
@@ -216,7 +217,7 @@ export class Signer {
     expect(time >= 0 && time < TIME_LIMIT && time <= at, "time");
     if (time < notBefore) {
       await this.resender.catchHostUp(send, room);
-      throw new Refusal(409, BEHIND, "This node has not got your earlier messages.");
+      throw new Refusal(409, BEHIND, t("This node has not got your earlier messages."));
     }
     this.resender.noteTimelyDraft(room);
 

@@ -1,5 +1,6 @@
 /** Ties a browser that keeps its own key to the page: its storage, its visibility, its notices. */
 import { computed, effect } from "@preact/signals";
+import { t } from "../../common/i18n";
 import { amendLogin, identityOf, keptLogin, type Login } from "../entry/login";
 import { storage } from "../entry/storage";
 import { type Session, shelfOf } from "../model/Session";
@@ -46,9 +47,14 @@ export function followRoaming(session: Session, hosts: Hosts): () => void {
     const host = hosts.current.value;
     if (!host) return;
     // To the user, several home servers are one.
-    const name = host.homes ? "the home server" : host.name;
+    const name = host.homes ? "home" : host.name;
     const before = sessionStorage.getItem("harbor.host");
-    if (before !== null && before !== name) toast(`Now connected through ${name}.`);
+    if (before !== null && before !== name)
+      toast(
+        host.homes
+          ? t("Now connected through the home server.")
+          : t("Now connected through {name}.", { name }),
+      );
     sessionStorage.setItem("harbor.host", name);
   });
   const atVenue = computed(

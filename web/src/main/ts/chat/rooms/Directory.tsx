@@ -1,4 +1,5 @@
 import { useSignal } from "@preact/signals";
+import { dotted, t } from "../../common/i18n";
 import { roomPath } from "../model/requests";
 import { roomName } from "../model/RoomState";
 import type { Session } from "../model/Session";
@@ -8,8 +9,7 @@ import { ActionButton } from "../ui/ActionButton";
 import { Avatar } from "../ui/Avatar";
 import { Icon, IconButton } from "../ui/Icon";
 import { SearchBox } from "../ui/SearchBox";
-import { counted } from "../ui/words";
-import { EVERYONE } from "./audience";
+import { audienceOfSize } from "./audience";
 import { venueSetting } from "./order";
 import { RoomAvatar } from "./RoomAvatar";
 import { type Listing, useListings } from "./useListings";
@@ -25,23 +25,25 @@ export function Directory({ session }: { session: Session }) {
   return (
     <section class="pane">
       <Bar>
-        <h1>Browse rooms</h1>
+        <h1>{t("Browse rooms")}</h1>
         <button type="button" class="pill" onClick={() => (creating.value = true)}>
-          New room
+          {t("New room")}
         </button>
       </Bar>
       <div class="scroll">
         <div class="column">
-          <SearchBox label="Find a room" term={term} />
+          <SearchBox label={t("Find a room")} term={term} />
           {hasFailed && (
             <p class="footnote" role="status">
-              Harbor cannot be reached just now.{" "}
-              {listings?.length ? "This is the list from before." : "The rooms show once it can."}
+              {t("Harbor cannot be reached just now.")}{" "}
+              {listings?.length
+                ? t("This is the list from before.")
+                : t("The rooms show once it can.")}
             </p>
           )}
           {incomplete && (
             <p class="footnote" role="status">
-              No gateway is in reach. These are the rooms that phones nearby know of.
+              {t("No gateway is in reach. These are the rooms that phones nearby know of.")}
             </p>
           )}
           <ul class="rows">
@@ -52,19 +54,19 @@ export function Directory({ session }: { session: Session }) {
 
           {searching && (
             <p class="footnote" role="status">
-              Looking for rooms…
+              {t("Looking for rooms…")}
             </p>
           )}
           {showMore && (
             <p class="footnote">
               <button type="button" class="pill" onClick={showMore}>
-                Show more rooms
+                {t("Show more rooms")}
               </button>
             </p>
           )}
           {listings?.length === 0 && !hasFailed && !showMore && !searching && (
-            <Blank icon="compass" title="No rooms found">
-              <p>Try other words of its name or topic, or make the room yourself.</p>
+            <Blank icon="compass" title={t("No rooms found")}>
+              <p>{t("Try other words of its name or topic, or make the room yourself.")}</p>
             </Blank>
           )}
         </div>
@@ -90,12 +92,14 @@ function Suggestions({ session, onDismiss }: { session: Session; onDismiss(): vo
   // Someone may stay here for days, so the list is not refreshed once it has anything.
   const { listings } = useListings(session, "", (found) => others(found).length > 0);
   return (
-    <section class="welcome" aria-label="Welcome">
-      <h2 dir="auto">Welcome to {venueSetting(session, "event") ?? "Harbor"}</h2>
-      <IconButton icon="close" label="Dismiss the welcome" onClick={onDismiss} />
+    <section class="welcome" aria-label={t("Welcome")}>
+      <h2 dir="auto">
+        {t("Welcome to {event}", { event: venueSetting(session, "event") ?? "Harbor" })}
+      </h2>
+      <IconButton icon="close" label={t("Dismiss the welcome")} onClick={onDismiss} />
       <p class="quiet">
-        This room is for the organisers’ news. To talk, join another.{" "}
-        <a href={hrefOf("browse")}>See all rooms</a>
+        {t("This room is for the organisers’ news. To talk, join another.")}{" "}
+        <a href={hrefOf("browse")}>{t("See all rooms")}</a>
       </p>
       <ul class="rows">
         {others(listings)
@@ -112,7 +116,7 @@ function Row({ session, listing }: { session: Session; listing: Listing }) {
   const { room_id: id, topic } = listing;
   const name = roomName(listing.name);
   const people = listing.num_joined_members - Number(listing["chat.harbor.by_venue"] === true);
-  const audience = listing["chat.harbor.announcements"] ? EVERYONE : counted(people, "member");
+  const audience = audienceOfSize(listing["chat.harbor.announcements"] ? undefined : people);
   const room = session.room(id);
   const join = async () => {
     await session.request("POST", roomPath(id, "join"), {});
@@ -131,19 +135,19 @@ function Row({ session, listing }: { session: Session; listing: Listing }) {
           {/* Before anything that the room's maker wrote, so that it cannot be imitated. */}
           {listing["chat.harbor.official"] && (
             <span class="official">
-              <Icon name="shield" size={14} /> Official ·{" "}
+              <Icon name="shield" size={14} /> {t("Official")} ·{" "}
             </span>
           )}
-          {[audience, topic].filter(Boolean).join(" · ")}
+          {dotted(audience, topic)}
         </span>
       </span>
       {room?.membership.value === "join" ? (
-        <a class="pill" href={hrefOf("room", id)} aria-label={`Open ${name}`}>
-          Open
+        <a class="pill" href={hrefOf("room", id)} aria-label={t("Open {name}", { name })}>
+          {t("Open")}
         </a>
       ) : (
-        <ActionButton class="pill primary" label={`Join ${name}`} act={join}>
-          Join
+        <ActionButton class="pill primary" label={t("Join {name}", { name })} act={join}>
+          {t("Join")}
         </ActionButton>
       )}
     </li>

@@ -1,5 +1,6 @@
 import encodeQR from "qr";
 import { android } from "../../common/android";
+import { t } from "../../common/i18n";
 import type { Room } from "../model/Room";
 import { Dialog } from "../ui/Dialog";
 import { hrefOf } from "../ui/route";
@@ -17,16 +18,19 @@ export function linkTo({ id, session, state }: Room): string | undefined {
 export function DoorSign({ room, onClose }: { room: Room; onClose(): void }) {
   const svg = encodeQR(linkTo(room) ?? "", "svg", { border: 4 });
   return (
-    <Dialog title="Sign for the door" onClose={onClose}>
+    <Dialog title={t("Sign for the door")} onClose={onClose}>
       <div class="door-sign">
         <h3 dir="auto">{room.state.name.value}</h3>
-        <img alt="QR code for this room" src={`data:image/svg+xml,${encodeURIComponent(svg)}`} />
-        <p>Scan it to join this room’s chat.</p>
+        <img
+          alt={t("QR code for this room")}
+          src={`data:image/svg+xml,${encodeURIComponent(svg)}`}
+        />
+        <p>{t("Scan it to join this room’s chat.")}</p>
       </div>
       {!android && (
         <div class="sheet-buttons">
           <button type="button" class="primary" onClick={() => print()}>
-            Print
+            {t("Print")}
           </button>
         </div>
       )}

@@ -1,8 +1,9 @@
 import { useSignal } from "@preact/signals";
+import { t } from "../../common/i18n";
 import type { Session } from "../model/Session";
 import { createSealedRoom } from "../people/direct";
 import { mustNotNameAReport } from "../reports/filing";
-import { ENCRYPTED, NOT_ENCRYPTED } from "../sealing/Privacy";
+import { aboutEncryption } from "../sealing/Privacy";
 import { hrefOf, replaceRoute } from "../ui/route";
 import { FormDialog, mustShow } from "../ui/FormDialog";
 
@@ -10,7 +11,7 @@ export function NewRoom({ session, onClose }: { session: Session; onClose(): voi
   const isPrivate = useSignal(false);
   const create = async ({ name, topic, preset }: Record<string, string>) => {
     const body = {
-      name: mustNotNameAReport(mustShow(name, "The name")),
+      name: mustNotNameAReport(mustShow(name, t("The name needs something that can be seen."))),
       topic: topic?.trim() || undefined,
       preset,
     };
@@ -19,13 +20,13 @@ export function NewRoom({ session, onClose }: { session: Session; onClose(): voi
     replaceRoute(hrefOf("room", made.room_id));
   };
   return (
-    <FormDialog title="New room" verb="Create" onSubmit={create} onClose={onClose}>
+    <FormDialog title={t("New room")} verb={t("Create")} onSubmit={create} onClose={onClose}>
       <label class="field">
-        Name
+        {t("Name")}
         <input name="name" maxLength={80} pattern=".*\S.*" autoComplete="off" required />
       </label>
       <label class="field">
-        Topic (optional)
+        {t("Topic (optional)")}
         <input name="topic" maxLength={500} autoComplete="off" />
       </label>
       <label class="choice">
@@ -36,7 +37,7 @@ export function NewRoom({ session, onClose }: { session: Session; onClose(): voi
           checked={!isPrivate.value}
           onChange={() => (isPrivate.value = false)}
         />
-        Anyone at the conference may join
+        {t("Anyone at the conference may join")}
       </label>
       <label class="choice">
         <input
@@ -46,10 +47,10 @@ export function NewRoom({ session, onClose }: { session: Session; onClose(): voi
           checked={isPrivate.value}
           onChange={() => (isPrivate.value = true)}
         />
-        Only those who are invited
+        {t("Only those who are invited")}
       </label>
       <p class="quiet" role="status">
-        {isPrivate.value ? ENCRYPTED : NOT_ENCRYPTED}
+        {aboutEncryption(isPrivate.value)}
       </p>
     </FormDialog>
   );

@@ -1,3 +1,4 @@
+import { numeral, t } from "../../common/i18n";
 import { Gist } from "../conversation/Text";
 import { waitingTalkIn } from "../model/restorable";
 import type { Room } from "../model/Room";
@@ -9,7 +10,7 @@ import { shortened } from "../text/scripts";
 import { Blank, IconLink } from "../ui/Pane";
 import { hrefOf, openRoomId } from "../ui/route";
 import { Icon } from "../ui/Icon";
-import { briefTime, counted } from "../ui/words";
+import { briefTime } from "../ui/words";
 import { unreadInWords, unsentIn } from "./counts";
 import { listedRooms, venueSetting } from "./order";
 import { RoomAvatar } from "./RoomAvatar";
@@ -19,36 +20,36 @@ const PREVIEW_MAX = 120;
 export function RoomList({ session }: { session: Session }) {
   const { present, past } = listedRooms(session);
   return (
-    <nav class="pane room-list" aria-label="Rooms">
+    <nav class="pane room-list" aria-label={t("Rooms")}>
       <div class="bar">
         <h1 dir="auto">{venueSetting(session, "event") ?? "Harbor"}</h1>
-        <IconLink icon="search" label="Search" href={hrefOf("search")} />
-        <IconLink icon="person" label="Settings" href={hrefOf("settings")} />
+        <IconLink icon="search" label={t("Search")} href={hrefOf("search")} />
+        <IconLink icon="person" label={t("Settings")} href={hrefOf("settings")} />
       </div>
       <div class="scroll">
         <ProgrammeLink session={session} />
         <ReportsLink session={session} />
         <Rows rooms={present} />
         {session.ready.value && present.length === 0 && (
-          <Blank icon="compass" title="No rooms yet">
-            <p>Join a room to follow what is said there.</p>
+          <Blank icon="compass" title={t("No rooms yet")}>
+            <p>{t("Join a room to follow what is said there.")}</p>
           </Blank>
         )}
         <a class="row browse" href={hrefOf("browse")}>
           <span class="avatar square">
             <Icon name="plus" />
           </span>
-          Browse rooms
+          {t("Browse rooms")}
         </a>
         <a class="row browse" href={hrefOf("people")}>
           <span class="avatar">
             <Icon name="chat" />
           </span>
-          Write to someone
+          {t("Write to someone")}
         </a>
         {past.length > 0 && (
           <details class="past" open={past.some((room) => room.id === openRoomId())}>
-            <summary>Past rooms ({past.length})</summary>
+            <summary>{t("Past rooms ({count, number})", { count: past.length })}</summary>
             <Rows rooms={past} />
           </details>
         )}
@@ -91,27 +92,41 @@ function Row({ room }: { room: Room }) {
           <span class="line">
             <span class="preview">{previewOf(room)}</span>
             {isMuted && (
-              <span class="quiet" role="img" aria-label="Muted">
+              <span class="quiet" role="img" aria-label={t("Muted")}>
                 <Icon name="muted" size={16} />
               </span>
             )}
             {unsent > 0 && (
-              <span class="count unsent" role="img" aria-label={`${unsent} not passed on yet`}>
+              <span
+                class="count unsent"
+                role="img"
+                aria-label={t("{count, number} not passed on yet", { count: unsent })}
+              >
                 <Icon name="phone" size={13} />
-                {unsent}
+                {numeral(unsent)}
               </span>
             )}
             {mentions > 0 && (
-              <span class="count" role="img" aria-label={counted(mentions, "mention")}>
+              <span
+                class="count"
+                role="img"
+                aria-label={t("{count, plural, one {# mention} other {# mentions}}", {
+                  count: mentions,
+                })}
+              >
                 @
               </span>
             )}
             {unread > 0 && (
-              <span class="count" role="img" aria-label={`${unreadInWords(unread)} unread`}>
+              <span
+                class="count"
+                role="img"
+                aria-label={t("{count} unread", { count: unreadInWords(unread) })}
+              >
                 {unreadInWords(unread)}
               </span>
             )}
-            {room.membership.value === "invite" && <span class="count">New</span>}
+            {room.membership.value === "invite" && <span class="count">{t("New")}</span>}
             {waitingTalkIn(room) && <span class="count">!</span>}
           </span>
         </span>
@@ -122,14 +137,14 @@ function Row({ room }: { room: Room }) {
 
 function previewOf(room: Room) {
   const standing = {
-    invite: "You are invited",
-    leave: room.removal.value ? "You were removed" : "You are no longer a member",
-    ban: "You are banned",
+    invite: t("You are invited"),
+    leave: room.removal.value ? t("You were removed") : t("You are no longer a member"),
+    ban: t("You are banned"),
     join: waitingTalkIn(room),
   }[room.membership.value];
   const latest = room.latest.value;
-  if (standing || !latest) return standing || room.state.topic.value || "No messages yet";
-  const who = latest.sender === room.session.user ? "You" : room.state.nameOf(latest.sender);
+  if (standing || !latest) return standing || room.state.topic.value || t("No messages yet");
+  const who = latest.sender === room.session.user ? t("You") : room.state.nameOf(latest.sender);
   return (
     <>
       <bdi>{who}</bdi>:{" "}

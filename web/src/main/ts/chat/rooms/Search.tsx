@@ -1,5 +1,6 @@
 import { effect, useSignal, useSignalEffect } from "@preact/signals";
 import { useLayoutEffect, useMemo, useRef } from "preact/hooks";
+import { rich, t } from "../../common/i18n";
 import { isReadable } from "../model/messages";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
@@ -8,7 +9,7 @@ import { hrefOf } from "../ui/route";
 import { Avatar } from "../ui/Avatar";
 import { reasonOf } from "../ui/FormDialog";
 import { SearchBox } from "../ui/SearchBox";
-import { briefTime, counted } from "../ui/words";
+import { briefTime } from "../ui/words";
 import { excerptOf } from "./excerpt";
 import { Finder, type Hit, searchedTextOf } from "./Finder";
 import { Unsearched } from "./Unsearched";
@@ -46,10 +47,10 @@ export function Search({ session, room }: { session: Session; room?: Room }) {
   });
   const hasGap = (room ? [room] : session.rooms.value).some((each) => each.timeline.missing.value);
   return (
-    <section class="pane" aria-label="Search">
+    <section class="pane" aria-label={t("Search")}>
       <Bar up={room && hrefOf("room", room.id)}>
         <SearchBox
-          label={room ? "Search this room" : "Search messages"}
+          label={room ? t("Search this room") : t("Search messages")}
           term={term}
           focused={!term.peek()}
         />
@@ -59,16 +60,29 @@ export function Search({ session, room }: { session: Session; room?: Room }) {
           {asked.value ? (
             <Results session={session} term={asked.value} room={room} />
           ) : (
-            <Blank icon="search" title="Search messages">
+            <Blank icon="search" title={t("Search messages")}>
               <p>
-                Looks through {hasGap ? "what this device has so far" : "the whole history"} of{" "}
-                {room ? "this room" : "your rooms"}. It needs no internet.
+                {room
+                  ? hasGap
+                    ? t(
+                        "Looks through what this device has so far of this room. It needs no internet.",
+                      )
+                    : t("Looks through the whole history of this room. It needs no internet.")
+                  : hasGap
+                    ? t(
+                        "Looks through what this device has so far of your rooms. It needs no internet.",
+                      )
+                    : t("Looks through the whole history of your rooms. It needs no internet.")}
               </p>
               {searchedRooms(session, room)[0].length > 0 && (
                 <p class="quiet">
                   {room
-                    ? "This room is searched in your browser, so the gateway does not see the words."
-                    : "The gateway sees these words. To keep them from it, search from inside an encrypted room."}
+                    ? t(
+                        "This room is searched in your browser, so the gateway does not see the words.",
+                      )
+                    : t(
+                        "The gateway sees these words. To keep them from it, search from inside an encrypted room.",
+                      )}
                 </p>
               )}
             </Blank>
@@ -109,23 +123,24 @@ function Results({ session, term, room }: { session: Session; term: string; room
     isReadable(session.screening.message(hit.message)),
   );
   const isWhole = phase === "done" && Object.keys(finder.gaps.value).length === 0;
+  const count = hits.length;
   const tally = isWhole
-    ? counted(hits.length, "result")
-    : `${counted(hits.length, "result")} so far`;
+    ? t("{count, plural, one {# result} other {# results}}", { count })
+    : t("{count, plural, one {# result} other {# results}} so far", { count });
   return (
     <>
-      <ul class="rows" aria-label="Results" ref={list} onClick={leave}>
+      <ul class="rows" aria-label={t("Results")} ref={list} onClick={leave}>
         {hits.map((hit) => (
           <Result key={hit.message.id} session={session} hit={hit} term={term} named={!room} />
         ))}
       </ul>
       <div class="footnote">
         <p role="status">
-          {failure ? reasonOf(failure) : phase === "searching" ? "Searching…" : tally}
+          {failure ? reasonOf(failure) : phase === "searching" ? t("Searching…") : tally}
         </p>
         {phase === "paused" && (
           <button type="button" class="pill" onClick={() => finder.findMore()}>
-            Search further back
+            {t("Search further back")}
           </button>
         )}
       </div>
@@ -163,12 +178,7 @@ function Result({ session, hit: { room, message }, term, named }: ResultProps) {
           <span class="line">
             <span class="name">
               <bdi>{sender}</bdi> {state.roll.isStaff(message.sender) && <StaffMark />}
-              {named && (
-                <span class="quiet">
-                  {" "}
-                  in <bdi>{state.name.value}</bdi>
-                </span>
-              )}
+              {named && <span class="quiet"> {rich("in {room}", { room: state.name.value })}</span>}
             </span>
             <time>{briefTime(message.time)}</time>
           </span>

@@ -1,3 +1,4 @@
+import { rich, t } from "../../common/i18n";
 import { percentFetched } from "../model/gaps";
 import type { Session } from "../model/Session";
 import type { Finder } from "./Finder";
@@ -10,23 +11,26 @@ export function Unsearched({ session, finder }: { session: Session; finder: Find
     ([id, gap]) => session.room(id)?.timeline.missing.value?.end !== gap.end,
   );
   return (
-    <div class="gap" role="group" aria-label="Not searched">
+    <div class="gap" role="group" aria-label={t("Not searched")}>
       <p>
-        <strong>Some earlier messages were not searched</strong>
+        <strong>{t("Some earlier messages were not searched")}</strong>
       </p>
       {gaps.map(([id, gap]) => {
-        const percent = percentFetched(gap);
+        const [percent, room] = [percentFetched(gap), session.room(id)?.state.name.value];
         return (
           <p key={id}>
-            {percent ? `Only ${percent}% of the earlier messages in ` : "The earlier messages in "}
-            <bdi>{session.room(id)?.state.name.value}</bdi>
-            {percent ? " had reached this device." : " had not reached this device."}
+            {percent
+              ? rich(
+                  "Only {share, number, percent} of the earlier messages in {room} had reached this device.",
+                  { share: percent / 100, room },
+                )
+              : rich("The earlier messages in {room} had not reached this device.", { room })}
           </p>
         );
       })}
       {hasMore && finder.phase.value !== "searching" && (
         <button type="button" class="pill" onClick={() => finder.restart()}>
-          More have come. Search again
+          {t("More have come. Search again")}
         </button>
       )}
     </div>

@@ -1,3 +1,4 @@
+import { dotted, numeral, t } from "../../common/i18n";
 import { attempt, toggleReaction } from "../conversation/Reactions";
 import { Text } from "../conversation/Text";
 import type { Message } from "../model/messages";
@@ -30,12 +31,12 @@ function VoteButton({
     <button
       type="button"
       class={hasVoted ? "pill primary" : "pill"}
-      title="Vote"
+      title={t("Vote")}
       aria-pressed={hasVoted}
       disabled={!room.mayPost.value}
       onClick={(event) => event.detail < 2 && toggleReaction(room, message, VOTE)}
     >
-      {VOTE} {voters.size - Number(voters.has(room.session.user)) + Number(hasVoted)}
+      {VOTE} {numeral(voters.size - Number(voters.has(room.session.user)) + Number(hasVoted))}
     </button>
   );
 }
@@ -54,46 +55,57 @@ export function Votes({ room }: { room: Room }) {
     leads(room, session.user) ||
     [message, ...marksOn(room, message)].every(({ sender }) => sender === session.user);
   return (
-    <section class="pane" aria-label="By votes">
+    <section class="pane" aria-label={t("By votes")}>
       <Bar up={hrefOf("room", room.id)}>
-        <h1 class="lines">By votes</h1>
-        <IconLink icon="screen" label="Projector" href={hrefOf("room", room.id, "projector")} />
+        <h1 class="lines">{t("By votes")}</h1>
+        <IconLink
+          icon="screen"
+          label={t("Projector")}
+          href={hrefOf("room", room.id, "projector")}
+        />
       </Bar>
       <div class="scroll">
         <div class="column">
           {ranked.length === 0 && (
-            <Blank icon="votes" title="No questions yet">
-              <p>Ask in the room. The messages with the most {VOTE} come first here.</p>
+            <Blank icon="votes" title={t("No questions yet")}>
+              <p>
+                {t("Ask in the room. The messages with the most {emoji} come first here.", {
+                  emoji: VOTE,
+                })}
+              </p>
             </Blank>
           )}
-          <ol class="rows" aria-label="Questions">
+          <ol class="rows" aria-label={t("Questions")}>
             {ranked.map(({ message, voters, answered }) => (
               <li key={message.id} class={answered ? "row question answered" : "row question"}>
                 <VoteButton room={room} message={message} voters={voters} />
                 <div class="lines">
                   <Text room={room} {...message} />
                   <span class="preview">
-                    <bdi>{state.nameOf(message.sender)}</bdi> · {briefTime(message.time)}
-                    {message.edit && " · edited"}
-                    {answered && " · Answered"}
+                    <bdi>{state.nameOf(message.sender)}</bdi> ·{" "}
+                    {dotted(
+                      briefTime(message.time),
+                      message.edit && t("edited"),
+                      answered && t("Answered"),
+                    )}
                   </span>
                   <small class="quiet">{ownVoteOn(room, message, isVote).warning}</small>
                 </div>
                 {mayMark(message) && room.mayPost.value && (
                   <button type="button" class="pill" onClick={() => toggleAnswered(message)}>
-                    {answered ? "Reopen" : "Answered"}
+                    {answered ? t("Reopen") : t("Answered")}
                   </button>
                 )}
               </li>
             ))}
           </ol>
           {timeline.waitsForNode.value && (
-            <p class="footnote">Earlier messages have yet to reach this device.</p>
+            <p class="footnote">{t("Earlier messages have yet to reach this device.")}</p>
           )}
           {timeline.hasEarlier && (
             <div class="footnote">
               <ActionButton class="pill" act={() => timeline.loadEarlier(PAGE)}>
-                Include earlier messages
+                {t("Include earlier messages")}
               </ActionButton>
             </div>
           )}

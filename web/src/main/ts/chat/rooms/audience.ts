@@ -1,8 +1,11 @@
+import { t } from "../../common/i18n";
 import { isAnnouncements, type Room } from "../model/Room";
-import { counted } from "../ui/words";
 
 /** Every badge follows the announcements, and only their staff are counted as members. */
-export const EVERYONE = "For everyone";
+export const audienceOfSize = (count?: number) =>
+  count === undefined
+    ? t("For everyone")
+    : t("{count, plural, one {# member} other {# members}}", { count });
 
 export const audienceOf = (room: Room) =>
-  isAnnouncements(room) ? EVERYONE : counted(room.state.peopleCount.value, "member");
+  audienceOfSize(isAnnouncements(room) ? undefined : room.state.peopleCount.value);

@@ -1,4 +1,5 @@
 import { effect, signal, untracked } from "@preact/signals";
+import { numeral } from "../../common/i18n";
 import { pauseAfter } from "../model/requests";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
@@ -9,7 +10,7 @@ const LOADED_MAX = 4_000;
 
 /** Beyond this a count depends on how much is loaded, so no screen gives it. */
 export const unreadInWords = (count: number) =>
-  count > UNREAD_SHOWN_MAX ? `${UNREAD_SHOWN_MAX}+` : `${count}`;
+  count > UNREAD_SHOWN_MAX ? `${numeral(UNREAD_SHOWN_MAX)}+` : numeral(count);
 
 /** How many of the user's messages are still only in this browser, or on its node. */
 export function unsentIn(room: Room): number {

@@ -1,4 +1,5 @@
 import { Refusal } from "../../common/api";
+import { t } from "../../common/i18n";
 import { BEHIND, type Request } from "../model/requests";
 import { newNeeds } from "../roaming/needs";
 import type { Signer } from "../roaming/Signer";
@@ -37,7 +38,7 @@ export class Grounds {
     if (dropped.length > 0) told = await ask(dropped);
     if (told.lacks_grounds && (await this.handOver(send))) told = await ask(dropped);
     if (told.lacks_grounds && !told.caught_up)
-      throw new Refusal(409, BEHIND, "This node has not heard who reads this room now.");
+      throw new Refusal(409, BEHIND, t("This node has not heard who reads this room now."));
     if (!told.unchanged) await this.keep(send, told);
     return told;
   }

@@ -1,32 +1,36 @@
 /** What the app says of who can read a room. */
 import { useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
+import { allOf, sentences, t } from "../../common/i18n";
 import { nodeOf } from "../conversation/DeliveryMark";
 import { UNREADABLE } from "../model/events";
 import type { Room } from "../model/Room";
+import type { Removal } from "../model/Screening";
 import { Dialog } from "../ui/Dialog";
 import { Icon, IconButton } from "../ui/Icon";
-import { counted } from "../ui/words";
+
 import type { Arrival } from "./Readers";
 
 /** No sync tells of a new device. */
 const ASK_EVERY_MILLIS = 5_000;
 const NAMED_MAX = 3;
 
-const WHY_UNREAD = {
-  banned: "Nobody else reads this conversation: the other person was banned from the venue.",
-  erased: "Nobody else reads this conversation: the other person was erased.",
-};
+const whyUnread = (removal: Removal) =>
+  removal === "banned"
+    ? t("Nobody else reads this conversation: the other person was banned from the venue.")
+    : t("Nobody else reads this conversation: the other person was erased.");
 
-export const ENCRYPTED =
-  "Messages are end-to-end encrypted: only those in the room can read them. Its name, its topic and who is in it are not secret.";
-export const NOT_ENCRYPTED =
-  "Not private: messages here are not encrypted, so anyone in range can read them.";
+export const aboutEncryption = (isSealed: boolean) =>
+  isSealed
+    ? t(
+        "Messages are end-to-end encrypted: only those in the room can read them. Its name, its topic and who is in it are not secret.",
+      )
+    : t("Not private: messages here are not encrypted, so anyone in range can read them.");
 
 export function Lock({ room }: { room: Room }) {
   if (!room.readers.isSealed.value) return null;
   return (
-    <span class="lock" role="img" aria-label="Encrypted" title="End-to-end encrypted">
+    <span class="lock" role="img" aria-label={t("Encrypted")} title={t("End-to-end encrypted")}>
       <Icon name="lock" size={15} />
     </span>
   );
@@ -48,7 +52,7 @@ export function PrivacyNotes({ room }: { room: Room }) {
     return state.joinRule.value !== "invite" ? null : (
       <p class="privacy-note warning">
         <Icon name="warning" size={16} />
-        <span>{NOT_ENCRYPTED}</span>
+        <span>{aboutEncryption(false)}</span>
       </p>
     );
   }
@@ -63,25 +67,31 @@ export function PrivacyNotes({ room }: { room: Room }) {
       <button type="button" class="privacy-note" onClick={() => (isListing.value = true)}>
         <Icon name="lock" size={16} />
         <span>
-          {hosted.length > 0
-            ? `Encrypted, but a gateway may hold a key for ${namesOf(room, hosted)}, as it does for other Matrix apps.`
-            : "End-to-end encrypted."}{" "}
-          {hasGaps(room) && "This device cannot read what was written before it was here. "}
-          <u>Who can read</u>
+          {sentences(
+            hosted.length > 0
+              ? t(
+                  "Encrypted, but a gateway may hold a key for {names}, as it does for other Matrix apps.",
+                  { names: namesOf(room, hosted) },
+                )
+              : t("End-to-end encrypted."),
+            hasGaps(room) && t("This device cannot read what was written before it was here."),
+          )}{" "}
+          <u>{t("Who can read")}</u>
         </span>
       </button>
       {removal && (
         <p class="privacy-note warning" role="status">
           <Icon name="warning" size={16} />
-          <span>{WHY_UNREAD[removal]}</span>
+          <span>{whyUnread(removal)}</span>
         </p>
       )}
       {partner && readers.hasGone(partner) && isAlone && !removal && (
         <p class="privacy-note warning" role="status">
           <Icon name="warning" size={16} />
           <span>
-            {namesOf(room, [partner])} is not in this conversation. Nobody will read what you write
-            here.
+            {t("{name} is not in this conversation. Nobody will read what you write here.", {
+              name: namesOf(room, [partner]),
+            })}
           </span>
         </p>
       )}
@@ -89,9 +99,13 @@ export function PrivacyNotes({ room }: { room: Room }) {
         <p class="privacy-note warning" role="status">
           <Icon name="key" size={16} />
           <span>
-            No device of {namesOf(room, readers.awaited.value)} is known yet. Until one is, the key
-            to what you write here is only{" "}
-            {room.session.hosts ? "in this browser" : `on this ${nodeOf(room.session)}`}.
+            {t(
+              "No device of {names} is known yet. Until one is, the key to what you write here is only {node, select, browser {in this browser} device {on this device} server {on this server} other {on this gateway}}.",
+              {
+                names: namesOf(room, readers.awaited.value),
+                node: room.session.hosts ? "browser" : nodeOf(room.session),
+              },
+            )}
           </span>
         </p>
       )}
@@ -99,7 +113,7 @@ export function PrivacyNotes({ room }: { room: Room }) {
         <div class="privacy-note warning" role="status">
           <Icon name="key" size={16} />
           <span>{newsIn(room, readers.news.value)}</span>
-          <IconButton icon="close" label="Dismiss" onClick={() => readers.dismissNews()} />
+          <IconButton icon="close" label={t("Dismiss")} onClick={() => readers.dismissNews()} />
         </div>
       )}
       {isListing.value && <WhoCanRead room={room} onClose={() => (isListing.value = false)} />}
@@ -114,9 +128,14 @@ function namesOf(room: Room, users: string[]): string {
   const all = [...new Set(users)];
   const names = all
     .slice(0, NAMED_MAX)
-    .map((user) => (user === room.session.user ? "you" : `\u2068${room.state.nameOf(user)}\u2069`));
-  if (all.length > NAMED_MAX) names.push(counted(all.length - NAMED_MAX, "other"));
-  return [names.slice(0, -1).join(", "), ...names.slice(-1)].filter(Boolean).join(" and ");
+    .map((user) =>
+      user === room.session.user ? t("you", {}, "a key for…") : room.state.nameOf(user),
+    );
+  if (all.length > NAMED_MAX)
+    names.push(
+      t("{count, plural, one {# other} other {# others}}", { count: all.length - NAMED_MAX }),
+    );
+  return allOf(names);
 }
 
 function newsIn(room: Room, news: Arrival[]): string {
@@ -124,47 +143,54 @@ function newsIn(room: Room, news: Arrival[]): string {
   const [members, devices] = [true, false].map((isNew) => [
     ...new Set(others.filter((each) => each.isOfNewMember === isNew).map(({ user }) => user)),
   ]) as [string[], string[]];
-  return [
+  return sentences(
     others.length < news.length &&
-      "Your badge has a new device. If that was not you, tell the organiser.",
+      t("Your badge has a new device. If that was not you, tell the organiser."),
     devices.length > 0 &&
-      `${namesOf(room, devices)} ${devices.length > 1 ? "each have" : "has"} a new device, which can read what is written from now on.`,
-    members.length > 0 && `${namesOf(room, members)} can now read what is written here.`,
+      t(
+        "{names} {count, plural, =1 {has} other {each have}} a new device, which can read what is written from now on.",
+        { names: namesOf(room, devices), count: devices.length },
+      ),
+    members.length > 0 &&
+      t("{names} can now read what is written here.", { names: namesOf(room, members) }),
     ...new Set(
       others.map(
         ({ user, invitedByLeaver: leaver }) =>
           leaver &&
-          `${namesOf(room, [user])} was invited by ${namesOf(room, [leaver])}, who has left this room.`,
+          t("{name} was invited by {inviter}, who has left this room.", {
+            name: namesOf(room, [user]),
+            inviter: namesOf(room, [leaver]),
+          }),
       ),
     ),
-  ]
-    .filter(Boolean)
-    .join(" ");
+  );
 }
 
 export function WhoCanRead({ room, onClose }: { room: Room; onClose(): void }) {
   const devices = room.readers.devices.value;
   useEffect(() => void room.state.roll.loadAll(), []);
   return (
-    <Dialog title="Who can read" onClose={onClose}>
-      <p>{ENCRYPTED}</p>
-      <ul class="reading-devices" aria-label="Devices" tabIndex={0}>
+    <Dialog title={t("Who can read")} onClose={onClose}>
+      <p>{aboutEncryption(true)}</p>
+      <ul class="reading-devices" aria-label={t("Devices")} tabIndex={0}>
         {devices.map(({ user, fingerprint, mayBeHosted }) => (
           <li key={user + fingerprint}>
             <bdi>{room.state.nameOf(user)}</bdi>{" "}
             <code>{fingerprint.replace(/.{4}\B/g, "$& ")}</code>
             {mayBeHosted && (
               <p class="quiet">
-                Another Matrix app, whose gateway holds this key and can read along. Or a browser
-                that signed in with an older Harbor.
+                {t(
+                  "Another Matrix app, whose gateway holds this key and can read along. Or a browser that signed in with an older Harbor.",
+                )}
               </p>
             )}
           </li>
         ))}
       </ul>
       <p class="quiet">
-        Each line is one device. Every sign-in with a badge makes a new one, which cannot read
-        earlier messages.
+        {t(
+          "Each line is one device. Every sign-in with a badge makes a new one, which cannot read earlier messages.",
+        )}
       </p>
     </Dialog>
   );

@@ -1,5 +1,6 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { Refusal } from "../../common/api";
+import { t } from "../../common/i18n";
 import { type RoomEvent, SEALED } from "../model/events";
 import { type Deed, requestOf } from "../model/Outbox";
 import { BEHIND, type Request, SEEN } from "../model/requests";
@@ -97,7 +98,7 @@ export class Sealer {
       const plain = epoch instanceof Epoch && epoch.open(post);
       if (plain) return plain;
     }
-    throw new Refusal(403, "M_FORBIDDEN", "This browser no longer has the key to that message.");
+    throw new Refusal(403, "M_FORBIDDEN", t("This browser no longer has the key to that message."));
   }
 
   /** Gives an epoch's secret, or the key of one post, to those who were invited before it. */
@@ -155,7 +156,7 @@ export class Sealer {
     );
     const users = [...audience.invited, ...audience.devices.map(({ user }) => user)];
     if (users.some((user) => witness.showsAsGone(userOf(user))))
-      throw new Refusal(409, BEHIND, "This node counts someone as a member who has gone.");
+      throw new Refusal(409, BEHIND, t("This node counts someone as a member who has gone."));
     witness.take(told);
     if (last && told.lasts) {
       await this.grant(send, room, told.grants);

@@ -1,5 +1,6 @@
 /** Between a post's plain body (docs/protocol.md, 2.4) and its Matrix content. */
 import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { t } from "../../common/i18n";
 import { attachmentIn, contentWith, encodeAttachment, splitAttachment } from "../files/attachment";
 import { Refusal } from "../../common/api";
 import type { RoomEvent } from "../model/events";
@@ -19,7 +20,7 @@ export function bodyOf(kind: Kind, content: Content): Uint8Array {
   const text = utf8ToBytes(wordsIn(content));
   const mentioned = [...new Set(content["m.mentions"]?.user_ids)].map(numberOf);
   if (text.length > bytesMaxOf(kind) || mentioned.length > MENTIONS_MAX)
-    throw new Refusal(413, "M_TOO_LARGE", "That is too long. Make it shorter, and try again.");
+    throw new Refusal(413, "M_TOO_LARGE", t("That is too long. Make it shorter, and try again."));
   const file = encodeAttachment(attachmentIn(content));
   if (mentioned.length === 0) return join(file, text);
   const users = mentioned.sort((a, b) => a - b).flatMap(varint);

@@ -1,3 +1,4 @@
+import { rich, t } from "../../common/i18n";
 import type { Session } from "../model/Session";
 import { Icon } from "../ui/Icon";
 import { useName } from "../people/useName";
@@ -9,13 +10,11 @@ export function Blocked({ session }: { session: Session }) {
   if (people.length === 0) return null;
   return (
     <fieldset class="card">
-      <legend>Blocked</legend>
+      <legend>{t("Blocked", {}, "heading of a list of people")}</legend>
       {people.map((user) => (
         <button key={user} type="button" class="action" onClick={() => blocked.unblock(user)}>
           <Icon name="check" />
-          <span>
-            Unblock <Name session={session} user={user} />
-          </span>
+          <span>{rich("Unblock {name}", { name: <Name session={session} user={user} /> })}</span>
         </button>
       ))}
     </fieldset>

@@ -1,6 +1,7 @@
 import { useComputed, useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useRef } from "preact/hooks";
+import { t } from "../../common/i18n";
 import { nodeOf } from "../conversation/DeliveryMark";
 import { keepsNothing } from "../entry/storage";
 import type { Status } from "../model/events";
@@ -10,7 +11,7 @@ import { unsentIn } from "../rooms/counts";
 import { Dialog } from "../ui/Dialog";
 import { FormDialog } from "../ui/FormDialog";
 import { Icon, type IconName } from "../ui/Icon";
-import { counted } from "../ui/words";
+
 import { isCutOff, sightsIn, type Sight } from "./sights";
 
 /** The line that is always there: who is in reach, and what is still on its way. */
@@ -28,7 +29,7 @@ export function Reach({ session }: { session: Session }) {
   const cutOff = !status || isCutOff(status);
   const catchingUp = status?.catching_up && !cutOff;
   return (
-    <aside class="reach" aria-label="In reach">
+    <aside class="reach" aria-label={t("In reach")}>
       {status && (
         <div class="reach-line">
           <button type="button" class="sights" onClick={() => (explaining.value = true)}>
@@ -43,42 +44,54 @@ export function Reach({ session }: { session: Session }) {
         </div>
       )}
       <div role="status">
-        {session.connection.value === "connecting" && <Note icon="clock" text="Connecting…" calm />}
+        {session.connection.value === "connecting" && (
+          <Note icon="clock" text={t("Connecting…")} calm />
+        )}
         {session.connection.value === "lost" && <Note icon="warning" text={lostText(session)} />}
         {status?.needs_upgrade && <Note icon="warning" text={upgradeText(session)} />}
         {status?.storage_full && (
-          <Note icon="warning" text="Storage is full: nothing new is saved" />
+          <Note icon="warning" text={t("Storage is full: nothing new is saved")} />
         )}
         {isDatabaseLost.value && (
-          <Note icon="warning" text="This browser has lost its storage: nothing can be sent">
+          <Note icon="warning" text={t("This browser has lost its storage: nothing can be sent")}>
             <button type="button" onClick={loadAnew}>
-              Reload
+              {t("Reload")}
             </button>
           </Note>
         )}
         {keepsNothing && (
           <Note
             icon="warning"
-            text="This browser blocks site data: closing the page signs you out and loses what is not sent"
+            text={t(
+              "This browser blocks site data: closing the page signs you out and loses what is not sent",
+            )}
           />
         )}
         {waiting > 0 && (
           <Note
             icon="clock"
-            text={`${counted(waiting, "message")} of yours will show once earlier ones arrive`}
+            text={t(
+              "{count, plural, one {# message} other {# messages}} of yours will show once earlier ones arrive",
+              { count: waiting },
+            )}
           >
             <button type="button" onClick={() => (resending.value = true)}>
-              Send again
+              {t("Send again")}
             </button>
           </Note>
         )}
         {/* No page can tell whether its window is a private one. */}
         {isHeldUp && session.hosted.value && !keepsNothing && (
-          <Note icon="warning" text="Closing a private window loses unsent messages" calm />
+          <Note icon="warning" text={t("Closing a private window loses unsent messages")} calm />
         )}
         {/* With company, each message is unsent for a moment, and this would flicker. */}
         {unsent > 0 && cutOff && (
-          <Note icon="phone" text={`${counted(unsent, "message")} not passed on yet`} />
+          <Note
+            icon="phone"
+            text={t("{count, plural, one {# message} other {# messages}} not passed on yet", {
+              count: unsent,
+            })}
+          />
         )}
         <span class="unseen">
           {sights.filter((sight) => sight.icon === "globe").map((sight) => sight.brief)}
@@ -89,19 +102,20 @@ export function Reach({ session }: { session: Session }) {
       )}
       {resending.value && (
         <FormDialog
-          title="Send what waits again?"
-          verb="Send again"
+          title={t("Send what waits again?")}
+          verb={t("Send again")}
           onSubmit={() => session.hosts?.sendAgain()}
           onClose={() => (resending.value = false)}
         >
           <p>
-            Your messages mostly show by themselves once the halls are in touch again. If they do
-            not, this sends a copy of each, in its old place. Wherever the first has been shown, it
-            is deleted.
+            {t(
+              "Your messages mostly show by themselves once the halls are in touch again. If they do not, this sends a copy of each, in its old place. Wherever the first has been shown, it is deleted.",
+            )}
           </p>
           <p>
-            A reply loses its quote if that is not here. A ban or a change to a room that waits is
-            not sent again: do it anew.
+            {t(
+              "A reply loses its quote if that is not here. A ban or a change to a room that waits is not sent again: do it anew.",
+            )}
           </p>
         </FormDialog>
       )}
@@ -118,13 +132,17 @@ function loadAnew() {
 
 const upgradeText = (session: Session) =>
   session.hosted.value
-    ? `This ${nodeOf(session)} needs a newer Harbor, and may not show everything. Tell the organiser`
-    : "Update Harbor: the venue has moved on, and this version may not show everything";
+    ? t(
+        "This {node, select, server {server} other {gateway}} needs a newer Harbor, and may not show everything. Tell the organiser",
+        { node: nodeOf(session) },
+      )
+    : t("Update Harbor: the venue has moved on, and this version may not show everything");
 
 function lostText(session: Session): string {
-  if (!session.ready.value || !session.hosted.value) return "Cannot reach Harbor. Trying again…";
-  const host = session.status.value?.role === "home" ? "home server" : "gateway";
-  return `Cannot reach the ${host}. Trying again…`;
+  if (!session.ready.value || !session.hosted.value) return t("Cannot reach Harbor. Trying again…");
+  return session.status.value?.role === "home"
+    ? t("Cannot reach the home server. Trying again…")
+    : t("Cannot reach the gateway. Trying again…");
 }
 
 interface NoteProps {
@@ -149,15 +167,21 @@ function CatchUp({ status }: { status: Status }) {
   const missing = status.events_missing;
   return (
     <div class="catch-up">
-      <p>Catching up{missing > 0 ? `: ${missing.toLocaleString("en")} left` : "…"}</p>
-      {missing > 0 && <progress aria-label="Catching up" value={gained} max={gained + missing} />}
+      <p>
+        {missing > 0
+          ? t("Catching up: {count, number} left", { count: missing })
+          : t("Catching up…")}
+      </p>
+      {missing > 0 && (
+        <progress aria-label={t("Catching up")} value={gained} max={gained + missing} />
+      )}
     </div>
   );
 }
 
 function Explanation({ sights, onClose }: { sights: Sight[]; onClose(): void }) {
   return (
-    <Dialog title="Who is in reach" onClose={onClose}>
+    <Dialog title={t("Who is in reach")} onClose={onClose}>
       {sights.map(({ icon, present, brief, meaning }) => (
         <div key={icon} class={present ? "sight present" : "sight"}>
           <Icon name={icon} struck={!present} />

@@ -1,9 +1,10 @@
 import { signal, useSignal } from "@preact/signals";
+import { dotted, rich, t } from "../../common/i18n";
 import { Conversation } from "../conversation/Conversation";
 import { roomPath } from "../model/requests";
 import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
-import { ENCRYPTED, NOT_ENCRYPTED, PrivacyNotes } from "../sealing/Privacy";
+import { aboutEncryption, PrivacyNotes } from "../sealing/Privacy";
 import { Bar, Blank, IconLink } from "../ui/Pane";
 import { hrefOf, replaceRoute } from "../ui/route";
 import { ActionButton } from "../ui/ActionButton";
@@ -70,9 +71,7 @@ function Heading({ room }: { room: Room }) {
         <h1 dir="auto">{name.value}</h1>
         {joined && (
           <p class="preview">
-            {[partner.value ? "Direct message" : audienceOf(room), topic.value]
-              .filter(Boolean)
-              .join(" · ")}
+            {dotted(partner.value ? t("Direct message") : audienceOf(room), topic.value)}
           </p>
         )}
       </div>
@@ -81,18 +80,22 @@ function Heading({ room }: { room: Room }) {
           class="pill primary"
           act={() => room.session.request("POST", roomPath(room.id, "join"), {})}
         >
-          Join
+          {t("Join")}
         </ActionButton>
       )}
       {joined && !isAnnouncements(room) && !partner.value && (
-        <IconLink icon="votes" label="By votes" href={hrefOf("room", room.id, "votes")} />
+        <IconLink icon="votes" label={t("By votes")} href={hrefOf("room", room.id, "votes")} />
       )}
       <UrgentButton room={room} />
       {joined && (
-        <IconLink icon="search" label="Search this room" href={hrefOf("room", room.id, "search")} />
+        <IconLink
+          icon="search"
+          label={t("Search this room")}
+          href={hrefOf("room", room.id, "search")}
+        />
       )}
       {joined && (
-        <IconLink icon="people" label="Members" href={hrefOf("room", room.id, "members")} />
+        <IconLink icon="people" label={t("Members")} href={hrefOf("room", room.id, "members")} />
       )}
     </Bar>
   );
@@ -110,35 +113,39 @@ function Doorstep({ session, id }: { session: Session; id: string }) {
     (each) => each.room_id === id,
   );
   const name = listing?.name;
+  const inviter = host && (
+    <>
+      <bdi>{host.name}</bdi> {host.staff && <StaffMark />}
+    </>
+  );
   const isReporting = useSignal(false);
   const ask = (deed: string) => session.request("POST", roomPath(id, deed), {});
   return (
     <section class="pane">
       <Bar>
-        <h1 dir="auto">{invited?.name.value ?? name ?? "Room"}</h1>
+        <h1 dir="auto">{invited?.name.value ?? name ?? t("Room")}</h1>
       </Bar>
       <Blank
         icon={invited ? "invite" : "compass"}
-        title={invited ? "You are invited" : "You are not in this room"}
+        title={invited ? t("You are invited") : t("You are not in this room")}
       >
         {invited && host && (
           <p>
-            <bdi>{host.name}</bdi> {host.staff && <StaffMark />} invites you to{" "}
-            {invited.partner.value ? "a direct conversation" : <bdi>{invited.name.value}</bdi>}.
+            {invited.partner.value
+              ? rich("{name} invites you to a direct conversation.", { name: inviter })
+              : rich("{name} invites you to {room}.", { name: inviter, room: invited.name.value })}
           </p>
         )}
         {invited?.topic.value && <p>{invited.topic.value}</p>}
-        {invited && (
-          <p class="quiet">{session.readersOf(id).isSealed.value ? ENCRYPTED : NOT_ENCRYPTED}</p>
-        )}
+        {invited && <p class="quiet">{aboutEncryption(session.readersOf(id).isSealed.value)}</p>}
         <div class="sheet-buttons">
           {invited && (
             <ActionButton act={() => ask("leave").then(() => replaceRoute(hrefOf()))}>
-              Decline
+              {t("Decline")}
             </ActionButton>
           )}
           <ActionButton class="primary" act={() => ask("join")}>
-            {invited ? "Accept" : "Join"}
+            {invited ? t("Accept") : t("Join")}
           </ActionButton>
         </div>
         {host && (
@@ -150,11 +157,11 @@ function Doorstep({ session, id }: { session: Session; id: string }) {
                   replaceRoute(hrefOf());
                 }}
               >
-                Block
+                {t("Block")}
               </ActionButton>
             )}
             <button type="button" onClick={() => (isReporting.value = true)}>
-              Report
+              {t("Report", {}, "verb")}
             </button>
           </div>
         )}

@@ -1,6 +1,7 @@
 import { useSignal } from "@preact/signals";
 import { Fragment } from "preact";
 import { useEffect } from "preact/hooks";
+import { sentences, t } from "../../common/i18n";
 import { badgeOf } from "../model/Roll";
 import type { Session } from "../model/Session";
 import { android } from "../../common/android";
@@ -8,26 +9,26 @@ import { ActionButton } from "../ui/ActionButton";
 import { Avatar } from "../ui/Avatar";
 import { FormDialog, mustShow } from "../ui/FormDialog";
 import { Icon } from "../ui/Icon";
-import { counted } from "../ui/words";
+
 import { Blocked } from "./Blocked";
-import { SHORTCUTS } from "./keys";
+import { shortcuts } from "./keys";
 import { interestOf, setInterest, systemPermission, type Interest } from "./notifications";
 import { Bar } from "../ui/Pane";
 import { canPush, pushState, renewPush } from "./webPush";
 import { StockPassword } from "./StockPassword";
 import { LinkWarning } from "../entry/LinkWarning";
 
-const INTERESTS: [Interest, string][] = [
-  ["everything", "Every message"],
-  ["mentions", "Mentions, replies and announcements"],
-  ["nothing", "Nothing but urgent announcements"],
+const interests = (): [Interest, string][] => [
+  ["everything", t("Every message")],
+  ["mentions", t("Mentions, replies and announcements")],
+  ["nothing", t("Nothing but urgent announcements")],
 ];
 
 export function Settings({ session, signOut }: { session: Session; signOut(): void }) {
   return (
     <section class="pane">
       <Bar>
-        <h1>Settings</h1>
+        <h1>{t("Settings")}</h1>
       </Bar>
       <div class="scroll">
         <div class="column">
@@ -52,26 +53,28 @@ function Profile({ session }: { session: Session }) {
   };
   useEffect(() => void load().catch(() => {}), [session.connection.value]);
   const rename = async ({ displayname }: Record<string, string>) => {
-    await session.request("PUT", path, { displayname: mustShow(displayname, "A name") });
+    await session.request("PUT", path, {
+      displayname: mustShow(displayname, t("A name needs something that can be seen.")),
+    });
     await load();
   };
   return (
     <div class="portrait">
       <Avatar id={session.user} name={name.value} size="large" />
       <h2 dir="auto">{name.value}</h2>
-      <p class="quiet">Badge {badgeOf(session.user)}</p>
+      <p class="quiet">{t("Badge {badge}", { badge: badgeOf(session.user) })}</p>
       <button type="button" onClick={() => (editing.value = true)}>
-        Change name
+        {t("Change name")}
       </button>
       {editing.value && (
         <FormDialog
-          title="Change name"
-          verb="Save"
+          title={t("Change name")}
+          verb={t("Save")}
           onSubmit={rename}
           onClose={() => (editing.value = false)}
         >
           <label class="field">
-            Your name
+            {t("Your name")}
             <input
               name="displayname"
               defaultValue={name.value}
@@ -80,7 +83,7 @@ function Profile({ session }: { session: Session }) {
               required
             />
           </label>
-          <p class="quiet">Everyone at the conference sees it, in every room.</p>
+          <p class="quiet">{t("Everyone at the conference sees it, in every room.")}</p>
         </FormDialog>
       )}
     </div>
@@ -95,8 +98,8 @@ function Notifications({ session }: { session: Session }) {
   };
   return (
     <fieldset class="card">
-      <legend>Notify me of</legend>
-      {INTERESTS.map(([interest, label]) => (
+      <legend>{t("Notify me of")}</legend>
+      {interests().map(([interest, label]) => (
         <label key={interest} class="choice">
           <input
             type="radio"
@@ -112,13 +115,14 @@ function Notifications({ session }: { session: Session }) {
       ))}
       {android ? null : permission.value === "default" ? (
         <ActionButton class="action" act={ask}>
-          <Icon name="bell" /> Also when Harbor is in the background
+          <Icon name="bell" /> {t("Also when Harbor is in the background")}
         </ActionButton>
       ) : (
         permission.value !== "granted" && (
           <p class="quiet">
-            This browser allows no notifications here. They appear in the app, and as a count in its
-            tab.
+            {t(
+              "This browser allows no notifications here. They appear in the app, and as a count in its tab.",
+            )}
           </p>
         )
       )}
@@ -130,23 +134,28 @@ function Notifications({ session }: { session: Session }) {
 function aboutLockedScreens(): string {
   const state = pushState.value;
   if (location.protocol !== "https:")
-    return "A locked phone is told nothing, since this address has no HTTPS.";
+    return t("A locked phone is told nothing, since this address has no HTTPS.");
   if (!canPush())
-    return "A locked phone is told nothing in this browser. On an iPhone with iOS 16.4 or later, tap Share and Add to Home Screen, and sign in there.";
-  if (typeof state === "object") return `A locked phone is told nothing. ${state.refusal}`;
+    return t(
+      "A locked phone is told nothing in this browser. On an iPhone with iOS 16.4 or later, tap Share and Add to Home Screen, and sign in there.",
+    );
+  if (typeof state === "object")
+    return sentences(t("A locked phone is told nothing."), state.refusal);
   return {
-    off: "A locked phone is told nothing while notifications are off.",
-    waiting: "A locked phone is told nothing yet. Setting that up needs the internet.",
-    on: "A locked phone is told of announcements, mentions and private messages, but only while both it and the venue have the internet.",
+    off: t("A locked phone is told nothing while notifications are off."),
+    waiting: t("A locked phone is told nothing yet. Setting that up needs the internet."),
+    on: t(
+      "A locked phone is told of announcements, mentions and private messages, but only while both it and the venue have the internet.",
+    ),
   }[state];
 }
 
 function Keys() {
   return (
     <div class="card keys">
-      <h2>Keyboard</h2>
+      <h2>{t("Keyboard")}</h2>
       <dl>
-        {SHORTCUTS.map(([meaning, keys]) => (
+        {shortcuts().map(([meaning, keys]) => (
           <Fragment key={keys}>
             <dt>{meaning}</dt>
             <dd>
@@ -173,39 +182,50 @@ function SignOut({ session, signOut }: { session: Session; signOut(): void }) {
   return (
     <div class="card">
       <button type="button" class="action danger" onClick={() => (asking.value = true)}>
-        <Icon name="leave" /> Sign out
+        <Icon name="leave" /> {t("Sign out")}
       </button>
       {asking.value && (
         <FormDialog
-          title="Sign out?"
-          verb="Sign out"
+          title={t("Sign out?")}
+          verb={t("Sign out")}
           danger
           onSubmit={signOut}
           onClose={() => (asking.value = false)}
         >
           <p>
-            You will need your {session.hosted.value ? "badge" : "password"} to sign in again. What
-            you have sent stays.
+            {session.hosted.value
+              ? t("You will need your badge to sign in again. What you have sent stays.")
+              : t("You will need your password to sign in again. What you have sent stays.")}
           </p>
           {session.hosts && session.rooms.value.some((room) => room.readers.isSealed.value) && (
             <p class="problem">
-              This browser’s key is deleted. After signing in again you cannot read the encrypted
-              messages that you have now.
+              {t(
+                "This browser’s key is deleted. After signing in again you cannot read the encrypted messages that you have now.",
+              )}
             </p>
           )}
           {waiting > 0 && (
-            <p class="problem">{counted(waiting, "message")} will not be sent until you do.</p>
+            <p class="problem">
+              {t(
+                "{count, plural, one {# message} other {# messages}} will not be sent until you do.",
+                { count: waiting },
+              )}
+            </p>
           )}
           {session.files.unsent.value.size > 0 && (
             <p class="problem">
-              {counted(session.files.unsent.value.size, "file")} may not have been passed on yet.
-              Others may not get it until you sign in here again.
+              {t(
+                "{count, plural, one {# file} other {# files}} may not have been passed on yet. Others may not get it until you sign in here again.",
+                { count: session.files.unsent.value.size },
+              )}
             </p>
           )}
           {atRisk.value > 0 && (
             <p class="problem">
-              {counted(atRisk.value, "message")} may not have been passed on yet. If need be, this
-              browser sends again, but only while you are signed in.
+              {t(
+                "{count, plural, one {# message} other {# messages}} may not have been passed on yet. If need be, this browser sends again, but only while you are signed in.",
+                { count: atRisk.value },
+              )}
             </p>
           )}
           {session.hosted.value && <LinkWarning />}

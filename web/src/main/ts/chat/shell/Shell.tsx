@@ -1,4 +1,5 @@
 import { useEffect, useLayoutEffect } from "preact/hooks";
+import { t } from "../../common/i18n";
 import type { Session } from "../model/Session";
 import { followPointer } from "../programme/pointer";
 import { Programme } from "../programme/Programme";
@@ -62,9 +63,9 @@ function Page({ session, signOut }: Props) {
   if (page === "search") return <Search session={session} />;
   if (page === "room" && id) return <RoomPane key={id} session={session} id={id} rest={rest} />;
   return (
-    <Blank icon="chat" title="Choose a room">
-      <p>Harbor keeps talking when the internet does not.</p>
-      <a href={hrefOf("browse")}>See what is on</a>
+    <Blank icon="chat" title={t("Choose a room")}>
+      <p>{t("Harbor keeps talking when the internet does not.")}</p>
+      <a href={hrefOf("browse")}>{t("See what is on")}</a>
     </Blank>
   );
 }

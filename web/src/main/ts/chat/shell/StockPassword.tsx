@@ -1,5 +1,6 @@
 import { useSignal } from "@preact/signals";
 import { HARBOR } from "../../common/api";
+import { t } from "../../common/i18n";
 import { BadBadge, Badge } from "../entry/Badge";
 import { ScanStep } from "../entry/ScanStep";
 import { advice, signInToHostedDevice } from "../entry/signIn";
@@ -24,32 +25,33 @@ export function StockPassword({ session }: { session: Session }) {
   const begin = async () => (session.hosts ? (scanning.value = true) : draw(session.request));
   return (
     <fieldset class="card">
-      <legend>Use another Matrix app</legend>
+      <legend>{t("Use another Matrix app")}</legend>
       <div class="stock-password" role="status">
         {password.value && (
           <dl>
-            <dt>Homeserver</dt>
+            <dt>{t("Homeserver")}</dt>
             <dd>{homeserver.value}</dd>
-            <dt>User</dt>
+            <dt>{t("User")}</dt>
             <dd>{session.user}</dd>
-            <dt>Password</dt>
+            <dt>{t("Password")}</dt>
             <dd>{password.value}</dd>
           </dl>
         )}
       </div>
       <p class="quiet">
         {password.value
-          ? "Enter these in that app now. The password is not shown again."
-          : "It signs in here with a password. A new one replaces the last."}
+          ? t("Enter these in that app now. The password is not shown again.")
+          : t("It signs in here with a password. A new one replaces the last.")}
       </p>
       {session.hosted.value && (
         <p class="quiet">
-          The gateway keeps that app’s key, and can then read your encrypted rooms. Their members
-          are told so.
+          {t(
+            "The gateway keeps that app’s key, and can then read your encrypted rooms. Their members are told so.",
+          )}
         </p>
       )}
       <ActionButton class="action" act={begin}>
-        <Icon name="key" /> {password.value ? "Get another password" : "Get a password"}
+        <Icon name="key" /> {password.value ? t("Get another password") : t("Get a password")}
       </ActionButton>
       {scanning.value && (
         <HostedLogin
@@ -90,14 +92,14 @@ function HostedLogin({ user, hosts, use, onClose }: HostedLoginProps) {
     const badge = Badge.parse(await text);
     const address = await addressOfOneHost(hosts);
     const login = await signInToHostedDevice(badge, address, earlier.value.trim());
-    if (login.user !== user) throw new BadBadge("That is someone else’s badge.");
+    if (login.user !== user) throw new BadBadge(t("That is someone else’s badge."));
     await use(requestWithin({ address, token: login.token }), address);
   };
   return (
-    <Dialog title="Show your badge" onClose={onClose}>
+    <Dialog title={t("Show your badge")} onClose={onClose}>
       <div class="entry">
         <label class="field">
-          Your last password, if you have had one
+          {t("Your last password, if you have had one")}
           <input
             value={earlier}
             onInput={(event) => (earlier.value = event.currentTarget.value)}
@@ -108,10 +110,12 @@ function HostedLogin({ user, hosts, use, onClose }: HostedLoginProps) {
           />
         </label>
         <p class="quiet" id="why-last-password">
-          Without it, the other app cannot read your earlier private messages.
+          {t("Without it, the other app cannot read your earlier private messages.")}
         </p>
         <ScanStep
-          purpose="The other app becomes a device of yours, and only your badge can allow that."
+          purpose={t(
+            "The other app becomes a device of yours, and only your badge can allow that.",
+          )}
           busy={false}
           problem={problem.value}
           onCode={(text) => read(text).catch((failure) => (problem.value = advice(failure)))}

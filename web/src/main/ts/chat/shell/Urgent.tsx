@@ -1,5 +1,6 @@
 import { signal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
+import { rich, sentences, t } from "../../common/i18n";
 import { clockOf, dayOf } from "../conversation/words";
 import { mayPin, setPin } from "../model/pins";
 import { isAnnouncements, type Room } from "../model/Room";
@@ -25,7 +26,7 @@ const writing = signal<Writing | undefined>(undefined);
 /** The urgent announcements, above every screen, until the user dismisses or the staff end each. */
 export function UrgentBanners({ session }: { session: Session }) {
   return (
-    <aside class="urgent" aria-label="Urgent announcements">
+    <aside class="urgent" aria-label={t("Urgent announcements")}>
       {session.ready.value && <Banners session={session} />}
       <UrgentForm session={session} />
     </aside>
@@ -54,15 +55,15 @@ function Banner({ session, announcement }: { session: Session; announcement: Ann
       <Icon name="warning" />
       <div class="lines" tabIndex={0}>
         <p class="urgent-source">
-          {isCorrected ? "Urgent, corrected" : "Urgent"} · <bdi>{sender_name}</bdi> · {dayOf(time)},{" "}
-          {clockOf(time)}
+          {isCorrected ? t("Urgent, corrected") : t("Urgent")} · <bdi>{sender_name}</bdi> ·{" "}
+          {t("{day}, {time}", { day: dayOf(time), time: clockOf(time) })}
         </p>
         <p dir="auto">{text}</p>
         {room && <UrgentActions room={room} id={id} />}
       </div>
       <IconButton
         icon="close"
-        label="Dismiss this announcement"
+        label={t("Dismiss this announcement")}
         onClick={() => session.urgent.dismiss(id)}
       />
     </div>
@@ -81,15 +82,15 @@ export function UrgentActions({ room, id }: { room: Room; id: string }) {
   const first = corrected?.wordings?.[0] ?? id;
   const correct = () =>
     (writing.value = { announcement: new UrgentAnnouncement(room, first), corrected });
-  if (!mayPin(room)) return null;
+  if (!mayPin(room) || !room.state.roll.isStaff(room.session.user)) return null;
   return (
     <div class="urgent-actions">
       <ActionButton class="pill" act={() => setPin(room, id)}>
-        End for everyone
+        {t("End for everyone")}
       </ActionButton>
       {mayAnnounce(room) && (
         <button type="button" class="pill" onClick={correct}>
-          Correct
+          {t("Correct", {}, "verb")}
         </button>
       )}
     </div>
@@ -102,7 +103,7 @@ export function UrgentButton({ room }: { room: Room }) {
   return (
     <IconButton
       icon="warning"
-      label="Send an urgent announcement"
+      label={t("Send an urgent announcement")}
       onClick={() => (writing.value = { announcement: new UrgentAnnouncement(room) })}
     />
   );
@@ -117,19 +118,24 @@ function UrgentForm({ session }: { session: Session }) {
   const hasEnded = corrected && !now;
   return (
     <FormDialog
-      title="Urgent announcement"
-      verb={hasEnded ? "Raise it again" : "Send to everyone"}
+      title={t("Urgent announcement")}
+      verb={hasEnded ? t("Raise it again") : t("Send to everyone")}
       danger
-      onSubmit={({ text }) => announcement.send(mustShow(text, "The announcement"))}
+      onSubmit={({ text }) =>
+        announcement.send(mustShow(text, t("The announcement needs something that can be seen.")))
+      }
       onClose={() => (writing.value = undefined)}
     >
       <p>
-        {now && "It takes the place of the earlier one, also for those who dismissed that. "}
-        It stays on everyone’s screen until they dismiss it, and notifies even those who have turned
-        notifications off in Harbor.
+        {sentences(
+          now && t("It takes the place of the earlier one, also for those who dismissed that."),
+          t(
+            "It stays on everyone’s screen until they dismiss it, and notifies even those who have turned notifications off in Harbor.",
+          ),
+        )}
       </p>
       <label class="field">
-        Announcement
+        {t("Announcement")}
         <textarea
           name="text"
           defaultValue={corrected?.body}
@@ -140,19 +146,21 @@ function UrgentForm({ session }: { session: Session }) {
       </label>
       {hasEnded && (
         <p class="problem" role="alert">
-          This announcement has been ended meanwhile. If you send this, the alarm is back on every
-          screen.
+          {t(
+            "This announcement has been ended meanwhile. If you send this, the alarm is back on every screen.",
+          )}
         </p>
       )}
       {now && now.body !== corrected.body && (
         <p class="problem" role="alert">
-          It has been corrected meanwhile, and now reads: <bdi>{now.body}</bdi>
+          {rich("It has been corrected meanwhile, and now reads: {text}", { text: now.body })}
         </p>
       )}
       {announcement.isHalfSent.value && (
         <p class="problem">
-          The text will be posted even if you cancel, but not as urgent. If you change it and send
-          again, it is corrected.
+          {t(
+            "The text will be posted even if you cancel, but not as urgent. If you change it and send again, it is corrected.",
+          )}
         </p>
       )}
     </FormDialog>

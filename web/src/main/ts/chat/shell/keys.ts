@@ -1,11 +1,12 @@
+import { t } from "../../common/i18n";
 import type { Session } from "../model/Session";
 import { listedRooms } from "../rooms/order";
 import { hrefOf, openRoomId } from "../ui/route";
 
-export const SHORTCUTS = [
-  ["Search", "Ctrl K"],
-  ["Previous or next room", "Alt ↑ ↓"],
-  ["Previous or next unread room", "Alt Shift ↑ ↓"],
+export const shortcuts = () => [
+  [t("Search"), "Ctrl K"],
+  [t("Previous or next room"), "Alt ↑ ↓"],
+  [t("Previous or next unread room"), "Alt Shift ↑ ↓"],
 ];
 
 /** Obeys the shortcuts, which are Element's. Returns the way to stop that. */

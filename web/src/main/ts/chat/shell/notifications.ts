@@ -1,5 +1,6 @@
 import { effect, untracked } from "@preact/signals";
 import { android } from "../../common/android";
+import { t } from "../../common/i18n";
 import { removalFrom } from "../conversation/words";
 import type { Membership } from "../model/events";
 import type { Message } from "../model/messages";
@@ -39,9 +40,11 @@ export function notify(session: Session): () => void {
     const matter = `${room.id} ${room.mentionsUser(message)}`;
     if (performance.now() - (toldAt.get(matter) ?? -Infinity) < GAP_MILLIS) return;
     toldAt.set(matter, performance.now());
+    const name = room.state.nameOf(message.sender);
     tell(
-      room.state.nameOf(message.sender) +
-        (room.state.partner.value ? "" : ` in ${room.state.name.value}`),
+      room.state.partner.value
+        ? name
+        : t("{name} in {room}", { name, room: room.state.name.value }),
       message.text,
       room,
       hrefOf("room", room.id, "event", message.id),
@@ -97,11 +100,11 @@ function tellOfStanding(room: Room, was: Membership | undefined) {
   if (room.unwanted.value || (!document.hidden && openRoomId() === room.id)) return;
   const href = hrefOf("room", room.id);
   if (membership.value === "invite" && interestOf(session) !== "nothing") {
-    if (isQueued(room))
-      tell("New report", `From ${state.nameOf(room.inviter.value)}.`, room, hrefOf("reports"));
-    else tell(state.name.value, `${state.nameOf(room.inviter.value)} invites you.`, room, href);
+    const name = state.nameOf(room.inviter.value);
+    if (isQueued(room)) tell(t("New report"), t("From {name}.", { name }), room, hrefOf("reports"));
+    else tell(state.name.value, t("{name} invites you.", { name }), room, href);
   } else if (was === "join" && room.removal.value)
-    tell(state.name.value, `${removalFrom(room)!.replace(/^y/, "Y")}.`, room, href);
+    tell(state.name.value, removalFrom(room)!, room, href);
 }
 
 function tell(title: string, text: string, room: Room, href: string) {
@@ -129,7 +132,7 @@ export function notifyUrgently({
 }): (() => void) | undefined {
   if (!document.hidden || systemPermission() !== "granted") return undefined;
   try {
-    const notification = new Notification("Urgent", {
+    const notification = new Notification(t("Urgent"), {
       body: text,
       tag: id,
       requireInteraction: true,

@@ -1,6 +1,6 @@
+import { t } from "../../common/i18n";
 import type { Status } from "../model/events";
 import type { IconName } from "../ui/Icon";
-import { counted } from "../ui/words";
 
 /** One thing that is in reach, or is not. */
 export interface Sight {
@@ -21,16 +21,16 @@ export function sightsIn(status: Status, otherGuests = 0): Sight[] {
     {
       icon: "globe",
       present: true,
-      brief: "Home server",
-      meaning: "You are connected to the conference's home server.",
+      brief: t("Home server"),
+      meaning: t("You are connected to the conference's home server."),
     },
     {
       icon: "gateway",
       present: status.gateway_near,
-      brief: status.gateway_near ? "Venue connected" : "Venue out of reach",
+      brief: status.gateway_near ? t("Venue connected") : t("Venue out of reach"),
       meaning: status.gateway_near
-        ? "A gateway at the venue is connected to it."
-        : "No gateway is connected. What you write gets to the venue when one is.",
+        ? t("A gateway at the venue is connected to it.")
+        : t("No gateway is connected. What you write gets to the venue when one is."),
     },
   ];
 }
@@ -42,11 +42,16 @@ function neighbours(status: Status, otherGuests: number): Sight {
   return {
     icon: "people",
     present: count > 0,
-    brief: count > 0 ? `${count.toLocaleString("en")} nearby` : "Nobody nearby",
+    brief: count > 0 ? t("{count, number} nearby", { count }) : t("Nobody nearby"),
     meaning:
       count > 0
-        ? `${counted(count, "other device")} can be heard. Devices pass messages on for each other.`
-        : "No other device can be heard. You can still write: it is passed on as soon as there is a way.",
+        ? t(
+            "{count, plural, one {# other device} other {# other devices}} can be heard. Devices pass messages on for each other.",
+            { count },
+          )
+        : t(
+            "No other device can be heard. You can still write: it is passed on as soon as there is a way.",
+          ),
   };
 }
 
@@ -55,10 +60,10 @@ function gateway(status: Status): Sight {
   return {
     icon: "gateway",
     present,
-    brief: present ? "Gateway" : "No gateway",
+    brief: present ? t("Gateway") : t("No gateway"),
     meaning: present
-      ? "One of the organisers' gateways is in reach. They join the halls to the home server."
-      : "No gateway can be heard directly. Messages may still get to one from phone to phone.",
+      ? t("One of the organisers' gateways is in reach. They join the halls to the home server.")
+      : t("No gateway can be heard directly. Messages may still get to one from phone to phone."),
   };
 }
 
@@ -67,9 +72,13 @@ function internet({ online, neighbour_online }: Status): Sight {
   return {
     icon: "globe",
     present,
-    brief: present ? "Internet" : "No internet",
+    brief: present ? t("Internet") : t("No internet"),
     meaning: present
-      ? `The home server is in reach${online ? "" : " through a device nearby"}, and so are people at home.`
-      : "No way to the home server is known from here. People at home get your messages once there is one.",
+      ? online
+        ? t("The home server is in reach, and so are people at home.")
+        : t("The home server is in reach through a device nearby, and so are people at home.")
+      : t(
+          "No way to the home server is known from here. People at home get your messages once there is one.",
+        ),
   };
 }

@@ -1,5 +1,6 @@
 import { useSignal } from "@preact/signals";
 import { HARBOR } from "../../common/api";
+import { t } from "../../common/i18n";
 import { badgeOf } from "../model/Roll";
 import type { Session } from "../model/Session";
 import { FormDialog } from "../ui/FormDialog";
@@ -28,50 +29,67 @@ export function ErasePerson({ session, user, name, onClose }: Props) {
     <AskToErase
       key={badge}
       badge={badge}
-      name={user_id === user ? name : `${displayname ?? badge} (perhaps the same person) too`}
+      name={user_id === user ? name : (displayname ?? badge)}
+      isInDoubt={user_id !== user}
       erase={erase}
       onClose={() => next.value.user_id !== user_id || onClose()}
     />
   );
 }
 
-type Question = Pick<Props, "name" | "onClose"> & { badge: string; erase(): Promise<unknown> };
+type Question = Pick<Props, "name" | "onClose"> & {
+  badge: string;
+  /** Whether it is another badge, which may be of the person who was just erased. */
+  isInDoubt?: boolean;
+  erase(): Promise<unknown>;
+};
 
 /** Asks twice: first with what it means, and then for the badge's number. */
-export function AskToErase({ badge, name, erase, onClose }: Question) {
+export function AskToErase({ badge, name, isInDoubt, erase, onClose }: Question) {
   const hasAgreed = useSignal(false);
   if (!hasAgreed.value) {
     return (
       <FormDialog
         key="first"
-        title={`Erase ${name}?`}
-        verb="Continue"
+        title={
+          isInDoubt
+            ? t("Erase {name} (perhaps the same person) too?", { name })
+            : t("Erase {name}?", { name })
+        }
+        verb={t("Continue")}
         danger
         onSubmit={() => void (hasAgreed.value = true)}
         onClose={() => hasAgreed.value || onClose()}
       >
         <p>
-          Their name and all their messages and reactions are hidden at once, and leave every device
-          a day later. Their badge stops working.
+          {t(
+            "Their name and all their messages and reactions are hidden at once, and leave every device a day later. Their badge stops working.",
+          )}
         </p>
-        <p>Their rooms stay, and so do other people’s replies, reports, backups and exports.</p>
+        <p>
+          {t("Their rooms stay, and so do other people’s replies, reports, backups and exports.")}
+        </p>
       </FormDialog>
     );
   }
   return (
     <FormDialog
       key="second"
-      title={`Erase ${name} for good?`}
-      verb="Erase"
+      title={
+        isInDoubt
+          ? t("Erase {name} (perhaps the same person) too for good?", { name })
+          : t("Erase {name} for good?", { name })
+      }
+      verb={t("Erase")}
       danger
       onSubmit={erase}
       onClose={onClose}
     >
       <p>
-        <b>You cannot undo this.</b>
+        <b>{t("You cannot undo this.")}</b>
       </p>
       <label class="field">
-        Type their badge number, {badge}
+        {t("Type their badge number, {badge}", { badge })}
         <input pattern={`[uU]?${badge.slice(1)}`} autocomplete="off" required />
       </label>
     </FormDialog>

@@ -1,3 +1,4 @@
+import { numeral, t } from "../../common/i18n";
 import { attempt } from "../conversation/Reactions";
 import { lettersTooMany } from "../model/Draft";
 import type { Message } from "../model/messages";
@@ -6,7 +7,7 @@ import type { Room } from "../model/Room";
 import { isBlank } from "../text/scripts";
 import { FormDialog, Mistake, mustShow } from "../ui/FormDialog";
 import { Icon } from "../ui/Icon";
-import { counted } from "../ui/words";
+
 import { ownVoteOn } from "./ownVote";
 import { choiceOf, CHOICES_MAX, type Poll, textOf, voteFor, votesIn } from "./polls";
 
@@ -27,7 +28,7 @@ export function PollView({ room, message, poll }: { room: Room; message: Message
     <div
       class="poll"
       role="group"
-      aria-label="Poll"
+      aria-label={t("Poll")}
       style={{ "--choices": `${poll.choices.length}` }}
     >
       <strong dir="auto">{poll.question}</strong>
@@ -42,12 +43,13 @@ export function PollView({ room, message, poll }: { room: Room; message: Message
             onClick={(event) => event.detail < 2 && vote(choice)}
           >
             <bdi>{words}</bdi> {votes.get(user) === choice && <Icon name="check" size={16} />}
-            <span>{count}</span>
+            <span>{numeral(count)}</span>
           </button>
         );
       })}
       <span class="quiet">
-        {counted(votes.size, "vote")}. {own.warning || "Votes are not secret."}
+        {t("{count, plural, one {# vote} other {# votes}}.", { count: votes.size })}{" "}
+        {own.warning || t("Votes are not secret.")}
       </span>
     </div>
   );
@@ -55,25 +57,25 @@ export function PollView({ room, message, poll }: { room: Room; message: Message
 
 export function NewPoll(props: { room: Room; onSent(): void; onClose(): void }) {
   const send = async (fields: Record<string, string>) => {
-    const question = mustShow(fields.question, "The question");
+    const question = mustShow(fields.question, t("The question needs something that can be seen."));
     const choices = fields
       .choices!.split("\n")
       .flatMap((line) => (isBlank(line) ? [] : line.trim()));
     if (choices.length < 2 || choices.length > CHOICES_MAX)
-      throw new Mistake(`A poll has 2 to ${CHOICES_MAX} choices.`);
+      throw new Mistake(t("A poll has 2 to {max, number} choices.", { max: CHOICES_MAX }));
     const text = textOf({ question, choices });
-    if (lettersTooMany(text) > 0) throw new Mistake("That is too long.");
+    if (lettersTooMany(text) > 0) throw new Mistake(t("That is too long."));
     if (!(await props.room.send({ kind: "post", text }))) throw notStored();
     props.onSent();
   };
   return (
-    <FormDialog title="New poll" verb="Ask" onSubmit={send} onClose={props.onClose}>
+    <FormDialog title={t("New poll")} verb={t("Ask")} onSubmit={send} onClose={props.onClose}>
       <label class="field">
-        Question
+        {t("Question")}
         <input name="question" dir="auto" autocomplete="off" required />
       </label>
       <label class="field">
-        Choices, one on each line
+        {t("Choices, one on each line")}
         <textarea name="choices" dir="auto" rows={4} required />
       </label>
     </FormDialog>

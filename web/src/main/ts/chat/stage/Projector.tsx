@@ -1,4 +1,5 @@
 import { useLayoutEffect } from "preact/hooks";
+import { numeral, t } from "../../common/i18n";
 import { Text } from "../conversation/Text";
 import { isReadable } from "../model/messages";
 import type { Room } from "../model/Room";
@@ -45,31 +46,33 @@ export function Projector({ room }: { room: Room }) {
     return () => [resizes, changes].forEach((each) => each.disconnect());
   }, []);
   return (
-    <dialog class="projector" aria-label="Projector" {...modal} onClick={undefined}>
+    <dialog class="projector" aria-label={t("Projector")} {...modal} onClick={undefined}>
       <Banners session={room.session} />
       <header>
         <h1 dir="auto">{room.state.name.value}</h1>
-        <IconButton icon="close" label="Close" onClick={close} />
+        <IconButton icon="close" label={t("Close")} onClick={close} />
       </header>
-      {room.session.connection.value !== "live" && <p role="status">Not connected just now</p>}
+      {room.session.connection.value !== "live" && (
+        <p role="status">{t("Not connected just now")}</p>
+      )}
       {(room.timeline.hasEarlier || room.timeline.missing.value) && (
-        <p role="status">Earlier questions are still on their way</p>
+        <p role="status">{t("Earlier questions are still on their way")}</p>
       )}
       <div class="projected">
         {asked && !isAnswered(room, asked) && (
           <PollView room={room} message={asked} poll={pollIn(asked)!} />
         )}
-        <ol aria-label="Open questions">
+        <ol aria-label={t("Open questions")}>
           {open.slice(0, SHOWN_MAX).map(({ message, voters }) => (
             <li key={message.id}>
               <span>
-                {VOTE} {voters.size}
+                {VOTE} {numeral(voters.size)}
               </span>
               <Text room={room} {...message} text={shortened(message.text, QUESTION_LENGTH_MAX)} />
-              {message.edit && <small class="quiet">edited</small>}
+              {message.edit && <small class="quiet">{t("edited")}</small>}
             </li>
           ))}
-          {open.length === 0 && <li class="quiet">No open questions</li>}
+          {open.length === 0 && <li class="quiet">{t("No open questions")}</li>}
         </ol>
       </div>
     </dialog>

@@ -1,3 +1,4 @@
+import { t } from "../../common/i18n";
 import { nodeOf } from "../conversation/DeliveryMark";
 import type { Message } from "../model/messages";
 import type { Room } from "../model/Room";
@@ -24,7 +25,11 @@ export function ownVoteOn(room: Room, message: Message, isVote: (key: string) =>
   const isHeldUp = session.deliveries.of(...sent) === "only_on_this_device";
   const warning =
     unsent.length > 0 || isTakenBack
-      ? "Your vote is not sent yet."
-      : isHeldUp && `Your vote is only on this ${nodeOf(session)}.`;
+      ? t("Your vote is not sent yet.")
+      : isHeldUp &&
+        t(
+          "Your vote is only on this {node, select, device {device} server {server} other {gateway}}.",
+          { node: nodeOf(session) },
+        );
   return { sent, unsent, takingBack, isTakenBack, warning };
 }

@@ -1,5 +1,6 @@
 import type { ComponentChildren } from "preact";
 import { useId, useLayoutEffect, useRef } from "preact/hooks";
+import { t } from "../../common/i18n";
 import { IconButton } from "./Icon";
 
 /** Opens a `<dialog>` for as long as it is rendered. The browser keeps the focus inside it. */
@@ -39,7 +40,7 @@ export function Dialog({ title, onClose, children }: DialogProps) {
       <div class="sheet-body">
         <h2 id={heading}>{title}</h2>
         {children}
-        <IconButton class="sheet-close" icon="close" label="Close" onClick={onClose} />
+        <IconButton class="sheet-close" icon="close" label={t("Close")} onClick={onClose} />
       </div>
     </dialog>
   );

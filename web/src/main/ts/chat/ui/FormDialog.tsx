@@ -2,6 +2,7 @@ import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useEffect, useRef } from "preact/hooks";
 import { Refusal } from "../../common/api";
+import { sentences, t } from "../../common/i18n";
 import { BEHIND, pauseAfter, Unconfirmed } from "../model/requests";
 import { isBlank } from "../text/scripts";
 import { Dialog } from "./Dialog";
@@ -17,19 +18,20 @@ const isCatchingUp = (failure: unknown) =>
 export class Mistake extends Error {}
 
 /** A field's text without the space around it. Throws if nothing of it would show. */
-export function mustShow(text = "", what: string): string {
-  if (isBlank(text)) throw new Mistake(`${what} needs something that can be seen.`);
+export function mustShow(text = "", complaint: string): string {
+  if (isBlank(text)) throw new Mistake(complaint);
   return text.trim();
 }
 
 /** Why a request failed, in words for the user. */
 export function reasonOf(failure: unknown): string {
   if (failure instanceof Unconfirmed || failure instanceof Mistake) return failure.message;
-  if (!(failure instanceof Refusal)) return "Harbor cannot be reached just now. Try again.";
+  if (!(failure instanceof Refusal)) return t("Harbor cannot be reached just now. Try again.");
   if (isCatchingUp(failure)) {
-    return "This device is still catching up, so nothing was done. Try again in a moment.";
+    return t("This device is still catching up, so nothing was done. Try again in a moment.");
   }
-  if (failure.errcode === BEHIND) return `${failure.message} Nothing was done. Try again later.`;
+  if (failure.errcode === BEHIND)
+    return sentences(failure.message, t("Nothing was done. Try again later."));
   return failure.message.replace(/^./, (first) => first.toUpperCase());
 }
 
@@ -95,7 +97,7 @@ export function FormDialog({ title, verb, danger, onSubmit, onClose, children }:
         )}
         <div class="sheet-buttons">
           <button type="button" onClick={onClose}>
-            Cancel
+            {t("Cancel")}
           </button>
           <button class={danger ? "primary danger" : "primary"} aria-disabled={busy.value}>
             {verb}

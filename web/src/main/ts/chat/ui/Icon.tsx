@@ -51,6 +51,9 @@ const PATHS = {
 
 export type IconName = keyof typeof PATHS;
 
+/** These are mirrored where the writing runs from the right. */
+const POINTING: IconName[] = ["back", "forward", "reply", "leave", "votes"];
+
 /** Decoration: whatever holds it must say its meaning in words. */
 export function Icon({
   name,
@@ -62,7 +65,13 @@ export function Icon({
   struck?: boolean;
 }) {
   return (
-    <svg class="icon" viewBox="0 0 24 24" width={size} height={size} aria-hidden="true">
+    <svg
+      class={POINTING.includes(name) ? "icon pointing" : "icon"}
+      viewBox="0 0 24 24"
+      width={size}
+      height={size}
+      aria-hidden="true"
+    >
       <path d={PATHS[name]} />
       {struck && <path d="M2 2l20 20" />}
     </svg>

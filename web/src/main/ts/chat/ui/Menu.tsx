@@ -59,7 +59,11 @@ function Item({ item, onClose }: { item: MenuItem; onClose: () => void }) {
 function place(menu: HTMLElement, anchor: DOMRect) {
   const { offsetWidth: width, offsetHeight: height } = menu;
   const top = anchor.bottom + height + MARGIN < innerHeight ? anchor.bottom : anchor.top - height;
-  menu.style.setProperty("--left", `${Math.max(MARGIN, anchor.right - width)}px`);
+  const left = document.dir === "rtl" ? anchor.left : anchor.right - width;
+  menu.style.setProperty(
+    "--left",
+    `${Math.max(MARGIN, Math.min(left, innerWidth - width - MARGIN))}px`,
+  );
   menu.style.setProperty("--top", `${Math.max(MARGIN, top)}px`);
 }
 

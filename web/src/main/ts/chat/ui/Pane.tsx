@@ -1,5 +1,6 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useRef } from "preact/hooks";
+import { t } from "../../common/i18n";
 import { Icon, IconButton, type IconName } from "./Icon";
 import { goBack, hrefOf } from "./route";
 
@@ -22,7 +23,7 @@ export function Bar({ up, children }: BarProps) {
       <IconButton
         class={up ? "" : "to-list"}
         icon="back"
-        label="Back"
+        label={t("Back")}
         onClick={() => goBack(up ?? hrefOf())}
       />
       {children}

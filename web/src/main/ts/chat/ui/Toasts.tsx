@@ -1,4 +1,5 @@
 import { signal } from "@preact/signals";
+import { t } from "../../common/i18n";
 import { IconButton } from "./Icon";
 
 interface Toast {
@@ -28,7 +29,7 @@ const dismiss = () => (shown.value = undefined);
 export function Toasts() {
   const current = shown.value;
   return (
-    <div class="toasts" role="log" aria-label="Notices">
+    <div class="toasts" role="log" aria-label={t("Notices")}>
       {current && (
         <div key={current.text} class={current.danger ? "toast danger" : "toast"}>
           <a href={current.href} onClick={dismiss}>
@@ -40,7 +41,7 @@ export function Toasts() {
             )}
             <bdi>{current.text}</bdi>
           </a>
-          <IconButton icon="close" label="Dismiss" onClick={dismiss} />
+          <IconButton icon="close" label={t("Dismiss")} onClick={dismiss} />
         </div>
       )}
     </div>

@@ -1,3 +1,4 @@
+// i18n-ignore
 const CONTROLS = "button, a[href], summary, input[type=radio], label.choice";
 const DRAG_PIXELS = 8;
 

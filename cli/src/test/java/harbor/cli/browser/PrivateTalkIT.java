@@ -129,7 +129,7 @@ class PrivateTalkIT extends BrowserTest {
     showBadge(laptop, "u4");
     assertThat(laptop.page().locator(".stock-password dd").last()).not().hasText(password);
     ana.page().reload();
-    assertThat(ana.tab().button("a gateway may hold a key for .Ben")).isVisible();
+    assertThat(ana.tab().button("a gateway may hold a key for Ben")).isVisible();
     ana.tab().audit("private-stock-client");
     ana.tab().button("Who can read").click();
     assertThat(ana.tab().find(DIALOG, "Who can read").locator("li")).hasCount(4);
