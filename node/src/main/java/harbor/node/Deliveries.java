@@ -78,9 +78,12 @@ final class Deliveries {
 
   /** The home server's own events are at home, though they may lack a second holder. */
   UndeliveredCounts underway() {
-    Set<EventId> unsent = onlyHereWithFiles();
-    int filesOnly = (int) unsent.stream().filter(id -> !isUnderway(id)).count();
-    return new UndeliveredCounts(unsent.size(), atHome ? 0 : underway.size() + filesOnly);
+    Set<EventId> withFiles = new HashSet<>();
+    for (Placed message : withFileOnlyHere.get())
+      if (!onlyHere.contains(message.id())) withFiles.add(message.id());
+    int filesOnly = (int) withFiles.stream().filter(id -> !isUnderway(id)).count();
+    return new UndeliveredCounts(
+        onlyHere.size() + withFiles.size(), atHome ? 0 : underway.size() + filesOnly);
   }
 
   /** Such messages count as unsent, however far they have come themselves. */
