@@ -1,4 +1,5 @@
 import { concatBytes } from "@noble/hashes/utils.js";
+import { LineReader } from "./compactStream";
 
 export const CLIENT = "/_matrix/client/v3";
 export const HARBOR = "/_matrix/client/unstable/chat.harbor";
@@ -54,21 +55,16 @@ export async function call<T>(method: string, path: string, options: CallOptions
   throw new Refusal(response.status, json.errcode, json.error, json.retry_after_ms, verdict, json);
 }
 
-/** A line that the connection cut short is dropped. */
 async function readLines(
   response: Response,
   onLine: (line: never) => unknown,
   onProgress?: () => void,
 ): Promise<never> {
-  const [reader, decoder] = [response.body!.getReader(), new TextDecoder()];
-  for (let unfinished = ""; ;) {
+  for (const [reader, lines] = [response.body!.getReader(), new LineReader()]; ;) {
     onProgress?.();
     const { done, value } = await reader.read();
     if (done) throw new StreamEnded();
-    const lines = decoder.decode(value, { stream: true }).split("\n");
-    lines[0] = unfinished + lines[0];
-    unfinished = lines.pop()!;
-    for (const line of lines) await onLine(JSON.parse(line) as never);
+    for (const line of lines.read(value)) await onLine(line as never);
   }
 }
 

@@ -21,7 +21,7 @@ test("one stream brings every sync", async () => {
   assert.equal(room.messages.value.length, 1);
   assert.deepEqual(
     paths.filter((path) => path.includes("/sync")),
-    ["/_matrix/client/unstable/chat.harbor/sync?heartbeat=30000"],
+    ["/_matrix/client/unstable/chat.harbor/sync?compact=1&heartbeat=30000"],
   );
 });
 

@@ -75,8 +75,12 @@ final class Client {
   }
 
   HttpResponse<InputStream> openStream(String since) {
-    URI uri =
-        URI.create("http://localhost:" + address.get().getPort() + HARBOR + "/sync?since=" + since);
+    return openStream(since, false);
+  }
+
+  HttpResponse<InputStream> openStream(String since, boolean isCompact) {
+    String query = (isCompact ? "?compact=1&since=" : "?since=") + since;
+    URI uri = URI.create("http://localhost:" + address.get().getPort() + HARBOR + "/sync" + query);
     HttpRequest request =
         HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + token).build();
     return HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofInputStream()).join();

@@ -73,9 +73,12 @@ class FollowingTest {
     assertThat(withdrawals).isPositive();
   }
 
-  /** A message in a second room marks the moment at which the two are compared. */
+  /**
+   * A message in a second room marks the moment at which the two are compared. From the fifth seed
+   * on, the stream is compact.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void aStreamGivesWhatSyncsGive(int seed) {
     Random random = new Random(seed);
     for (int i = 0; i < 5; i++) people.add(new Attendee(i + 1, "Number " + i));
@@ -95,7 +98,7 @@ class FollowingTest {
           guest.put(
               "/user/" + people.get(i).id() + "/account_data/m.ignored_user_list",
               "{'ignored_users': {'" + people.get(2).id() + "': {}}}");
-        readers.put(new StreamReader(guest), Follower.lazy(guest, 1_000));
+        readers.put(new StreamReader(guest, "", seed > 4), Follower.lazy(guest, 1_000));
       }
       int shared = 0;
 

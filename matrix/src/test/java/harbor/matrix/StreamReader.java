@@ -5,17 +5,25 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.BufferedReader;
-import java.io.InputStreamReader;
+import harbor.matrix.json.CompactReader;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
-import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** A client on the stream of syncs, which keeps its rooms as a {@link Follower} does. */
 final class StreamReader {
   final Follower rooms;
-  private final BufferedReader lines;
+  private final InputStream body;
+  private final Deque<JsonNode> lines = new ArrayDeque<>();
+  private final CompactReader reader =
+      new CompactReader(
+          new CompactReader.Parsed(json -> Client.parse(new String(json, UTF_8))), lines::add);
+  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
   private String cursor = "";
 
   StreamReader(Client client) {
@@ -23,10 +31,19 @@ final class StreamReader {
   }
 
   StreamReader(Client client, String since) {
-    var response = client.openStream(since);
+    this(client, since, false);
+  }
+
+  StreamReader(Client client, String since, boolean isCompact) {
+    var response = client.openStream(since, isCompact);
     assertThat(response.statusCode()).isEqualTo(200);
-    lines = new BufferedReader(new InputStreamReader(response.body(), UTF_8));
+    body = response.body();
     rooms = Follower.lazy(client, 0);
+  }
+
+  /** All that it has read. */
+  byte[] bytes() {
+    return bytes.toByteArray();
   }
 
   String cursor() {
@@ -49,16 +66,30 @@ final class StreamReader {
     return read(null).toString();
   }
 
+  private boolean hasLine() {
+    byte[] buffer = new byte[65_536];
+    try {
+      while (lines.isEmpty()) {
+        int count = body.read(buffer);
+        if (count < 0) return false;
+        bytes.write(buffer, 0, count);
+        reader.read(Arrays.copyOf(buffer, count));
+      }
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private Deque<JsonNode> read(@Nullable String until) {
     Deque<JsonNode> read = new ArrayDeque<>();
     long start = System.nanoTime();
-    for (Iterator<String> each = lines.lines().iterator(); each.hasNext(); ) {
+    while (hasLine()) {
       assertThat(System.nanoTime() - start).as("awaiting %s", until).isLessThan(MINUTES.toNanos(1));
-      String text = each.next();
-      JsonNode line = rooms.take(Client.parse(text));
+      JsonNode line = rooms.take(lines.remove());
       cursor = line.path("next_batch").asText(cursor);
       read.add(line);
-      if (until != null && text.contains(until)) break;
+      if (until != null && line.toString().contains(until)) break;
     }
     return read;
   }

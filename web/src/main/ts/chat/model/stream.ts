@@ -14,7 +14,7 @@ export interface Line extends Partial<Omit<Sync, "rooms">> {
 }
 
 export function streamPath(since: string | undefined, heartbeatMillis: number): string {
-  const query = new URLSearchParams({ heartbeat: String(heartbeatMillis) });
+  const query = new URLSearchParams({ compact: "1", heartbeat: String(heartbeatMillis) });
   if (since) query.set("since", since);
   return `${HARBOR}/sync?${query}`;
 }

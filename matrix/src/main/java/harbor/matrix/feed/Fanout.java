@@ -1,9 +1,14 @@
 package harbor.matrix.feed;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import harbor.matrix.session.Session;
 import harbor.node.time.Clock;
 import harbor.room.event.EventId;
+import harbor.room.identity.UserId;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +17,9 @@ import org.jspecify.annotations.Nullable;
  * The streams of one event loop. The node's thread hands it each edition once, and it finds the
  * readers. They are written to in turn and a few at a time, so that requests pass an announcement.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // A slice of writes has no result.
 final class Fanout {
 
-  private static final int WRITES_PER_MILLISECOND = 64;
-  private static final long WRITE_GAP_MILLIS_MAX = 50;
   private static final long HOST_GAP_MILLIS = 500;
 
   /** So many are told of a count or a status at once. More are told with their next write. */
@@ -25,7 +29,7 @@ final class Fanout {
   private final SyncJson json;
   private final Streams.Host host;
   private final SubscriberIndex<Subscriber> subscriberIndex = new SubscriberIndex<>();
-  private final SlicedQueue writes;
+  private final WriteQueue writes;
   private EncodedCommit.@Nullable Cursor cursor;
 
   private byte[] hostLine = new byte[0];
@@ -33,7 +37,8 @@ final class Fanout {
 
   Fanout(ScheduledExecutorService loop, SyncJson json, Streams.Host host) {
     this.loop = loop;
-    this.writes = new SlicedQueue(loop);
+    this.writes =
+        new WriteQueue((nanos, task) -> loop.schedule(task, nanos, NANOSECONDS), System::nanoTime);
     this.json = json;
     this.host = host;
   }
@@ -51,7 +56,8 @@ final class Fanout {
           subscriber.tellOfRemovals(removals);
           try {
             Batch answer = batch.withSynthetics(at.token(), List.of());
-            subscriber.addLine(EncodedCommit.line(json.write(answer, subscriber.session())));
+            subscriber.addSync(
+                EncodedCommit.line(json.write(answer, subscriber.session())), batch.afresh());
           } catch (RuntimeException fault) {
             subscriber.end();
             throw fault;
@@ -98,12 +104,17 @@ final class Fanout {
         encodedCommit.cursor() != null || subscriberIndex.all().size() <= FEW
             ? Subscriber::writeSoon
             : Subscriber::writeInTime;
-    if (encodedCommit.cursor() != null) cursor = encodedCommit.cursor();
+    EncodedCommit.Cursor reached = encodedCommit.cursor();
+    if (reached != null) cursor = reached;
     for (EncodedCommit.Part part : encodedCommit.parts()) {
-      byte[] bytes = null;
       for (Subscriber each : subscriberIndex.in(part.room())) {
-        if (bytes == null) bytes = part.bytes(json, each.session());
-        each.addPart(encodedCommit, bytes);
+        each.addPart(encodedCommit, part, json);
+        write.accept(each);
+      }
+    }
+    for (Map.Entry<UserId, byte[]> item : encodedCommit.deliveries().entrySet()) {
+      for (Subscriber each : subscriberIndex.of(item.getKey())) {
+        each.addItem(item.getValue(), requireNonNull(reached));
         write.accept(each);
       }
     }
@@ -128,12 +139,9 @@ final class Fanout {
     return Clock.SYSTEM.steadyMillis();
   }
 
-  /**
-   * What comes this soon after a stream's last write is gathered, since a write costs as much as
-   * ten kilobytes do. It is about the time that one write to every stream takes.
-   */
-  long writeGapMillis() {
-    return Math.min(WRITE_GAP_MILLIS_MAX, subscriberIndex.all().size() / WRITES_PER_MILLISECOND);
+  /** How long a write is held back at present. */
+  long holdMillis() {
+    return NANOSECONDS.toMillis(writes.holdNanos());
   }
 
   /** Of the last edition. */
@@ -154,6 +162,6 @@ final class Fanout {
   }
 
   void enqueue(Subscriber subscriber) {
-    writes.execute(subscriber::write);
+    writes.add(subscriber::write);
   }
 }

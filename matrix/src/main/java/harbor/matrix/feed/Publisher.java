@@ -102,35 +102,60 @@ final class Publisher {
       each.catchUp(requireNonNull(remove(each)).token());
   }
 
-  void publish(Set<EventId> touched) {
+  /** Only a compact stream can be told more than the others without a sync of its own. */
+  private void dismissUnlessCompact(UserId user) {
+    List<Subscriber> plain = new ArrayList<>(subscribers.of(user));
+    plain.removeIf(Subscriber::isCompact);
+    dismiss(plain);
+  }
+
+  /**
+   * @param senders those whose events have come further
+   */
+  void publish(Set<EventId> touched, Set<UserId> senders) {
+    if (!feed.reaches(published.position())) dismiss(subscribers.all());
     if (isIdle()) {
       countsOwed.clear();
       return;
     }
     if (feed.end() == published.position()) return;
-    List<RoomBatch> parts = new ArrayList<>();
+    List<EncodedCommit.Part> parts = new ArrayList<>();
     for (EventId room : touched) {
       if (subscribers.in(room).isEmpty()) countsOwed.remove(room);
       // If it cannot be read, only the syncs of those who are in it fail.
       else if (!replica.readers().run(() -> read(room, parts))) dismiss(subscribers.in(room));
     }
+    Map<UserId, byte[]> deliveries = new HashMap<>();
+    for (UserId sender : senders) {
+      dismissUnlessCompact(sender);
+      if (serves(sender))
+        deliveries.put(sender, EncodedCommit.itemOf(feed.about(sender, published.position())));
+    }
     published = present();
-    if (!parts.isEmpty()) distribute(EncodedCommit.ofRooms(published, parts));
+    if (!parts.isEmpty() || !deliveries.isEmpty())
+      distribute(EncodedCommit.ofNews(published, parts, deliveries));
   }
 
-  private void read(EventId room, List<RoomBatch> parts) {
+  private void read(EventId room, List<EncodedCommit.Part> parts) {
     RoomView view = cache.view(replica, requireNonNull(replica.room(room)), ANY_MEMBER.reader());
     RoomBatch part = readForAll(view.asAnyMember());
     if (part == null || part.summary() != null) countsOwed.remove(room);
     if (part == null) {
       dismiss(subscribers.in(room));
     } else if (!part.isEmpty()) {
-      for (ClientEvent line : part.timeline()) dismissThoseConcerned(line);
-      for (ClientEvent line : part.superseded()) dismissThoseConcerned(line);
-      parts.add(part);
+      TalkRows rows =
+          TalkRows.of(part, line -> hasCompact(line.sender()) ? replica.own(line.id()) : null);
+      for (ClientEvent line : part.timeline()) dismissThoseConcerned(line, rows != null);
+      for (ClientEvent line : part.superseded()) dismissThoseConcerned(line, false);
+      parts.add(new EncodedCommit.Part(part, rows));
     } else if (part.summary() != null) {
       countsOwed.put(room, part);
     }
+  }
+
+  private boolean hasCompact(UserId user) {
+    for (Subscriber each : subscribers.of(user)) if (each.isCompact()) return true;
+    return false;
   }
 
   /** Null if it may differ for anyone. */
@@ -153,9 +178,10 @@ final class Publisher {
    * Its sender is told more of it than others are, and whoever ignores the sender is told less. A
    * follower who is invited stays a member in her own eyes.
    */
-  private void dismissThoseConcerned(ClientEvent line) {
+  private void dismissThoseConcerned(ClientEvent line, boolean isRow) {
     UserId sender = line.placed().roomEvent().sender();
-    dismiss(sender);
+    if (isRow) dismissUnlessCompact(sender);
+    else dismiss(sender);
     UserId subject = line.placed().subject();
     if (subject != null) dismiss(subject);
     String id = Ids.user(sender);
@@ -167,7 +193,7 @@ final class Publisher {
   void publishCounts(long nowMillis) {
     if (countsOwed.isEmpty() || nowMillis < countsDueAt) return;
     countsDueAt = nowMillis + COUNTS_GAP_MILLIS;
-    distribute(EncodedCommit.ofRooms(null, countsOwed.values()));
+    distribute(EncodedCommit.ofCounts(countsOwed.values()));
     countsOwed.clear();
   }
 

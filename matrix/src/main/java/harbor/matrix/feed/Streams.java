@@ -90,12 +90,14 @@ public final class Streams {
       Session session,
       String token,
       int heartbeatMillis,
+      boolean isCompact,
       ResponseStream responseStream) {
     Consumer<Replica> check = host.sessions().checkOf(token);
     Fanout fanout = fanouts.computeIfAbsent(call.loop(), loop -> new Fanout(loop, json, host));
     Subscriber subscriber =
         new Subscriber(
             session,
+            isCompact,
             fanout,
             responseStream,
             heartbeatMillis,

@@ -5,9 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import harbor.matrix.http.ResponseStream;
 import harbor.matrix.session.ActiveUsers;
 import harbor.matrix.session.Session;
-import java.util.ArrayList;
+import harbor.room.identity.UserId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +23,18 @@ final class Subscriber {
   private static final byte[] NO_REMOVALS = EncodedCommit.line(List.of());
 
   private final Session session;
+  private final UserId user;
+  private final boolean isCompact;
   private final Fanout fanout;
   private final ResponseStream responseStream;
   private final long heartbeatMillis;
   private final BiConsumer<Subscriber, String> catchUp;
-  private final List<byte[]> unwritten = new ArrayList<>();
-  private int unwrittenBytes;
+  private final StreamBuffer unwritten = new StreamBuffer();
+
+  /** Its heartbeats are early by up to a tenth, or an announcement would put all in step. */
+  private final long silenceMillis;
+
+  private boolean hasFirstSyncUnwritten;
   private long writtenAt;
   private boolean isDue;
   private volatile boolean hasEnded;
@@ -37,16 +44,18 @@ final class Subscriber {
   /** Null while it is not up to date. */
   private EncodedCommit.@Nullable Cursor admittedAt;
 
-  /** The edition whose line is the last of what is unwritten. */
-  private @Nullable EncodedCommit open;
-
   Subscriber(
       Session session,
+      boolean isCompact,
       Fanout fanout,
       ResponseStream responseStream,
       long heartbeatMillis,
       BiConsumer<Subscriber, String> catchUp) {
     this.session = session;
+    this.user = session.user();
+    this.isCompact = isCompact;
+    this.silenceMillis =
+        heartbeatMillis - ThreadLocalRandom.current().nextLong(heartbeatMillis / 10);
     this.fanout = fanout;
     this.responseStream = responseStream;
     this.heartbeatMillis = heartbeatMillis;
@@ -54,12 +63,16 @@ final class Subscriber {
   }
 
   void start() {
-    writtenAt = fanout.nowMillis() - fanout.writeGapMillis();
+    writtenAt = fanout.nowMillis();
     responseStream.onReady(this::writeSoon);
-    beatWithin(heartbeatMillis);
+    beatWithin(silenceMillis);
   }
 
-  // Any thread may call these four.
+  // Any thread may call these five.
+
+  boolean isCompact() {
+    return isCompact;
+  }
 
   Session session() {
     return session;
@@ -83,8 +96,13 @@ final class Subscriber {
   }
 
   void addLine(byte[] line) {
-    if (hasRoom()) add(line);
-    open = null;
+    if (hasRoom()) unwritten.addLine(line);
+  }
+
+  /** A sync of its own. */
+  void addSync(byte[] line, boolean isFirst) {
+    addLine(line);
+    hasFirstSyncUnwritten |= isFirst;
   }
 
   void tellOfRemovals(byte[] line) {
@@ -92,33 +110,29 @@ final class Subscriber {
     removalsTold = line;
   }
 
-  /** An edition's parts are one line, so that its cursor never comes without one of them. */
-  @SuppressWarnings("ReferenceEquality")
-  void addPart(EncodedCommit encodedCommit, byte[] part) {
+  void addPart(EncodedCommit edition, EncodedCommit.Part part, SyncJson json) {
     if (!hasRoom()) return;
-    if (open == encodedCommit) unwritten.set(unwritten.size() - 1, EncodedCommit.COMMA);
-    else add(encodedCommit.head());
-    add(part);
-    add(EncodedCommit.TAIL);
-    open = encodedCommit;
+    EncodedCommit.Cursor cursor = edition.cursor();
+    TalkRows rows = part.rows;
+    if (!isCompact || cursor == null) unwritten.addPart(edition, part.bytes(json, session));
+    else if (rows == null) unwritten.addItems(part.item(json, session), cursor);
+    else unwritten.addRows(rows.heading, rows.bytesFor(user, session), cursor);
+  }
+
+  /** For a compact stream. */
+  void addItem(byte[] item, EncodedCommit.Cursor cursor) {
+    if (hasRoom()) unwritten.addItems(item, cursor);
   }
 
   private boolean hasRoom() {
-    if (unwrittenBytes > UNWRITTEN_BYTES_MAX && !responseStream.isReady()) end();
+    if (unwritten.sizeBytes() > UNWRITTEN_BYTES_MAX && !responseStream.isReady()) end();
     return !hasEnded;
-  }
-
-  private void add(byte[] piece) {
-    unwritten.add(piece);
-    unwrittenBytes += piece.length;
   }
 
   void writeSoon() {
     if (isDue || unwritten.isEmpty()) return;
     isDue = true;
-    long waitMillis = writtenAt + fanout.writeGapMillis() - fanout.nowMillis();
-    if (waitMillis <= 0) fanout.enqueue(this);
-    else fanout.loop().schedule(() -> fanout.enqueue(this), waitMillis, MILLISECONDS);
+    fanout.enqueue(this);
   }
 
   /** For what can wait a second. */
@@ -131,24 +145,30 @@ final class Subscriber {
     isDue = false;
     if (hasEnded || !responseStream.isReady()) return;
     byte[] host = fanout.hostLine();
-    if (!Arrays.equals(host, hostTold)) add(host);
+    if (!Arrays.equals(host, hostTold)) unwritten.addLine(host);
     hostTold = host;
-    responseStream.write(unwritten);
+    responseStream.write(unwritten.pieces(), hasFirstSyncUnwritten);
     writtenAt = fanout.nowMillis();
-    drop();
+    hasFirstSyncUnwritten = false;
+    unwritten.clear();
   }
 
   private void beat() {
     if (hasEnded) return;
-    long waitMillis = writtenAt + heartbeatMillis - fanout.nowMillis();
+    long waitMillis = writtenAt + silenceMillis - fanout.holdMillis() - fanout.nowMillis();
     if (waitMillis <= 0) {
-      waitMillis = heartbeatMillis;
-      if (unwritten.isEmpty() && responseStream.isReady())
-        addLine(admittedAt == null ? BARE_HEARTBEAT : admittedAt.orLater(fanout.cursor()).line());
+      waitMillis = silenceMillis;
+      if (unwritten.isEmpty() && responseStream.isReady()) addHeartbeat();
       writeSoon();
     }
     fanout.notePresence(session);
     beatWithin(waitMillis);
+  }
+
+  private void addHeartbeat() {
+    if (admittedAt == null) unwritten.addLine(BARE_HEARTBEAT);
+    else if (isCompact) unwritten.addCursor(admittedAt.orLater(fanout.cursor()));
+    else unwritten.addLine(admittedAt.orLater(fanout.cursor()).line());
   }
 
   private void beatWithin(long millis) {
@@ -166,12 +186,6 @@ final class Subscriber {
 
   void noteHangUp() {
     hasEnded = true;
-    drop();
-  }
-
-  private void drop() {
     unwritten.clear();
-    unwrittenBytes = 0;
-    open = null;
   }
 }

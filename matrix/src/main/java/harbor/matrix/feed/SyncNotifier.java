@@ -49,6 +49,7 @@ final class SyncNotifier implements Listener {
   // The news since the waiters were last looked at.
   private final Set<EventId> roomsTouched = new HashSet<>();
   private final Set<UserId> usersChanged = new HashSet<>();
+  private final Set<UserId> departedAgain = new HashSet<>();
   private final Set<UserId> sendersWithNews = new HashSet<>();
   private boolean haveSanctionsChanged;
 
@@ -240,7 +241,7 @@ final class SyncNotifier implements Listener {
     roomsTouched.add(placed.room());
     if (change.before() != null && change.now().shows(placed.kind())) {
       UserId author = placed.roomEvent().sender();
-      if (memberships.repeatDeparture(author, placed.room())) sendersWithNews.add(author);
+      if (memberships.repeatDeparture(author, placed.room())) departedAgain.add(author);
     }
     if (placed.kind().amends() && hasCeasedToApply(change)) {
       // What it had changed reads differently now, and the client may never have seen that text.
@@ -316,21 +317,23 @@ final class SyncNotifier implements Listener {
                 plainTalk.bookmarkOf(user) != null
                     || longPolls.has(user)
                     || publisher.serves(user));
-    users.addAll(sendersWithNews);
+    users.addAll(departedAgain);
     // Only she is shown herself in a room that she follows.
     users.addAll(usersChanged);
     if (isHeard())
       for (UserId user : usersChanged) roomsTouched.addAll(replica.history().roomsConcerning(user));
+    users.forEach(publisher::dismiss);
+    users.addAll(sendersWithNews);
     users.forEach(plainTalk::takeBookmark);
     plainTalk.publish(
         roomsTouched, plainTalk.isIdle() ? statusWatch.status() : replica.status(), statusPosition);
 
     for (UserId user : users) wake(longPolls.takeOf(user));
     for (EventId room : roomsTouched) wake(longPolls.takeIn(room));
-    users.forEach(publisher::dismiss);
-    publisher.publish(roomsTouched);
+    publisher.publish(roomsTouched, sendersWithNews);
     roomsTouched.clear();
     usersChanged.clear();
+    departedAgain.clear();
     sendersWithNews.clear();
   }
 

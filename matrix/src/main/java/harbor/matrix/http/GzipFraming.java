@@ -14,8 +14,8 @@ import java.util.zip.DeflaterOutputStream;
 
 /**
  * Makes one gzip stream (RFC 1952) of many writes, and keeps no compressor between them, which
- * would take 256 KiB for each reader. A large write is compressed by itself. The rest are stored
- * blocks.
+ * would take 256 KiB for each reader. A large or rare write is compressed by itself. The rest are
+ * stored blocks.
  */
 final class GzipFraming {
   private static final byte[] HEADER = {0x1f, (byte) 0x8b, 8, 0, 0, 0, 0, 0, 0, -1};
@@ -32,12 +32,12 @@ final class GzipFraming {
   }
 
   /** What to send for these. The client can unpack all of it at once. */
-  List<byte[]> frame(List<byte[]> pieces) {
+  List<byte[]> frame(List<byte[]> pieces, boolean isRare) {
     List<byte[]> framed = begin();
     int size = sizeOf(pieces);
     totalBytes += size;
     for (byte[] piece : pieces) checksum.update(piece, 0, piece.length);
-    if (size > STORED_BYTES_MAX) {
+    if (isRare || size > STORED_BYTES_MAX) {
       framed.add(compress(pieces));
     } else {
       framed.add(storedHead(false, size));

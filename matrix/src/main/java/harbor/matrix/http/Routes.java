@@ -33,7 +33,7 @@ public final class Routes {
 
   /** Fails as a {@link Handler} does, or else gives what is to write the response's body. */
   public interface StreamHandler {
-    CompletableFuture<Consumer<ResponseStream>> handle(Call call);
+    CompletableFuture<ResponseStream.Source> handle(Call call);
   }
 
   /** An answer that is still to be put into bytes, on the connection's thread. */

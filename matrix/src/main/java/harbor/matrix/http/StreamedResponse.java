@@ -10,7 +10,6 @@ import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,15 +27,15 @@ final class StreamedResponse extends DefaultFullHttpResponse {
     void stopWaiting();
   }
 
-  private final Consumer<ResponseStream> source;
+  private final ResponseStream.Source source;
   private final boolean isGzipped;
 
-  StreamedResponse(Consumer<ResponseStream> source, boolean isGzipped) {
+  StreamedResponse(ResponseStream.Source source, boolean isGzipped) {
     super(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, Unpooled.EMPTY_BUFFER);
     this.source = source;
     this.isGzipped = isGzipped;
     Responses.openToAnyOrigin(headers())
-        .set("Content-Type", "application/x-ndjson")
+        .set("Content-Type", source.contentType())
         .set("Connection", "close")
         .set("X-Accel-Buffering", "no");
     if (isGzipped) headers().set("Content-Encoding", "gzip");
@@ -45,7 +44,7 @@ final class StreamedResponse extends DefaultFullHttpResponse {
   void begin(Channel channel, Carrier carrier) {
     var unused =
         channel.writeAndFlush(new DefaultHttpResponse(protocolVersion(), status(), headers()));
-    source.accept(new Body(channel, carrier, isGzipped ? new GzipFraming() : null));
+    source.writer().accept(new Body(channel, carrier, isGzipped ? new GzipFraming() : null));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A listener has no result.
@@ -69,8 +68,8 @@ final class StreamedResponse extends DefaultFullHttpResponse {
     }
 
     @Override
-    public void write(List<byte[]> pieces) {
-      send(gzip == null ? pieces : gzip.frame(pieces));
+    public void write(List<byte[]> pieces, boolean isRare) {
+      send(gzip == null ? pieces : gzip.frame(pieces, isRare));
     }
 
     private void send(List<byte[]> pieces) {

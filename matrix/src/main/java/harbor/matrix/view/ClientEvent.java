@@ -74,6 +74,24 @@ public record ClientEvent(
     return people;
   }
 
+  /** As its sender is told of it. */
+  public ClientEvent withOwn(@Nullable OwnEvent own) {
+    return new ClientEvent(
+        entry,
+        creator,
+        slot,
+        subject,
+        levels,
+        own,
+        answered,
+        previous,
+        messageType,
+        thread,
+        editMillis,
+        hidesRedactionReason,
+        isRestored);
+  }
+
   public Placed placed() {
     return entry.placed();
   }

@@ -29,7 +29,7 @@ class GzipFramingTest {
         pieces.add(piece);
       }
       pieces.forEach(plain::writeBytes);
-      gzip.frame(pieces).forEach(sent::writeBytes);
+      gzip.frame(pieces, write % 7 == 0).forEach(sent::writeBytes);
     }
     gzip.finish().forEach(sent::writeBytes);
 
