@@ -60,6 +60,14 @@ final class BenchClientsCommand implements Callable<Integer> {
   @Option(names = "--poll", description = "Clients with the extensions poll, and read no stream.")
   boolean polls;
 
+  // Shows what the compact stream gains: see journal/compact-stream.md. It is off because the app
+  // reads that. Turn it on to check that other clients of the stream are served no worse.
+  @Option(names = "--lines", description = "Clients read the stream as lines of JSON.")
+  boolean lines;
+
+  @Option(names = "--text-bytes", description = "Of each message. 0 draws them as in real chat.")
+  int textBytes;
+
   @Option(names = "--rooms", description = "Session rooms, of very uneven sizes.")
   int rooms = 30;
 
@@ -116,6 +124,8 @@ final class BenchClientsCommand implements Callable<Integer> {
       throw new Failure(
           "--talkers must be at least 1, --joins at most --clients, and none negative");
     }
+    if (textBytes < 0 || textBytes > 4_000)
+      throw new Failure("--text-bytes must be from 0 to 4000");
     if (homes < 1 || homes > BadgeLink.HOMES_MAX)
       throw new Failure("--homes must be from 1 to " + BadgeLink.HOMES_MAX);
     for (Workload.Trouble trouble : troubles) {
@@ -135,7 +145,8 @@ final class BenchClientsCommand implements Callable<Integer> {
             stored,
             joins,
             !plain,
-            polls,
+            polls ? Workload.Form.POLLS : lines ? Workload.Form.LINES : Workload.Form.COMPACT,
+            textBytes,
             rooms,
             rates,
             seconds,

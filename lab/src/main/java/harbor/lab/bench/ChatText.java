@@ -31,7 +31,11 @@ public final class ChatText {
   private ChatText() {}
 
   public static String next(Random random) {
-    double wantedBytes = Math.min(BYTES_MAX, Math.exp(3.7 + 0.8 * random.nextGaussian()));
+    return ofSize(Math.min(BYTES_MAX, Math.exp(3.7 + 0.8 * random.nextGaussian())), random);
+  }
+
+  /** To the nearest word. */
+  public static String ofSize(double wantedBytes, Random random) {
     StringBuilder line = new StringBuilder();
     for (int bytes = 0; bytes < wantedBytes - 3; ) {
       String word = WORDS.get(random.nextInt(WORDS.size())) + " ";

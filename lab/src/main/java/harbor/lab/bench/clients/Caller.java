@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -17,7 +16,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.LineBasedFrameDecoder;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -128,10 +126,9 @@ final class Caller {
   }
 
   /**
-   * Gives each line of a stream to the reader, who must not keep it. Completes when that ends. On
-   * the loop.
+   * Gives the bytes of a stream to the reader, as they come. Completes when that ends. On the loop.
    */
-  CompletableFuture<Reply> stream(String path, String token, Consumer<ByteBuf> reader) {
+  CompletableFuture<Reply> stream(String path, String token, Consumer<byte[]> reader) {
     CompletableFuture<Reply> end = new CompletableFuture<>();
     FullHttpRequest request = request("GET", path, token, "");
     request.headers().set("Accept-Encoding", "gzip");
@@ -141,34 +138,29 @@ final class Caller {
     if (!connected.channel().isOpen()) return end;
 
     connected.channel().pipeline().remove(reused).remove(HttpObjectAggregator.class);
-    connected
-        .channel()
-        .pipeline()
-        .addLast(
-            new HttpContentDecompressor(0),
-            new Unwrapper(),
-            new LineBasedFrameDecoder(RESPONSE_BYTES_MAX),
-            new SimpleChannelInboundHandler<ByteBuf>() {
-              @Override
-              protected void channelRead0(ChannelHandlerContext context, ByteBuf line) {
-                reader.accept(line);
-              }
-
-              @Override
-              public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-                context.close();
-              }
-            });
+    connected.channel().pipeline().addLast(new HttpContentDecompressor(0), new Unwrapper(reader));
     connected.addListener(done -> connected.channel().writeAndFlush(request));
     return end;
   }
 
   /** Passes on the bytes of a response's body. A refusal closes the connection. */
   private static final class Unwrapper extends SimpleChannelInboundHandler<HttpObject> {
+    private final Consumer<byte[]> reader;
+
+    Unwrapper(Consumer<byte[]> reader) {
+      this.reader = reader;
+    }
+
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
       if (part instanceof HttpResponse head && head.status().code() != 200) context.close();
-      if (part instanceof HttpContent body) context.fireChannelRead(body.content().retain());
+      if (part instanceof HttpContent body && body.content().isReadable())
+        reader.accept(ByteBufUtil.getBytes(body.content()));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
     }
   }
 

@@ -8,6 +8,7 @@ import harbor.room.Refused;
 import harbor.room.identity.Role;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,8 @@ import java.util.Random;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** A home server or a gateway under a crowd of Matrix clients: see docs/performance.md. */
@@ -26,6 +29,7 @@ public final class ClientsBenchmark {
   private static final int PATIENCE_SECONDS = 600;
   private static final int DRAIN_SECONDS = 60;
   private static final long POLL_MILLIS = 200;
+  private static final Pattern LOOPBACK = Pattern.compile(" lo: *([0-9]+)");
 
   /**
    * How nodes are run.
@@ -171,10 +175,18 @@ public final class ClientsBenchmark {
     return servers.stream().mapToDouble(Server::cpuSeconds).sum();
   }
 
+  /** In both directions, with every header. Outside a network namespace, others' count too. */
+  private static long loopbackBytes() throws IOException {
+    Matcher found = LOOPBACK.matcher(Files.readString(Path.of("/proc/net/dev")));
+    if (!found.find()) throw new IOException("there is no loopback interface");
+    return Long.parseLong(found.group(1));
+  }
+
   private int stage(Crowd crowd, List<Server> servers, int rate, int joins)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     int seconds = workload.stageSeconds();
     double cpuSeconds = cpuSeconds(servers);
+    long wireBytes = loopbackBytes();
     if (joins > 0) out.printf("while %d join one room, ", joins);
     crowd.joinKeynote(joins, seconds);
     Tally tally = crowd.talk(rate, seconds);
@@ -185,6 +197,12 @@ public final class ClientsBenchmark {
         tally.bytes.sum() / 1e6 / seconds,
         (cpuSeconds(servers) - cpuSeconds) / seconds);
     int outstanding = drain(crowd, servers, tally);
+    long deliveries = Math.max(1, tally.talk.count() + tally.announcements.count());
+    out.printf(
+        "  %d deliveries: %.0f a core-second, %d wire bytes each%n",
+        deliveries,
+        deliveries / (cpuSeconds(servers) - cpuSeconds),
+        (loopbackBytes() - wireBytes) / deliveries);
     boolean met =
         outstanding == 0
             && tally.failures.isEmpty()

@@ -102,11 +102,16 @@ final class Crowd implements AutoCloseable {
       Premises premises, int hall, List<Server> servers, boolean talks, boolean timed)
       throws IOException {
     List<String> rooms = List.of(premises.announcements, premises.drawSession());
-    Guest.Style style = workload.polls() ? Guest.Style.EXTENDED : Guest.Style.APP;
+    Guest.Style style =
+        switch (workload.form()) {
+          case COMPACT -> Guest.Style.APP;
+          case LINES -> Guest.Style.LINES;
+          case POLLS -> Guest.Style.EXTENDED;
+        };
     if (random.nextDouble() < workload.stockShare()) style = Guest.Style.STOCK;
     PrintedBadge badge = premises.issue(Role.ATTENDEE);
     List<Server> hosts = HomeDialler.inOrderFor(badge.badge().user().number(), servers);
-    boolean isApp = style == Guest.Style.APP;
+    boolean isApp = style == Guest.Style.APP || style == Guest.Style.LINES;
     List<Caller> callers =
         callers(hall, isApp ? hosts : hosts.subList(0, 1), (talks ? 1 : 0) + (isApp ? 0 : 1));
     return new Guest(callers, badge, style, rooms, ledger, () -> tally, timed);
@@ -224,9 +229,14 @@ final class Crowd implements AutoCloseable {
               : side.get((int) (side.size() * Math.pow(random.nextDouble(), 1.5)));
       String room = sender.rooms.get(announces ? 0 : 1);
       Latencies latencies = announces ? stage.announcements : stage.talk;
-      sends.add(sender.say(ledger.enter(room, ChatText.next(random), due, latencies), stage));
+      sends.add(sender.say(ledger.enter(room, text(), due, latencies), stage));
     }
     return stage;
+  }
+
+  private String text() {
+    int bytes = workload.textBytes();
+    return bytes == 0 ? ChatText.next(random) : ChatText.ofSize(bytes, random);
   }
 
   private long gapNanos(int rate) {

@@ -1,6 +1,5 @@
 package harbor.lab.bench.clients;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -8,13 +7,13 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import harbor.matrix.json.CompactReader;
 import harbor.matrix.session.Secrets;
 import harbor.room.event.Enrolment;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.VerifyingKey;
 import harbor.room.wire.WireWriter;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.net.URLEncoder;
 import java.util.BitSet;
@@ -41,15 +40,16 @@ final class Guest implements Roaming.Client {
   private static final long LEAVING_MILLIS_MAX = 2_000;
 
   /** Most lines are the same for a whole room, so each of the crowd's threads parses them once. */
-  private static final ThreadLocal<Map<String, JsonNode>> PARSED =
-      ThreadLocal.withInitial(HashMap::new);
-
-  private static final int PARSED_MAX = 1_024;
+  private static final ThreadLocal<CompactReader.Parsed> PARSED =
+      ThreadLocal.withInitial(
+          () -> new CompactReader.Parsed(json -> new Caller.Reply(200, json).json()));
 
   /** How it follows. A stock client has Element's limits, of which Harbor heeds only the first. */
   enum Style {
     /** As the app: it keeps its own key, and reads the stream. */
     APP(0, 0, ""),
+    /** As the app, but it reads the stream as lines of JSON. */
+    LINES(0, 0, ""),
     /** As the app on a phone, whose node signs. */
     PHONE(0, 0, ""),
     /** It keeps its own key, and polls. */
@@ -88,6 +88,9 @@ final class Guest implements Roaming.Client {
 
   /** By id, what it has signed and no second server is known to hold, as a host takes it. */
   private final Map<String, String> atRisk = new LinkedHashMap<>();
+
+  /** Of the stream, since its last whole line. */
+  private int unreportedBytes;
 
   private long heardAtNanos;
   private Roaming.@Nullable Host lastHeardFrom;
@@ -277,16 +280,19 @@ final class Guest implements Roaming.Client {
 
   /** Until its loop is shut down. */
   void follow(boolean lazy) {
-    if (style == Style.APP || style == Style.PHONE) loop.execute(this::stream);
+    if (style != Style.EXTENDED && style != Style.STOCK) loop.execute(this::stream);
     else poll(style.syncPath(true, lazy), style.syncPath(false, lazy) + "&timeout=25000&since=");
   }
 
   private void stream() {
     if (loop.isShuttingDown()) return;
     Roaming.Host host = roaming.current();
+    CompactReader lines = new CompactReader(PARSED.get(), line -> take(line, unreportedBytes));
     CompletableFuture<Caller.Reply> ended =
         host.caller.stream(
-            HARBOR + "/sync?since=" + since, host.token, line -> takeLine(host, line));
+            HARBOR + (style == Style.LINES ? "/sync?since=" : "/sync?compact=1&since=") + since,
+            host.token,
+            bytes -> takeBytes(host, bytes, lines));
     heardAtNanos = System.nanoTime();
     if (roaming.canMove()) watch(host, ended);
     ended.thenAccept(
@@ -312,7 +318,7 @@ final class Guest implements Roaming.Client {
         MILLISECONDS);
   }
 
-  private void takeLine(Roaming.Host host, ByteBuf line) {
+  private void takeBytes(Roaming.Host host, byte[] bytes, CompactReader lines) {
     if (!host.equals(roaming.current())) return;
     heardAtNanos = System.nanoTime();
     if (lastHeardFrom != null && !host.equals(lastHeardFrom)) {
@@ -321,14 +327,9 @@ final class Guest implements Roaming.Client {
     }
     lastHeardFrom = host;
 
-    tally.get().bytes.add(line.readableBytes());
-    Map<String, JsonNode> parsed = PARSED.get();
-    if (parsed.size() > PARSED_MAX) parsed.clear();
-    take(
-        parsed.computeIfAbsent(
-            line.toString(ISO_8859_1),
-            text -> new Caller.Reply(200, text.getBytes(ISO_8859_1)).json()),
-        line.readableBytes());
+    tally.get().bytes.add(bytes.length);
+    unreportedBytes += bytes.length;
+    lines.read(bytes);
   }
 
   private void poll(String path, String laterPath) {
@@ -342,6 +343,7 @@ final class Guest implements Roaming.Client {
   }
 
   private void take(JsonNode sync, int bytes) {
+    unreportedBytes = 0;
     if (sync.has("rooms")) tally.get().syncs.increment();
     boolean first = sync.path("chat.harbor.afresh").asBoolean();
     sync.path("chat.harbor.delivery").fieldNames().forEachRemaining(atRisk::remove);

@@ -13,7 +13,8 @@ import java.util.Set;
  * @param gateways around a home server that is under test
  * @param stored messages that every node holds at the start
  * @param joins how many join one more room, in a stage of their own
- * @param polls whether those with the extensions poll, and do not read the stream
+ * @param form how those with the extensions follow
+ * @param textBytes of each message, beside its serial number; 0 for the lengths of real chat
  * @param rooms session rooms. The nth has an nth of the members of the first
  * @param rates messages a second, over all nodes: one stage for each
  * @param stockShare of the clients, those that sync without Harbor's extensions
@@ -28,7 +29,8 @@ public record Workload(
     int stored,
     int joins,
     boolean tls,
-    boolean polls,
+    Form form,
+    int textBytes,
     int rooms,
     List<Integer> rates,
     int stageSeconds,
@@ -37,6 +39,14 @@ public record Workload(
     boolean lazy,
     Set<Trouble> troubles,
     long seed) {
+  public enum Form {
+    /** The compact stream, as the app reads it. */
+    COMPACT,
+    /** The stream as lines of JSON. */
+    LINES,
+    POLLS
+  }
+
   /** What some clients do to the server meanwhile. The others must not notice. */
   public enum Trouble {
     /** A hundred connections ask for every member, and never read the answer. */
