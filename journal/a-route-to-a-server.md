@@ -1,7 +1,5 @@
 # A route from a gateway with no line
 
-**This is built and measured, but not in the product.** [The patch](a-route-to-a-server.patch) has all of it, with its tests and its pages of the manual. It waits for someone else to try to break it.
-
 **The problem.** In `uplink` and `uplink-far` the venue's line fails, and from ten seconds later a third of 300 phones have mobile data. What was said in those seconds waited until the line came back, six minutes later, and its sender's later talk waited with it.
 Crossings push only new talk. The one thing that compares a gateway with the home server guessed which neighbour leads there: one whose beacon says so, or else the last partial phone, or each of a few peers. A phone passed the query on only to its stream or to a few peers, and in a crowd that is nobody ([ua4](bugs/ua4-gateway-never-catches-up-through-a-phone.md)).
 
@@ -43,15 +41,22 @@ The limit is 30 s. Up to ten seconds of each wait had no path. The route and the
 On real processes, a gateway was five Bluetooth hops from a phone that came online. What had waited for 50 s reached the home server 5.3 s later, and the gateway 6.9 s later. The old code was not run there.
 `GatewayWithNoLineTest` has a crowd of 60 in between. Before, two of its three cases never got the message.
 
-## What was run with the patch
+## What an attempt to break it found
 
-The tests of `sync` in its top package, `pull` and `route` pass. So do the lab's `FuzzTest`, `StrangersTest`, `OpenSeedsTest`, `EvictingPhonesTest`, `FerryTest`, `FlatPhoneTest`, `LoneOnlinePhoneTest`, `StrangersBetweenTest` and `FalseKeeperTest`, the node's `PartialPhoneTest` and `HomeLagEndsTest`, and `ArchitectureTest`.
+The story has two gateways on one Wi-Fi, and three phones with mobile data that are two and three hops away. The phones or a gateway are frozen and killed, or a liar claims the best route. It ran in the simulator and on real processes.
 
-The linters, `AcceptanceTest` as a whole, the summits and `congress` were not run. The summits and `congress` have an outage, so the patch bears on them. `ServerRouteTest` loses no frames, and no test has a liar in a whole node. The death of the online phone was tried only in that test.
+| Fault of the first version | Mend |
+| --- | --- |
+| Strikes ended at 16 a hop. So a frozen phone kept the route for good if the honest way was over eight hops longer, and kept two gateways with no internet apart | Each strike doubles the penalty, up to out of reach |
+| Strikes lasted two minutes, and add up along a way. Three failures put five hops out of reach, and with no route nothing could forgive them | A penalty lasts from 10 to 40 s |
+| With doubling, two gateways struck one frozen phone four times. When it woke as the only way, talk waited another 25 s | A neighbour that withdraws its route has its penalty cut to 8 |
+| A neighbour that merely said that it was a server was never compared with along the route, and so was never struck | It is compared with like any other |
+| A channel that stayed full put comparisons off for ever | They are put off for a minute |
+| A next hop whose cost rose was dropped for the hold-down, though only a change of hop can close a loop | It stays |
 
 ## What is left
 
 - The phones still pay over ten times the floor, and in `uplink` up to 14 pass their limit. That is the crossings, each of which carries all talk. The route is what a single trunk would follow.
 - A few waits of the first minute are still 27 to 55 s. They were not traced.
-- Adverts are not signed. A liar who claims a stream is passed over only where an honest way exists. With no internet, such a claim keeps two gateways from being compared.
+- Neither adverts nor answers are signed. A liar who claims a stream, and answers that nothing is lacking, keeps the route.
 - A phone whose mobile data is slow or dear is chosen like any other.

@@ -90,9 +90,7 @@ class AcceptanceTest {
           List.of(
               new KnownMiss(RECENT, "163.7 s, for 45"), new KnownMiss(LATENCY, "27.3 s, for 10")),
           "uplink",
-          List.of(
-              new KnownMiss(CAUGHT_UP, "320.8 s and 120.8 s, for 30"),
-              new KnownMiss(IDLE, "mobile-", "12 phones of 100, such as 846 B/s for 829")));
+          List.of(new KnownMiss(IDLE, "mobile-", "14 phones of 100, such as 852 B/s for 799")));
 
   private static final Path OUT = Path.of("target/acceptance");
 

@@ -107,7 +107,8 @@ final class FrameDispatcher {
     for (Item item : heard.items()) {
       if (!allowance.admits(item)) break;
       if (item instanceof Item.Extension extension) {
-        if (!exchanges.side.take(extension, from)) reachability.noteUnknownItem();
+        if (!gatewayRoute.take(extension, from) && !exchanges.side.take(extension, from))
+          reachability.noteUnknownItem();
         continue;
       }
       handler.lane.budget.open(item);

@@ -1,5 +1,6 @@
 package harbor.sync;
 
+import harbor.room.event.Event;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Root;
 import harbor.sync.held.HeldRooms;
@@ -9,6 +10,7 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Demand;
 import harbor.sync.link.Link;
 import harbor.sync.pull.Routes;
+import harbor.sync.route.ServerRoute;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +33,7 @@ final class GatewayRoute implements Routes {
   private final SyncContext context;
   private final Ports ports;
   private final SpareAir spareAir;
+  private final ServerRoute serverRoute;
 
   /** For each broadcast lane, the hub in earshot that is nearest to where its partition begins. */
   private final Map<Lane, Beacon> nearest = new HashMap<>();
@@ -40,13 +43,44 @@ final class GatewayRoute implements Routes {
   private long connectedAt;
 
   GatewayRoute(SyncContext context, Ports ports, SpareAir spareAir) {
+    this.serverRoute = new ServerRoute(context, this::lanesForAdverts);
     this.spareAir = spareAir;
     this.context = context;
     this.ports = ports;
     this.connectedAt = context.timers.now();
   }
 
+  /** For every turn of the node. */
+  void look() {
+    serverRoute.setOnline(ports.sharesStream());
+  }
+
+  void lanesChanged() {
+    serverRoute.lanesChanged();
+  }
+
+  /** Returns whether the item is about routes. */
+  boolean take(Item.Extension item, Neighbour from) {
+    if (item.kind() != ServerRoute.KIND) return false;
+    serverRoute.heard(item, from);
+    return true;
+  }
+
+  /** A dense crowd has connections enough, and no air to spare on its slow broadcasts. */
+  private List<Lane> lanesForAdverts() {
+    List<Lane> lanes = new ArrayList<>();
+    for (Port port : ports.all()) {
+      Port connections = ports.connectionsOn(port.link.medium());
+      boolean isDense = connections != null && connections.link.isInDenseCrowd();
+      for (LaneHandler each : port.stations.values())
+        if (!each.lane.isStream() && !each.isIgnored() && !(each.lane.isBroadcast() && isDense))
+          lanes.add(each.lane);
+    }
+    return lanes;
+  }
+
   void heard(Item.Presence presence, Neighbour from) {
+    if (presence.reachesInternet()) serverRoute.heardOnline(from);
     if (!presence.office().isHub() || !from.lane.isBroadcast()) return;
     Beacon best = nearest.get(from.lane);
     Item.Partition partition = presence.partition();
@@ -73,6 +107,36 @@ final class GatewayRoute implements Routes {
       if (hub != null) return hub;
     }
     return slowWayToServer();
+  }
+
+  @Override
+  public ServerRoute toServer() {
+    return serverRoute;
+  }
+
+  @Override
+  public @Nullable Neighbour towardsBestServer() {
+    Neighbour next = serverRoute.next();
+    if (next != null || context.mobileData.isUsedUp()) return next;
+    Neighbour up = upstream();
+    return up != null && up.lane.isStream() ? up : null;
+  }
+
+  @Override
+  public void noteComparison(Neighbour side, boolean hasFoundServer) {
+    serverRoute.judge(side, hasFoundServer);
+  }
+
+  @Override
+  public boolean reliesOnStream() {
+    return context.mobileData.isUsedUp() && ports.hasStream();
+  }
+
+  @Override
+  public void noteEvent(Event event, Neighbour from, boolean isOfOwnRoom) {
+    if (context.isServer) return;
+    if (from.lane.isStream() ? !isOfOwnRoom : ports.sharesStream() && from.lane.isToChild())
+      context.mobileData.spend(event.bytes().length);
   }
 
   /** Among a few, connections make several trees, and only slow broadcasts may join them. */

@@ -9,6 +9,7 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Attachments;
 import harbor.sync.link.Demand;
 import harbor.sync.link.Link;
+import harbor.sync.link.MobileData;
 import harbor.sync.relay.BroadcastRelay;
 import harbor.sync.relay.Landmarks;
 import java.util.ArrayList;
@@ -29,8 +30,10 @@ final class Ports implements Attachments {
 
   private final BooleanSupplier level;
 
-  Ports(BooleanSupplier level) {
+  private final MobileData mobileData;
 
+  Ports(MobileData mobileData, BooleanSupplier level) {
+    this.mobileData = mobileData;
     this.level = level;
   }
 
@@ -89,13 +92,23 @@ final class Ports implements Attachments {
   public List<Integer> networksAbove(Link.Medium medium) {
     List<Integer> networks = new ArrayList<>();
     if (medium == Link.Medium.BLUETOOTH) wifiNetwork().ifPresent(networks::add);
-    if (medium != Link.Medium.INTERNET && any(Link.Medium.INTERNET, Port::hasWorkingPeers))
-      networks.add(Item.Presence.INTERNET);
+    if (medium != Link.Medium.INTERNET
+        && !mobileData.isUsedUp()
+        && any(Link.Medium.INTERNET, Port::hasWorkingPeers)) networks.add(Item.Presence.INTERNET);
     return networks;
   }
 
   boolean hasStream() {
     return any(Link.Medium.INTERNET, Port::hasPeers);
+  }
+
+  /** Whether it has a stream that others may use. */
+  boolean sharesStream() {
+    return hasStream() && !mobileData.isUsedUp();
+  }
+
+  boolean isCapped(Lane lane) {
+    return lane.isStream() && mobileData.isUsedUp();
   }
 
   @Override
@@ -188,6 +201,7 @@ final class Ports implements Attachments {
   @Override
   public Demand wantedOnRadios() {
     Demand wanted = new Demand();
+    if (mobileData.isUsedUp()) return wanted;
     for (Port port : all()) {
       if (port.hasConnections()) wanted.add(port.mesh.wantedByPeers());
       if (!isHub(port)) continue;

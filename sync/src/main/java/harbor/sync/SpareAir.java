@@ -32,6 +32,7 @@ final class SpareAir implements ReconciliationPolicy.Air {
 
   @Override
   public boolean isSwamped(Lane lane) {
+    if (ports.isCapped(lane)) return true;
     if (stationOf(lane) instanceof UnicastHandler peer && peer.meshPeer.isOutrunByOtherRooms())
       return true;
     Port connections = ports.connectionsOn(lane.link.medium());

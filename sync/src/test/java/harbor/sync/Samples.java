@@ -86,7 +86,7 @@ public final class Samples {
     return Event.decode(bytes);
   }
 
-  static Device device(int user, Role role) {
+  public static Device device(int user, Role role) {
     Random random = new Random(user);
     PrintedBadge badge = PrintedBadge.issue(ORGANISER, new UserId(user), role, "guest", random);
     return Device.enrol(badge, SigningKey.generate(random));

@@ -34,7 +34,7 @@ public final class HeldSet extends RoomHints {
   private static final byte DELIVERED = (byte) Stage.DELIVERED.ordinal();
 
   private static final long UNKNOWN = -1;
-  private static final int USUAL_SALT = 0;
+  public static final int USUAL_SALT = 0;
   private static final int BLOCK = 128;
 
   /** Whoever takes a list of hints goes on to put them in sets. */

@@ -7,6 +7,7 @@ import harbor.room.event.RoomEvent;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.sync.frame.Frame;
+import harbor.sync.link.MobileData;
 import harbor.sync.link.Power;
 import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
@@ -31,6 +32,7 @@ public final class SyncContext {
   public final RefusedIds refusedIds;
   public final AuthorRates authorRates;
   public final LongEvents longEvents = new LongEvents();
+  public final MobileData mobileData = new MobileData();
   public final Timers timers;
   public final Random random;
   public final long startedAt;

@@ -142,6 +142,11 @@ public final class MeshPeer {
     return treePeer.isCrossing();
   }
 
+  boolean wantsNoOtherRooms() {
+    Neighbour peer = lane.neighbourTable.lastHeard();
+    return peer != null && peer.standing().appetite.events() == 0;
+  }
+
   boolean isInTree() {
     return mesh.tree.isInside();
   }

@@ -47,7 +47,7 @@ final class Uplink {
 
   void note(Arrival arrival) {
     boolean hasChanged = topics.note(arrival);
-    subscribes |= topics.isHeavy();
+    subscribes |= topics.isHeavy() || context.mobileData.isUsedUp();
     if (subscribes) review.within(hasChanged ? 0 : REVIEW_MILLIS);
   }
 

@@ -1,79 +1,80 @@
 package harbor.sync.pull;
 
-import harbor.room.identity.Role;
 import harbor.sync.frame.Range;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.route.ServerRoute;
 import harbor.sync.time.Timers;
-import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway with no line compares its whole store with another server's, through the phones between
- * them. Partial phones hold too little for their own stores to show what either server lacks.
+ * A gateway with no line compares its whole store with a better server's, on a timer and along its
+ * {@link ServerRoute}. Partial phones hold too little for their own stores to show what either
+ * server lacks.
  */
 final class RelayedSweeps implements StoreSweep.Owner {
-  private static final long DELAY_MILLIS = 5_000;
-  private static final long GAP_MIN_MILLIS = 30_000;
-  private static final long GAP_MAX_MILLIS = 600_000;
+  private static final long GAP_MILLIS = 15_000;
+
+  /** A new route may be the first for a while, and one that has failed is soon tried again. */
+  private static final long NEW_ROUTE_GAP_MILLIS = 5_000;
+
+  /** While nothing is said, the gaps double, since a phone pays for each. */
+  private static final long GAP_MAX_MILLIS = 60_000;
 
   private final Round.Means means;
   private final SyncContext context;
-  private final ArrayDeque<Neighbour> relays = new ArrayDeque<>();
+  private final ServerRoute route;
+  private final Timers.Alarm due;
   private @Nullable StoreSweep sweep;
-  private @Nullable Neighbour lastPartial;
-  private long dueAt = Timers.NEVER;
+
+  private @Nullable Neighbour sweptThrough;
+
   private long begunAt = Timers.LONG_AGO;
+  private int heldAtBeginning;
+  private long quietGapMillis = GAP_MILLIS;
   private long provedAt = Timers.LONG_AGO;
   private int provedCount;
-  private long gapMillis = GAP_MIN_MILLIS;
 
-  RelayedSweeps(Round.Means means) {
+  /**
+   * @param wake has {@link #advance} called
+   */
+  RelayedSweeps(Round.Means means, Runnable wake) {
     this.means = means;
     this.context = means.local();
+    this.route = means.routes().toServer();
+    this.due = context.timers.alarm(wake);
   }
 
-  /** A partial phone is new here, or has given a sign that talk has passed it by. */
-  void hasten(Neighbour partial) {
-    if (context.device.enrolment().badge().role() != Role.GATEWAY) return;
-    lastPartial = partial;
-    repeatSoon();
+  /** For every turn of the node. */
+  void look() {
+    long dueAt = dueAt();
+    if (sweep == null && dueAt != Timers.NEVER)
+      due.within(Math.max(0, dueAt - context.timers.now()));
   }
 
-  private void repeatSoon() {
-    gapMillis = GAP_MIN_MILLIS;
-    dueAt = Math.min(dueAt, Math.max(context.timers.now() + DELAY_MILLIS, begunAt + gapMillis));
+  boolean isRunning() {
+    return sweep != null;
   }
 
-  boolean isBusy() {
-    return sweep != null || !relays.isEmpty() || dueAt <= context.timers.now();
+  private long dueAt() {
+    Neighbour next = route.next();
+    if (next == null || !route.isNeededHere() || !context.canStore()) return Timers.NEVER;
+    if (next.lane.channel.wasLatelyFull()) return begunAt + GAP_MAX_MILLIS;
+    if (next != sweptThrough) return begunAt + NEW_ROUTE_GAP_MILLIS;
+    return begunAt + (context.held.size() == heldAtBeginning ? quietGapMillis : GAP_MILLIS);
   }
 
   void advance() {
     if (sweep != null && !sweep.advance()) return;
-    if (relays.isEmpty() && dueAt <= context.timers.now()) {
-      begunAt = context.timers.now();
-      gapMillis = Math.min(2 * gapMillis, GAP_MAX_MILLIS);
-      dueAt = begunAt + gapMillis;
-      Neighbour up = means.routes().upstream();
-      if (context.canStore() && (up == null || !up.lane.isStream())) relays.addAll(chooseRelays());
-    }
-    sweep = relays.isEmpty() ? null : StoreSweep.through(means, relays.remove(), this);
-  }
-
-  /** Only broadcasts tell who is online. */
-  private Set<Neighbour> chooseRelays() {
-    Set<Neighbour> chosen = new LinkedHashSet<>();
-    for (Neighbour peer : means.routes().peers())
-      chosen.addAll(peer.lane.neighbourTable.latest(1, Neighbour::saysOnline));
-    if (chosen.isEmpty()) {
-      if (lastPartial != null) chosen.add(lastPartial);
-      chosen.addAll(means.routes().fewPeers());
-    }
-    chosen.removeIf(each -> each.saysServer() || each.lane.channel.wasLatelyFull());
-    return chosen;
+    sweep = null;
+    Neighbour next = route.next();
+    if (next == null || dueAt() > context.timers.now()) return;
+    boolean isQuiet = context.held.size() == heldAtBeginning;
+    quietGapMillis = isQuiet ? Math.min(2 * quietGapMillis, GAP_MAX_MILLIS) : GAP_MILLIS;
+    heldAtBeginning = context.held.size();
+    begunAt = context.timers.now();
+    sweptThrough = next;
+    sweep = StoreSweep.through(means, next, this);
   }
 
   @Override
@@ -94,14 +95,16 @@ final class RelayedSweeps implements StoreSweep.Owner {
 
   @Override
   public void ended(StoreSweep last) {
-    boolean hasFoundServer = last.sourceCount() > 0;
-    if (!hasFoundServer) return;
-    if (last.hasProved() && last.isVouchedFor()) {
-      provedAt = last.beganAt();
-      provedCount = last.sourceCount();
-    } else {
-      repeatSoon();
+    route.judge(last.source, last.sourceCount() > 0);
+    if (last.sourceCount() == 0) {
+      sweptThrough = null;
+      return;
     }
+    boolean hasProved = last.hasProved() && last.isVouchedFor();
+    if (!hasProved || last.surplusCount() > 0) quietGapMillis = GAP_MILLIS;
+    if (!hasProved) return;
+    provedAt = last.beganAt();
+    provedCount = last.sourceCount();
   }
 
   /** Whether one that began since then has brought all of a store of so many events, or more. */

@@ -1,9 +1,11 @@
 package harbor.sync.pull;
 
+import harbor.room.event.Event;
 import harbor.sync.frame.Root;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Demand;
+import harbor.sync.route.ServerRoute;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,21 @@ import org.jspecify.annotations.Nullable;
 public interface Routes {
   /** The next node on the way to a gateway, or to whoever stands in for one. Null at that root. */
   @Nullable Neighbour upstream();
+
+  /** Upstream ends at any gateway. This leads on from one that has no line. */
+  ServerRoute toServer();
+
+  /** The next hop of that route, or the stream at its end. */
+  @Nullable Neighbour towardsBestServer();
+
+  /** A comparison that was passed on to that hop has found a server, or has not. */
+  void noteComparison(Neighbour side, boolean hasFoundServer);
+
+  /** Whether its stream brings all that it wants, so that others' gains are no sign of a loss. */
+  boolean reliesOnStream();
+
+  /** For every event that comes, since it may cost mobile data. */
+  void noteEvent(Event event, Neighbour from, boolean isOfOwnRoom);
 
   /** The roots of the trees that this node is in. */
   List<Root> roots();
