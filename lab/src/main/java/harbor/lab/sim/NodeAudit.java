@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -173,13 +175,22 @@ final class NodeAudit implements Audit {
    */
   long countLacking(Collection<Placed> all) {
     Device self = Objects.requireNonNull(device);
-    Set<EventId> rooms = new HashSet<>();
-    for (Placed each : all) if (self.user().equals(each.subject())) rooms.add(each.room());
-    rooms.remove(EventId.VENUE);
+    Map<EventId, Placed> lastActs = new HashMap<>();
+    for (Placed each : all)
+      if (self.user().equals(each.subject()))
+        lastActs.merge(each.room(), each, BinaryOperator.maxBy(Comparator.comparing(Placed::key)));
+    lastActs.remove(EventId.VENUE);
     return all.stream()
-        .filter(each -> isServer() || rooms.contains(each.room()) || isSanction(each))
+        .filter(each -> isServer() || isOwed(each, lastActs.get(each.room())) || isSanction(each))
         .filter(each -> durable().placed(each.id()) == null)
         .count();
+  }
+
+  /** A phone fetches a room that its user has left only for an hour, by its own clock. */
+  private static boolean isOwed(Placed event, @Nullable Placed lastAct) {
+    if (lastAct == null) return false;
+    boolean hasLeft = lastAct.kind() == Kind.LEAVE;
+    return !hasLeft || !event.event().isTalk() || event.key().compareTo(lastAct.key()) < 0;
   }
 
   private boolean keepsAll(SignedIds ids) {
