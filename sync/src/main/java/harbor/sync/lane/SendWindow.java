@@ -17,8 +17,15 @@ final class SendWindow {
   /** The share of the way to the aim that a round trip goes. With more, the queue swings. */
   private static final double GAIN = 0.5;
 
-  /** For each byte that is lost. Growth makes up for the tenth that a radio loses anyway. */
-  private static final int LOSS_WEIGHT = 2;
+  /** On a free channel, losses must exceed this share to outweigh the growth. */
+  private static final double LOSS_BORNE = 0.25;
+
+  /** The queue is then short beside the round trip, so any wait for a pong leaves the link idle. */
+  private static final long LONG_PATH_MILLIS = 500;
+
+  private static final int PINGS_PER_WINDOW = 4;
+  private static final int PINGS_PER_LONG_WINDOW = 16;
+  private static final int PING_GAP_MIN_BYTES = 1_000;
 
   private static final double PACE_GAIN = 1.25;
   private static final long BURST_MIN_MILLIS = 20;
@@ -49,7 +56,9 @@ final class SendWindow {
   private long excusedMillis;
   private boolean slowStart = true;
   private boolean isTested;
-  private boolean isLate;
+
+  /** Of the aim to the last round trip. */
+  private double ratio = 2;
 
   /**
    * @param queueAimMillis the queue that it may keep standing
@@ -64,7 +73,7 @@ final class SendWindow {
 
   /** Whether only a pong can make room. */
   boolean isFull() {
-    return bytesSent - bytesConfirmed >= bytes;
+    return bytesSent - bytesConfirmed >= (isOnALongPath() ? PACE_GAIN : 1) * bytes;
   }
 
   /** How long until the next frame may go. */
@@ -92,7 +101,10 @@ final class SendWindow {
   }
 
   boolean wantsPing() {
-    return bytesSent > bytesMarked && (isFull() || bytesSent - bytesMarked >= bytes / 4);
+    double gap = bytes / PINGS_PER_WINDOW;
+    if (isOnALongPath())
+      gap = Math.min(gap, Math.max(PING_GAP_MIN_BYTES, bytes / PINGS_PER_LONG_WINDOW));
+    return bytesSent > bytesMarked && (isFull() || bytesSent - bytesMarked >= gap);
   }
 
   Mark mark() {
@@ -106,33 +118,38 @@ final class SendWindow {
     if (share <= 0) return;
     bytesConfirmed = mark.bytesSent();
     isTested |= 2 * mark.bytesInFlight() >= mark.window();
-    long plainAimMillis = roundTrips.unqueuedMillis() + queueAimMillis;
     excusedMillis =
         Math.min(excusedMillis, Math.max(0, roundTripMillis - roundTrips.leastMillis()));
-    long aimMillis = plainAimMillis + excusedMillis;
+    long aimMillis = roundTrips.unqueuedMillis() + excusedMillis * 5 / 4 + queueAimMillis;
     slowStart &= 2 * roundTripMillis < aimMillis + roundTrips.leastMillis() + excusedMillis;
-    double ratio = slowStart ? 2 : Math.min(2, (double) aimMillis / roundTripMillis);
+    ratio = slowStart ? 2 : Math.min(2, (double) aimMillis / roundTripMillis);
     // A window that was not used has not been tested.
     double most = Math.max(bytes, Math.max(firstBytes(), 2.0 * mark.bytesInFlight()));
-    isLate = ratio < 1;
-    if (!isLate || bytes > HELD_DOWN_BYTES) openedAt = timers.now();
+    if (ratio >= 1 || bytes > HELD_DOWN_BYTES) openedAt = timers.now();
     boolean isInDoubt = timers.since(openedAt) > PATIENCE_MILLIS;
     bytes += share * (GAIN * (ratio - 1) * bytes + (isInDoubt ? 0 : STEP_BYTES));
     bytes = Math.min(bytes, Math.min(most, BYTES_MAX));
     if (bytes >= BYTES_MIN) return;
     bytes = BYTES_MIN;
-    excusedMillis = roundTripMillis * 5 / 4 - plainAimMillis;
+    excusedMillis = roundTripMillis - roundTrips.leastMillis();
     slowStart = true;
   }
 
   /** A short buffer overflows before it shows any delay. A poor radio keeps the first window. */
   void lost(int count) {
+    boolean isLate = ratio < 1;
     double least = isLate ? 2 * BYTES_MIN : firstBytes();
-    bytes = Math.max(Math.min(bytes, least), bytes - LOSS_WEIGHT * count);
+    double weight = GAIN * (isLate ? 1 : ratio - 1) / LOSS_BORNE;
+    bytes = Math.max(Math.min(bytes, least), bytes - weight * count);
   }
 
   double bytesPerSecond() {
     return 1_000 * bytes / roundTrips.smoothedMillis();
+  }
+
+  private boolean isOnALongPath() {
+    return Math.min(roundTrips.smoothedMillis(), (double) roundTrips.leastMillis()) + excusedMillis
+        > LONG_PATH_MILLIS;
   }
 
   private double firstBytes() {

@@ -127,6 +127,20 @@ class FlowControlTest {
     assertThat(run(120)).isGreaterThan(jitter > 1_000 ? 0.1 : 0.4);
   }
 
+  /** 100 kbit/s, a round trip of 2 s, and a tenth lost. */
+  @ParameterizedTest
+  @CsvSource({"1400, 1", "1400, 1000", "244, 1", "244, 1000"})
+  void aBacklogFillsTheWorstLinkWhateverThePathWasBefore(int frame, int firstPath) {
+    use(12_500, firstPath);
+    frameBytes = frame;
+    meetAtRest(1);
+    pathMillis = 1_000;
+    loss = 0.1;
+    run(firstPath < pathMillis ? 100 : 20);
+    assertThat(run(120)).isGreaterThan(0.7);
+    assertThat(longestQueueMillis).isLessThan(1_800);
+  }
+
   /** The liars forge their stamps too. */
   @Test
   void peersThatFeignAQueueSlowOnlyThemselves() {
