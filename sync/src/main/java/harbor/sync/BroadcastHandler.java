@@ -40,6 +40,10 @@ final class BroadcastHandler extends LaneHandler implements BroadcastRelay.Freig
     rollCall = new RollCall(lane, context, broadcastRelay::hub);
   }
 
+  void spread(Arrival arrival) {
+    broadcastRelay.spread(arrival);
+  }
+
   @Override
   public void send(Arrival arrival, boolean regardless) {
     fetchServer.volunteer(arrival, regardless);

@@ -18,11 +18,18 @@ public record Arrival(
   /** In place of a number of hops. */
   public static final int REPAIRED = Item.Slice.HOPS_MAX + 2;
 
+  /** Likewise, for an event of a crowd's roster, which its hubs pass on in their own way. */
+  public static final int OF_ROSTER = REPAIRED + 1;
+
   private static final int USUAL_EVENT_BYTES = 200;
 
   /** Whether it came as an answer or out of a repair, rather than at the first attempt. */
   public boolean repaired() {
-    return hops == REPAIRED;
+    return hops >= REPAIRED;
+  }
+
+  public boolean isOfRoster() {
+    return hops == OF_ROSTER;
   }
 
   /** Whether its author had to send it again. */
