@@ -69,6 +69,7 @@ public final class Replica {
   private final ContactTracker contactTracker;
   private final Siblings siblings;
   private final GatewayLogs logs;
+  private final StreamProbe probe;
   private final Standing standing;
   private final TipChannel servers;
   private final ClockInquiry inquiry;
@@ -114,6 +115,7 @@ public final class Replica {
     inquiry = new ClockInquiry(storage, device, clock, recovery.isRestored(), sync);
     StoredLog log = new StoredLog(storage, sync.heldCount() == 0);
     logs = new GatewayLogs(storage, log, device, sync.sideChannel(), sync.progress(), clock);
+    probe = new StreamProbe(sync.sideChannel(), storage);
     CatchUpState state =
         new CatchUpState(sync, device, clock, recovery, marks, storage.time, homeCount, logs);
     HomeStanding home =
@@ -278,6 +280,7 @@ public final class Replica {
   public void peerCame(Link link, long peer) {
     sync().peerCame(link, peer);
     standing.home.streamOpened();
+    probe.streamOpened();
   }
 
   public void sightedOtherPartition(Link link) {
@@ -636,7 +639,7 @@ public final class Replica {
   }
 
   public Status status() {
-    boolean online = sync().hasStream() || isHome(device);
+    boolean online = isHome(device) || probe.hasStream();
     boolean catchingUp = history().end() == null && readiness.isCatchingUp();
     return new Status(
         device.enrolment().badge().role(),

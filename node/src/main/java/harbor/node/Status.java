@@ -7,7 +7,7 @@ import harbor.room.identity.Role;
  *
  * @param neighbours other nodes heard from lately
  * @param gatewayNear whether one of those has a gateway's badge
- * @param online whether it is the home server, or has a stream to it
+ * @param online whether it is the home server, or has a stream to it that carries events
  * @param neighbourOnline whether a neighbour on the radio says that it has such a stream
  * @param catchingUp it has only just started, or knows that others hold events that it lacks
  * @param eventsMissing how many of those it knows of

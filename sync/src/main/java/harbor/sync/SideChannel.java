@@ -24,7 +24,9 @@ public final class SideChannel {
     /** Whether a home server is level itself. */
     STANDING(66, Priority.CONTROL),
     /** A gateway and a home server read each other's logs. */
-    LOGS(67, Priority.CONTROL);
+    LOGS(67, Priority.CONTROL),
+    /** Whether a stream takes full packets. */
+    PROBE(68, Priority.LIVE);
 
     private final int kind;
     private final Priority priority;

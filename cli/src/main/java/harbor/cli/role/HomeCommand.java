@@ -180,7 +180,9 @@ public final class HomeCommand extends ServerCommand {
 
   @Override
   void openLinks(Assembly assembly, Consumer<String> mention) throws IOException {
-    mention.accept("nodes dial TCP port " + assembly.listen(address, allHomes()));
+    int port = assembly.listen(address, allHomes());
+    SegmentSize.limitAt(port);
+    mention.accept("nodes dial TCP port " + port);
     localLinks.open(assembly, false, mention);
     DatabaseUrl url = DataFolder.databaseUrl(data);
     if (url != null) assembly.onClose(FileExchange.ofHolder(assembly.media(), url)::close);
