@@ -52,9 +52,21 @@ After that upgrade the servers stayed level during the talk, and six bans were e
 
 **The 15 minutes stay** for a home server and a gateway that lose their folders together. The new gateway has nothing that a stand-in lacks, so any rule that believes it would bring vf1 back.
 
+## Level as of a mark
+
+With 16 speakers at 100 messages a second on a line of 200 ms, both servers said that they were catching up for as long as the talk lasted, and the gateway refused bans. The logs were level all the while.
+
+**The first guess was wrong.** It was that each sweep names what is in flight, and so calls for the next. But with 200 speakers at the same rate, an outage and a rise of the round trip left nothing behind. With 16 it took no fault at all: each of them said over three messages a second, so their talk travelled as catch-up, by name, and every such name counted as a gap. One fast talker was enough to stop a hall's bans.
+
+| Option | Result |
+| --- | --- |
+| While the log is level, nothing that the other names is a gap | It ended the bug, and failed `UpToDateTest` and `CutGuardTest`. On a thin line the log's next page waits behind talk, and a server that had just named 300 old events could go before the log showed them |
+| **Such a name is a gap once it is two round trips old, or its stream has closed** | Chosen. `LevelUnderTalkTest` has the case |
+
+A level log also proves what a sweep would: that all which the other held two holds and a round trip ago is here. It proves nothing while the home server says that it is behind another, while an overdue event is still lacking, or while old events are coming. Without each of those three, one case of those two tests failed.
+
 ## What is left
 
-- **Sync's own word can keep servers behind for as long as talk lasts.** With 16 speakers on a line of 200 ms, it began when the round trip rose from nothing after a burst, and when a new gateway joined. Both servers then said that about 14 events were missing, which were only on their way, and the gateway refused a ban. That lasted for all 30 to 45 s of each trial, and ended 2 s after the talk. `7a7a5428` does the same in the first case. The logs were level: what held were `Progress.isBehind`, `knowsOfGaps` and the home server's count. Probably each sweep names what is in flight, and so calls for the next. The cure is to let a level log overrule that peer's counts and namings, and `UpToDateTest` misses it since nobody talks while it heals.
 - Sync's `HomeLag`, `ServerLeads` and the count in `HomeCount` stay. Phones need them, and so do gateways among themselves and a gateway that catches up through phones. So this added more lines than it removed.
 - If two stores differ for good, by an overdrawn badge's void events, the checksum never matches. With no mark, each then reads the other's whole log: 16 MB and 7,800 round trips for two million events, during which it says that it is catching up. That was not run.
 - A home server that has lost events cannot tell a gateway that was emptied at the same time from a stand-in, unless its store knows that device. It then waits for 15 minutes, and the oracle allows that. Of 2,100 rounds, 254 had such a pair of faults and 88 of those took over 30 s. No other took over 23 s.

@@ -6,6 +6,7 @@ import harbor.node.replication.Mark;
 import harbor.node.replication.ShortId;
 import harbor.node.time.Clock;
 import harbor.room.event.Device;
+import harbor.room.event.Event;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
@@ -41,6 +42,12 @@ final class GatewayLogs {
   /** A broadcast lane never closes. The other's reader asks twice in this time. */
   private static final long GONE_MILLIS = 65_000;
 
+  /** Talk that has found no room on some hop comes as catch-up, and is new all the same. */
+  private static final long NEWS_MILLIS = 15_000;
+
+  /** A backlog that comes by way of other servers may pause for so long. */
+  private static final long BACKLOG_GAP_MILLIS = 3_000;
+
   /** The server at the other end. */
   record Peer(Neighbour neighbour, LogExchange logs, long openedAt) {
     DeviceId device() {
@@ -65,6 +72,9 @@ final class GatewayLogs {
 
   /** At a gateway, the home server that it last dialled, though the line may have failed since. */
   private @Nullable Peer dialled;
+
+  /** When the last event of a backlog came. */
+  private long fedAt = Timers.LONG_AGO;
 
   private long searchedAt = Timers.LONG_AGO;
   private long savedAt = Timers.LONG_AGO;
@@ -122,10 +132,15 @@ final class GatewayLogs {
     return NOTE + (storage.isHome ? other : other.user());
   }
 
+  static boolean isNew(Event event, StoredHistory storage) {
+    return storage.time.venueMillis() - event.clock() < NEWS_MILLIS;
+  }
+
   /** For each group, once it is committed. */
   void note(Group group) {
     if (peers.isEmpty()) return;
     for (Arrival each : group.stored) {
+      if (each.bulk() && !isNew(each.event(), storage)) fedAt = clock.steadyMillis();
       Neighbour from = each.from();
       Peer peer = from == null ? null : peers.get(from.device);
       // Off a stream, anyone may have spoken in its name.
@@ -152,6 +167,7 @@ final class GatewayLogs {
       boolean wasLevel = each.reader().wasLevel();
       dueAt = Math.min(dueAt, each.logs().advance(now));
       if (!wasLevel && each.reader().wasLevel()) forgetEarlierWord(each);
+      if (each.neighbour().lane.isStream()) vouchIfLevel(each, now);
       if (!before.equals(each.reader().mark()))
         unsaved.put(keyOf(each.device()), each.reader().mark());
     }
@@ -161,6 +177,20 @@ final class GatewayLogs {
 
   private static boolean isGone(Neighbour other) {
     return !other.lane.isOpen() || (other.lane.isBroadcast() && other.silentMillis() > GONE_MILLIS);
+  }
+
+  /** Under steady talk no moment is quiet, so sync by itself may never find the two level. */
+  private void vouchIfLevel(Peer peer, long now) {
+    Neighbour other = peer.neighbour();
+    boolean isLevel =
+        peer.reader().wasLevel()
+            && !peer.reader().isBehind(now)
+            && !homeLag.isHomeBehind()
+            && now - fedAt >= BACKLOG_GAP_MILLIS;
+    other.standing().isLevelByLog = isLevel;
+    long heardAt = now - other.silentMillis();
+    if (isLevel)
+      progress.noteLevelWith(other, peer.reader().levelAsOf(heardAt, other.lane.roundTripMillis()));
   }
 
   /** It may have lost what it once counted. A home server speaks for the others too. */
@@ -201,7 +231,10 @@ final class GatewayLogs {
   }
 
   void overslept() {
-    for (Peer each : peers.values()) each.reader().doubt(clock.steadyMillis());
+    for (Peer each : peers.values()) {
+      each.reader().doubt(clock.steadyMillis());
+      each.neighbour().standing().isLevelByLog = false;
+    }
   }
 
   /** If the commit fails, a later exchange only has more to read. */

@@ -4,6 +4,7 @@ import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
 import harbor.sync.fetch.Fetcher;
 import harbor.sync.held.HeldSet;
+import harbor.sync.lane.Neighbour;
 import harbor.sync.pull.Pull;
 import harbor.sync.reconcile.AntiEntropy;
 import harbor.sync.reconcile.HomeLag;
@@ -36,14 +37,12 @@ public final class Progress {
 
   /** Whether others are known to hold older events that this node lacks. */
   public boolean isBehind() {
-    return fetcher.bulkCount() > 0 || antiEntropy.isBehind() || pull.isBehind();
+    return wantsBacklog() || antiEntropy.isBehind() || pull.isBehind();
   }
 
   /** Whether it {@link #isBehind} by something more than a count that the pull remembers. */
   public boolean isFetching() {
-    return fetcher.bulkCount() > 0
-        || antiEntropy.isBehind()
-        || (pull.isBehind() && pull.hasOrders());
+    return wantsBacklog() || antiEntropy.isBehind() || (pull.isBehind() && pull.hasOrders());
   }
 
   /** Whether others have lately spoken of events that it lacks, even if it cannot get them now. */
@@ -64,6 +63,11 @@ public final class Progress {
   /** The owner has proof that it holds all that these did then, whatever they had said before. */
   public void forgetGaps(Predicate<DeviceId> speakers, long untilMillis) {
     antiEntropy.forgetGaps(speakers, untilMillis);
+  }
+
+  /** That server's log has shown that this node holds all that it did then. */
+  public void noteLevelWith(Neighbour server, long asOfMillis) {
+    antiEntropy.noteLevelWith(server, asOfMillis);
   }
 
   /** See {@link ReconciliationPolicy#isPartial}. */
@@ -121,6 +125,10 @@ public final class Progress {
   /** See {@link Tally#isHeld}. */
   public boolean holds(Tally tally, long atMillis) {
     return tally.isHeld(held, atMillis);
+  }
+
+  private boolean wantsBacklog() {
+    return fetcher.wantsBacklogBesides(Neighbour::isLevelByLog);
   }
 
   private boolean isPullUnproved() {

@@ -31,7 +31,7 @@ public final class LogExchange {
 
   public LogExchange(Log log, Mark mark, Pace pace, Consumer<byte[]> out, long now) {
     Consumer<LogMessage> send = message -> out.accept(message.encode());
-    reader = new LogReader(log, mark, send, now);
+    reader = new LogReader(log, mark, pace, send, now);
     source = new LogSource(log, pace, send);
   }
 

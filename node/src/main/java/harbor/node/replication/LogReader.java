@@ -18,6 +18,7 @@ public final class LogReader {
   private static final long RETRY_MILLIS_MAX = 30_000;
 
   private final Log log;
+  private final LogExchange.Pace pace;
   private final Consumer<LogMessage> out;
   private Mark mark;
   private int serial;
@@ -34,9 +35,14 @@ public final class LogReader {
 
   private long progressAt;
   private long lackedAt = Timers.LONG_AGO;
+  private long pageCameAt;
 
-  LogReader(Log log, Mark mark, Consumer<LogMessage> out, long now) {
+  /** When the last page came that had the end of the log, and has been read. */
+  private long endCameAt = Timers.LONG_AGO;
+
+  LogReader(Log log, Mark mark, LogExchange.Pace pace, Consumer<LogMessage> out, long now) {
     this.log = log;
+    this.pace = pace;
     this.mark = mark;
     this.out = out;
     this.serial = (int) now;
@@ -67,6 +73,7 @@ public final class LogReader {
   boolean take(LogMessage.Page next, long now) {
     if (next.serial() != serial || page != null) return false;
     page = next;
+    pageCameAt = now;
     placedOfPage = 0;
     isAnswered = true;
     askAt = Timers.NEVER;
@@ -104,6 +111,7 @@ public final class LogReader {
     askNext(now, open.hasMore() ? LAG_MILLIS_MAX : RETRY_MILLIS_MAX);
     if (open.hasMore()) return;
     wasLevel = true;
+    endCameAt = pageCameAt;
     owedSince = Timers.NEVER;
   }
 
@@ -124,6 +132,19 @@ public final class LogReader {
   /** Whether the other has named an event that is lacking here, or has ids that are not read. */
   public boolean isBehind(long now) {
     return owedSince != Timers.NEVER && (!wasLevel || now - owedSince >= LAG_MILLIS_MAX);
+  }
+
+  /**
+   * A moment at which the other held nothing that is not held here now. Only for a path that loses
+   * nothing, where a question that has long had no answer shows that there is no news.
+   *
+   * @param heardAt when anything last came from the other
+   */
+  public long levelAsOf(long heardAt, long roundTripMillis) {
+    // News may have just missed one hold, and then waits for the next.
+    long flightMillis = 2 * pace.holdMillis() + roundTripMillis;
+    boolean isQuiet = isLevel() && heardAt - progressAt > flightMillis;
+    return (isQuiet ? heardAt : endCameAt) - flightMillis;
   }
 
   public boolean lacksNamedEvents() {

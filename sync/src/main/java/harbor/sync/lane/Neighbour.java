@@ -153,6 +153,11 @@ public final class Neighbour {
     return peerSyncState != null && peerSyncState.apart;
   }
 
+  /** See {@link PeerSyncState#isLevelByLog}. */
+  public boolean isLevelByLog() {
+    return peerSyncState != null && peerSyncState.isLevelByLog;
+  }
+
   /** Whether it has said that it is a gateway or a home server. */
   public boolean saysServer() {
     return peerSyncState != null && peerSyncState.appetite.wantsAll();

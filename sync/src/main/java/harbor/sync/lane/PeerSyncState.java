@@ -14,6 +14,12 @@ public final class PeerSyncState {
   /** Whether such a comparison has ever matched, so that it holds this node's enrolment. */
   public boolean hasMatched;
 
+  /**
+   * Whether it is a server whose log this one has read to the end, and keeps up with. What it names
+   * is then on its way, and no gap unless the log shows one.
+   */
+  public boolean isLevelByLog;
+
   /** When a sweep last showed too large a difference, and where its range began. */
   public long abandonedAt = Timers.LONG_AGO;
 

@@ -49,6 +49,7 @@ public final class AntiEntropy {
   private final Digests digests;
   private final HomeLag homeLag;
   private final KnownGaps knownGaps;
+  private final EventsInFlight inFlight;
   private final DifferenceBackoff differenceBackoff;
   private final InitialSyncCheck initialSyncCheck;
   private final Map<Neighbour, Comparison> comparisons = new LinkedHashMap<>();
@@ -76,6 +77,7 @@ public final class AntiEntropy {
     this.homeLag =
         new HomeLag(context, pull, home -> !isComparingWith(home) && compare(home, null, 0));
     this.knownGaps = new KnownGaps(context);
+    this.inFlight = new EventsInFlight(context, this::noteGap);
     this.differenceBackoff = new DifferenceBackoff(context.timers);
     this.initialSyncCheck = new InitialSyncCheck(context.timers);
     // One damaged name would keep the node "catching up" for minutes, so its source is asked.
@@ -106,7 +108,9 @@ public final class AntiEntropy {
 
   /** Whether a neighbour has lately counted or listed events that this node does not hold yet. */
   public boolean isBehind() {
-    return knownGaps.isFresh() || orderedCount() > 0;
+    return knownGaps.isFresh()
+        || comparisons.values().stream()
+            .anyMatch(each -> !each.source.isLevelByLog() && each.orderedCount() > 0);
   }
 
   public int missingCount() {
@@ -124,6 +128,11 @@ public final class AntiEntropy {
 
   public void forgetGaps(Predicate<DeviceId> speakers, long untilMillis) {
     knownGaps.forget(speakers, untilMillis);
+  }
+
+  /** What the server has named since then must have come too. */
+  public void noteLevelWith(Neighbour server, long asOfMillis) {
+    if (homeLag.isHome(server) && !homeLag.lacksNamedEvents()) homeLag.prove(server, asOfMillis);
   }
 
   public HomeLag homeLag() {
@@ -195,8 +204,11 @@ public final class AntiEntropy {
    */
   public void heard(Item.Summary whole, Neighbour speaker, boolean mayAct) {
     Item.Summary summary = withinAppetite(whole, speaker);
-    knownGaps.counted(summary.digests(), speaker);
-    homeLag.counted(summary, speaker);
+    if (!speaker.isLevelByLog()
+        || summary.digests().stream().anyMatch(each -> leadOf(each) >= StoreSweep.FAR_FROM)) {
+      knownGaps.counted(summary.digests(), speaker);
+      homeLag.counted(summary, speaker);
+    }
     if (!mayAct) return;
     comparisonCount++;
     List<Item.Digest> widestFirst = new ArrayList<>(summary.digests());
@@ -226,7 +238,10 @@ public final class AntiEntropy {
 
   /** Catch-up that is offered is a gap too. */
   public void named(int hint, Neighbour speaker) {
-    if (held.hasHint(hint)) return;
+    if (!held.hasHint(hint) && !inFlight.takes(hint, speaker)) noteGap(hint, speaker);
+  }
+
+  private void noteGap(int hint, Neighbour speaker) {
     knownGaps.named(hint, speaker);
     homeLag.named(hint, speaker, false);
   }
@@ -273,8 +288,7 @@ public final class AntiEntropy {
   private int orderedCount() {
     if (comparisons.isEmpty()) return 0;
     int count = 0;
-    for (Comparison each : comparisons.values())
-      if (each.sweep != null) count += each.sweep.orderedCount();
+    for (Comparison each : comparisons.values()) count += each.orderedCount();
     return count;
   }
 
@@ -496,6 +510,10 @@ public final class AntiEntropy {
       return digest == null ? 0 : leadOf(digest);
     }
 
+    int orderedCount() {
+      return sweep == null ? 0 : sweep.orderedCount();
+    }
+
     /** Whoever has asked meanwhile has also offered what the source lacked. */
     private void takeTurn() {
       if (sweep != null || comparisons.get(source) != this) return;
@@ -529,7 +547,7 @@ public final class AntiEntropy {
         letGo(source, leadOf(word));
         return false;
       }
-      if (leadOf(word) >= StoreSweep.FAR_FROM) {
+      if (leadOf(word) >= StoreSweep.FAR_FROM && !source.isLevelByLog()) {
         knownGaps.counted(List.of(word), source);
         homeLag.foundBehind(source);
       }
@@ -546,8 +564,10 @@ public final class AntiEntropy {
 
     @Override
     public boolean named(int hint) {
-      knownGaps.named(hint, source);
-      homeLag.named(hint, source, true);
+      if (!inFlight.takes(hint, source)) {
+        knownGaps.named(hint, source);
+        homeLag.named(hint, source, true);
+      }
       return fetcher.isComing(hint, source);
     }
 

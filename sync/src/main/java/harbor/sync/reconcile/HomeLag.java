@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Whether the home server holds events that this node lacks. What others say of gaps is soon
  * forgotten, since anyone may lie. The home server's word comes over TLS, so it stands until a
- * sweep of that server, begun afterwards, has brought all. Every new stream calls for one too.
+ * sweep of that server, begun afterwards, has brought all, or its log shows that all has come.
+ * Every new stream calls for such a proof too.
  */
 public final class HomeLag {
   private static final long REVIEW_MILLIS = 1_000;
@@ -121,12 +122,17 @@ public final class HomeLag {
     homeIsBehind = isBehind;
   }
 
+  public boolean isHomeBehind() {
+    return homeIsBehind;
+  }
+
   private boolean awaitsAnotherHome() {
     return isInherited && homeIsBehind;
   }
 
   /** Catch-up can come before any count. */
   public void fedBy(Neighbour speaker) {
+    if (speaker.isLevelByLog()) return;
     leads.shownBy(speaker);
     if (isHome(speaker) && !behind) fallBehind();
   }
