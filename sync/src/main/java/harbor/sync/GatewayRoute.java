@@ -202,6 +202,22 @@ final class GatewayRoute implements Routes {
   }
 
   @Override
+  public boolean isOnNetwork() {
+    return !ports.networksAbove(Link.Medium.BLUETOOTH).isEmpty();
+  }
+
+  @Override
+  public boolean isLevel() {
+    return ports.isLevel();
+  }
+
+  @Override
+  public @Nullable Link radio() {
+    Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
+    return connections != null && connections.link.isLossless() ? connections.link : null;
+  }
+
+  @Override
   public List<Neighbour> peers() {
     List<Neighbour> peers = new ArrayList<>();
     for (Port port : ports.all()) if (port.cell() == null) peers.addAll(peersOn(port));

@@ -1,7 +1,8 @@
 package harbor.lab.sim;
 
 import harbor.sync.link.Link;
-import java.util.List;
+import harbor.sync.link.Rooms;
+import harbor.sync.link.Surroundings;
 import java.util.OptionalInt;
 import java.util.concurrent.Executor;
 
@@ -106,8 +107,13 @@ final class OutboxLink implements Link {
   }
 
   @Override
-  public void setRooms(List<Integer> offered, List<Integer> sought) {
-    outbox.execute(() -> link.setRooms(offered, sought));
+  public void setRooms(Rooms rooms) {
+    outbox.execute(() -> link.setRooms(rooms));
+  }
+
+  @Override
+  public Surroundings surroundings() {
+    return link.surroundings();
   }
 
   @Override

@@ -3,7 +3,8 @@ package harbor.node.link;
 import harbor.sync.link.Link;
 import harbor.sync.link.Link.Medium;
 import harbor.sync.link.Link.Mode;
-import java.util.List;
+import harbor.sync.link.Rooms;
+import harbor.sync.link.Surroundings;
 import java.util.OptionalInt;
 import java.util.Set;
 
@@ -101,8 +102,13 @@ public abstract class ForwardingLink implements Link {
   }
 
   @Override
-  public void setRooms(List<Integer> offered, List<Integer> sought) {
-    link.setRooms(offered, sought);
+  public void setRooms(Rooms rooms) {
+    link.setRooms(rooms);
+  }
+
+  @Override
+  public Surroundings surroundings() {
+    return link.surroundings();
   }
 
   @Override

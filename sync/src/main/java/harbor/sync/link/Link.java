@@ -1,7 +1,6 @@
 package harbor.sync.link;
 
 import harbor.sync.frame.Fragments;
-import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 
@@ -116,13 +115,8 @@ public interface Link {
   /** How many connections lie between this node and a server, for a link that can advertise it. */
   default void setDepth(OptionalInt depth) {}
 
-  /**
-   * For a radio that advertises and dials. Rooms go by their hints.
-   *
-   * @param offered those whose history others may fetch from this node
-   * @param sought those for which it wants such a holder as a peer, the most pressing first
-   */
-  default void setRooms(List<Integer> offered, List<Integer> sought) {}
+  /** For a radio that advertises and dials. */
+  default void setRooms(Rooms rooms) {}
 
   /**
    * The peer that offers a sought room, or {@link #HOLDER_EXPECTED}, or {@link #NO_HOLDER}. Anyone
@@ -130,6 +124,10 @@ public interface Link {
    */
   default long holderOf(int room) {
     return NO_HOLDER;
+  }
+
+  default Surroundings surroundings() {
+    return Surroundings.CALM;
   }
 
   /** The peer has not given what it offered, so the link should find another. */

@@ -5,6 +5,7 @@ import harbor.sync.frame.Root;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Demand;
+import harbor.sync.link.Link;
 import harbor.sync.route.ServerRoute;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,15 @@ public interface Routes {
 
   /** Whether its neighbours lead to Wi-Fi or the internet, and so most likely to a server. */
   boolean reachesNetwork();
+
+  /** Whether this node itself is on Wi-Fi or the internet. */
+  boolean isOnNetwork();
+
+  /** Whether it has been proved, since the start, to hold all that its neighbours do. */
+  boolean isLevel();
+
+  /** The connections of a Bluetooth radio that chooses its own peers. */
+  @Nullable Link radio();
 
   /** Whoever else can be asked. */
   List<Neighbour> peers();
