@@ -2,13 +2,11 @@ package harbor.sync;
 
 import harbor.room.event.Event;
 import harbor.sync.custody.Custodian;
-import harbor.sync.fetch.Fetcher;
 import harbor.sync.frame.Item;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
-import harbor.sync.reconcile.AntiEntropy;
 import harbor.sync.relay.BroadcastRelay;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +20,11 @@ final class BroadcastHandler extends LaneHandler implements BroadcastRelay.Freig
   BroadcastHandler(
       Lane lane,
       SyncContext context,
-      Fetcher fetcher,
+      EventReceiver eventReceiver,
       Custodian custodian,
-      AntiEntropy antiEntropy,
       Ports ports) {
-    super(lane, context, fetcher, custodian, antiEntropy);
-    sleepers = new SleeperDigests(lane, context, ports, antiEntropy);
+    super(lane, context, eventReceiver.fetcher, custodian, eventReceiver.antiEntropy);
+    sleepers = new SleeperDigests(lane, context, ports, eventReceiver.antiEntropy);
     broadcastRelay =
         new BroadcastRelay(
             lane,

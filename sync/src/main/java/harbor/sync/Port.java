@@ -33,17 +33,16 @@ final class Port {
   Port(
       Link link,
       SyncContext context,
-      Fetcher fetcher,
+      EventReceiver eventReceiver,
       Custodian custodian,
-      AntiEntropy antiEntropy,
       Ports attachments,
       QueueLimit queueLimit) {
     this.queueLimit = queueLimit;
     this.link = link;
     this.context = context;
-    this.fetcher = fetcher;
+    this.fetcher = eventReceiver.fetcher;
     this.custodian = custodian;
-    this.antiEntropy = antiEntropy;
+    this.antiEntropy = eventReceiver.antiEntropy;
     this.channel = new SharedChannel(link.medium(), context.timers);
     this.mesh = new Mesh(link, context, attachments, channel);
     this.answerBudgets = new AnswerBudgets(context, link.mode());
@@ -51,7 +50,7 @@ final class Port {
       Lane lane = new Lane(link, Link.EVERYONE, context, answerBudgets.take());
       stations.put(
           Link.EVERYONE,
-          new BroadcastHandler(lane, context, fetcher, custodian, antiEntropy, attachments));
+          new BroadcastHandler(lane, context, eventReceiver, custodian, attachments));
     }
     if (link.medium() == Link.Medium.INTERNET) new StreamWatch(this, context).start();
   }
@@ -108,9 +107,12 @@ final class Port {
   }
 
   void spread(Arrival arrival) {
+    // The hubs pass these on by themselves, and only a server takes them any further.
+    if (arrival.isOfRoster() && (!context.isServer || link.medium() == Link.Medium.BLUETOOTH))
+      return;
     mesh.spread(arrival);
     for (LaneHandler handler : stations.values()) {
-      if (handler instanceof BroadcastHandler broadcast) broadcast.broadcastRelay.spread(arrival);
+      if (handler instanceof BroadcastHandler broadcast) broadcast.spread(arrival);
       else if (handler instanceof UnicastHandler unicast) unicast.stir();
     }
   }

@@ -92,6 +92,24 @@ public sealed interface Item {
   /** I lack so many shares of your parcel. */
   record Shortage(@Nullable DeviceId to, int parcel, int count) implements Addressed {}
 
+  /** One share of a block of a crowd's roster. The label's last byte says how many give it. */
+  record RosterShare(int block, int index, byte[] bytes) implements Item {}
+
+  /**
+   * The blocks of the roster that this hub holds.
+   *
+   * @param unasked it is a server, and lists all whom it hears, so that they need not apply
+   */
+  record RosterList(List<Integer> blocks, boolean unasked) implements Item {}
+
+  record BlockLack(int block, int count) {}
+
+  /**
+   * I lack so many shares of these blocks. Without any, it asks every hub for its list, or the hub
+   * that it names for a place on the roster.
+   */
+  record RosterRequest(@Nullable DeviceId to, List<BlockLack> lacks) implements Addressed {}
+
   /** A stretch of the tape on which a speaker lays out the live events that it has seen. */
   sealed interface Span extends Item {
     int from();

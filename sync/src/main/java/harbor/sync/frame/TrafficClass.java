@@ -26,7 +26,9 @@ public enum TrafficClass {
         TrafficClass trafficClass =
             ItemCodec.Type.of(frame[frame.length - left] & 0xff).trafficClass;
         Item item = ItemCodec.read(in);
-        if (item instanceof Item.Get || item instanceof Item.Lack) trafficClass = REQUESTS;
+        if (item instanceof Item.Get
+            || item instanceof Item.Lack
+            || item instanceof Item.RosterRequest) trafficClass = REQUESTS;
         if (item instanceof Item.Query || item instanceof Item.Reply) trafficClass = RECONCILIATION;
         if (item instanceof Item.Cargo) trafficClass = RECEIPTS;
         bytesByOrdinal[trafficClass.ordinal()] += left - in.remaining();

@@ -33,6 +33,7 @@ public final class SyncContext {
   public final AuthorRates authorRates;
   public final LongEvents longEvents = new LongEvents();
   public final MobileData mobileData = new MobileData();
+  public final RosterState roster;
   public final Timers timers;
   public final Random random;
   public final long startedAt;
@@ -66,6 +67,7 @@ public final class SyncContext {
     this.rooms = new HeldRooms(holdings, held, overdraftProofs, timers);
     this.authorRates = new AuthorRates(timers);
     this.eventAges = new EventAges(timers);
+    this.roster = new RosterState(timers);
     this.timers = timers;
     this.random = random;
     this.startedAt = timers.now();

@@ -145,12 +145,24 @@ final class HubRecord {
    * numbered, and give the rate instead.
    */
   void heardOfRush(Item.Share share) {
-    skipSample();
     int before = sharesSent.getOrDefault(share.parcel(), 0);
-    if (share.index() >= before) {
-      sharesSent.put(share.parcel(), share.index() + 1);
-      uncountedSent += share.index() + 1 - before;
-    }
+    if (share.index() >= before) sharesSent.put(share.parcel(), share.index() + 1);
+    heardShare(Math.max(0, share.index() + 1 - before));
+  }
+
+  /** Likewise. These measure a crowd's links before its first word, but begin at any number. */
+  void heardOfRoster(Item.RosterShare share) {
+    Integer last = sharesSent.putIfAbsent(share.block(), share.index());
+    if (last == null) return;
+    int step = Math.floorMod(share.index() - last, COUNTS);
+    boolean wasOvertaken = step > COUNTS / 2;
+    if (!wasOvertaken) sharesSent.put(share.block(), share.index());
+    heardShare(wasOvertaken ? 0 : step);
+  }
+
+  private void heardShare(int sentSinceTheLast) {
+    skipSample();
+    uncountedSent += sentSinceTheLast;
     uncountedHeard++;
     if (uncountedSent < 2 * FRAMES_REMEMBERED) return;
     if (!measuredClear || !neighbour.lane.isCongested()) count(uncountedSent, uncountedHeard);
