@@ -122,11 +122,11 @@ function Edit({ room, onClose }: DialogProps) {
     <FormDialog title={t("Edit room")} verb={t("Save")} onSubmit={save} onClose={onClose}>
       <label class="field">
         {t("Name")}
-        <input name="name" defaultValue={before.name} maxLength={80} required />
+        <input name="name" dir="auto" defaultValue={before.name} maxLength={80} required />
       </label>
       <label class="field">
         {t("Topic")}
-        <textarea name="topic" defaultValue={before.topic} maxLength={500} rows={3} />
+        <textarea name="topic" dir="auto" defaultValue={before.topic} maxLength={500} rows={3} />
       </label>
       <label class="field">
         {t("Slow mode, for all but moderators")}

@@ -12,6 +12,7 @@ import { Dialog } from "../ui/Dialog";
 import { FormDialog } from "../ui/FormDialog";
 import { Icon, type IconName } from "../ui/Icon";
 
+import { loadAnew } from "../ui/route";
 import { isCutOff, sightsIn, type Sight } from "./sights";
 
 /** The line that is always there: who is in reach, and what is still on its way. */
@@ -121,13 +122,6 @@ export function Reach({ session }: { session: Session }) {
       )}
     </aside>
   );
-}
-
-/** Unlike a reload, a visit from another address may use the cached app if its host is down. */
-function loadAnew() {
-  const { href } = location;
-  history.replaceState(null, "", "?");
-  location.replace(href);
 }
 
 const upgradeText = (session: Session) =>

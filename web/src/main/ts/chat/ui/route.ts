@@ -29,6 +29,13 @@ export function goBack(up: string) {
   else replaceRoute(up);
 }
 
+/** Unlike a reload, a visit from another address may use the cached app if its host is down. */
+export function loadAnew() {
+  const { href } = location;
+  history.replaceState(null, "", "?");
+  location.replace(href);
+}
+
 /** Follows the address. Returns the way to stop that. */
 export function followRoute(): () => void {
   const follow = (hasEarlier: boolean) => {

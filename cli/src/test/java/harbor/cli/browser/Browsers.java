@@ -20,6 +20,8 @@ final class Browsers implements AutoCloseable {
   /** A name that leads to loopback, though the page cannot know that. */
   static final String OTHER_MACHINE = "hall.test";
 
+  private static final String ENGLISH = "en-GB";
+
   // Only a failing test waits this long.
   private static final int PATIENCE_MILLIS = Integer.getInteger("harbor.patience", 180) * 1_000;
 
@@ -53,18 +55,23 @@ final class Browsers implements AutoCloseable {
   }
 
   Tab open(String url) {
-    return open(new Browser.NewContextOptions(), url);
+    return openIn(ENGLISH, url);
+  }
+
+  /** In a browser that is set to that language, such as ar-EG. */
+  Tab openIn(String locale, String url) {
+    return open(new Browser.NewContextOptions().setLocale(locale), url);
   }
 
   /** With the storage in this file, as Playwright saves it. */
   Tab openWith(Path storage, String url) {
-    return open(new Browser.NewContextOptions().setStorageStatePath(storage), url);
+    return open(
+        new Browser.NewContextOptions().setLocale(ENGLISH).setStorageStatePath(storage), url);
   }
 
   private Tab open(Browser.NewContextOptions options, String url) {
     BrowserContext context =
-        chromium.newContext(
-            options.setViewportSize(Tab.PHONE).setLocale("en-GB").setIgnoreHTTPSErrors(true));
+        chromium.newContext(options.setViewportSize(Tab.PHONE).setIgnoreHTTPSErrors(true));
     context.setDefaultTimeout(PATIENCE_MILLIS);
     return open(context, url);
   }
