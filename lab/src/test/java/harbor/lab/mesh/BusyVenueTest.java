@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A floor with a gateway at its origin, while people online say more than broadcasts can carry. */
 @Execution(CONCURRENT)
@@ -80,9 +79,6 @@ class BusyVenueTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The views of other2 differ at the end, on p8: journal/an-honest-lab.md",
-      withExceptions = AssertionError.class)
   void otherRoomsTakeOnlySpareAirAndComeWhenTheyAreJoined() {
     begin(760);
     List<String> phones = plan.nodes("p", "phone", 36, 5, 10);
