@@ -1,6 +1,7 @@
 package harbor.sync;
 
 import harbor.room.event.Event;
+import harbor.room.event.Event;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Root;
 import harbor.sync.held.HeldRooms;
@@ -199,6 +200,11 @@ final class GatewayRoute implements Routes {
   @Override
   public boolean reachesNetwork() {
     return spareAir.reachesNetwork();
+  }
+
+  @Override
+  public boolean isOwedHere(Event event, Neighbour from) {
+    return from == serverRoute.next() && wanted().readersOf(HeldRooms.roomOf(event)) > 0;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package harbor.sync.pull;
 
 import harbor.room.event.Event;
+import harbor.room.event.Event;
 import harbor.sync.frame.Root;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
@@ -44,6 +45,9 @@ public interface Routes {
 
   /** Whether its neighbours lead to Wi-Fi or the internet, and so most likely to a server. */
   boolean reachesNetwork();
+
+  /** Whether an event that a gateway's sweep has passed through here is wanted here too. */
+  boolean isOwedHere(Event event, Neighbour from);
 
   /** Whether this node itself is on Wi-Fi or the internet. */
   boolean isOnNetwork();
