@@ -35,7 +35,7 @@ A revision is the wall time, or one more than the last. Revocations are a set th
 So it is 503 while the host is catching up, and otherwise 401 with `soft_logout`. A sign-in that resumes brings the enrolment too. The device then signs on a chain that the store may have lost, as it always did after an older store, and the same guard makes it wait.
 
 **Giving a device again.** A bot that signs in at each run must not spend its badge, so someone without private talk is still given a device again. The first draft asked the history whether she had any. But a host that has lost its store says no, and would have given a copy of the badge a device whose talk came back a moment later. So only devices of the present run are given again. That costs such a bot up to four devices for each start of the host.
-What is left is a split within one run: her first join of a sealed room, and posts to one of her 32 devices, are beyond it while that device is given again.
+That left a split within one run: her first join of a sealed room, and posts to one of her 32 devices, are beyond it while that device is given again. [A later rule](#two-holes-that-were-left) ends that.
 
 **Refusing.** Anyone else is refused at 64 devices, which cost about half of a badge. At 32, the number for giving again, scripts that work today would have been refused soon after the upgrade.
 The first draft counted the devices of earlier releases too. The recorded folder showed what that does: a script whose device had been taken over was signed out by the upgrade, and then refused for good.
@@ -65,9 +65,25 @@ One record for both kinds opened a hole that two notes had not. A device's id ha
 | After a new password of the host, the answer to a resume was lost. She had no secret left, and so had lost her talk | The write of the new token dropped the lapsed secrets | The secret that resumed is kept, for resuming only, until a client calls. That call is answered once this is written |
 | A guest of `06b0d33a` called while the store was full. Once it had room, a copy of her badge claimed her keys | The claim's write was refused, and her session was cached | The host also remembers the claim until it stops |
 
-The split within one run stays open. When the join arrives, the host could end a device that was given again after the join's date. But that trusts the joining device's clock, and an honest holder would lose the private talk that she has had with it meanwhile. To give no device again would spend the badge of every script that signs in at each run. `7a7a5428` had the same gap, since it closed only the talk of a join that it had seen.
-
 A browser's tag meets that of one of her hosted devices by chance once in 16 million for each. The app makes a new key at each sign-in, so the next try works.
+
+## Two holes that were left
+
+**The split within one run.** `7a7a5428` had it too, since it closed only the talk of a join that it had seen.
+
+| Option | Why not |
+| --- | --- |
+| Give no device again | It spends the badge of every script that signs in at each run |
+| End the device when a join from before the giving arrives | It trusts the joining device's clock, and an honest holder loses the private talk that she has had with it |
+| Read only what is dated after the giving | It trusts the writers' clocks, and leaves the rest of the split's talk open |
+| Enrol a fresh key at each sign-in, but publish it only once private talk begins | Exact, but a session would change its device midway |
+| **A device that was given again reads only the sealed rooms that no other device of hers has entered** | Chosen. It needs one bit in the record and no clock |
+
+In a room that it has entered itself, it reads what any new device that accepted the invitation would be granted. The price is that a script with 32 devices reads a room that its user joins from elsewhere only from its next sign-in on.
+One moment is left. If the copy has itself accepted the invitation, and the split's talk reaches its host before her own join does, it reads that talk until the join comes.
+
+**A lost answer with a new password.** The app resumes with her last password, draws the next with the new token, and throws the token away. The host took that call for proof that a client had a secret, and dropped the last password. The known issue named only a new password of the host, but the test showed the same loss without one, since a drawn password replaces the last.
+Both have one rule now. The secret that resumed goes on resuming until a client has shown another, and the call that draws a password shows none.
 
 ## What it cost
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.session.DeviceLedger;
+import harbor.node.Replica;
 import harbor.node.store.MemoryStore;
 import harbor.room.event.Cut;
 import harbor.room.event.Enrolment;
@@ -124,6 +125,56 @@ class SignInKeysTest {
         .containsExactly("walrus");
 
     assertThat(badge.resume(gateway, password).status()).isEqualTo(403);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void herLastPasswordResumesUntilTheNextHasLoggedIn(boolean hasLapsed) {
+    String last = drawPassword();
+    if (hasLapsed) gateway.restartWithAnotherPassword();
+    String next = "";
+    for (int lostAnswers = 0; lostAnswers < 40; lostAnswers++) {
+      Client app = clientOf(badge.resume(gateway, last).ok());
+      next = app.post(Client.HARBOR + "/password", "").path("password").asText();
+      if (lostAnswers == 1) gateway.restart();
+    }
+    assertThat(logIn(last).status()).isEqualTo(403);
+
+    assertThat(clientOf(logIn(next).ok()).texts(room)).containsExactly("walrus");
+
+    assertThat(badge.resume(gateway, last).status()).isEqualTo(403);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeviceThatIsGivenAgainReadsNothingOfARoomThatSheEnteredBeyondASplit(boolean joinsToo) {
+    Browser cleo = new Browser(19, "Cleo");
+    for (int i = 0; i < 32; i++) cleo.signIn(gateway);
+    try (Phone far = Phone.gateway(91)) {
+      far.receive(gateway.node().ask(it -> enrolmentsOf(19, it)).join());
+      Client dan = new Browser(20, "Dan").signIn(far);
+      Client owner = cleo.signIn(far);
+      String chat = dan.post("/createRoom", "{'invite': ['@u19:harbor']}").path("room_id").asText();
+      gateway.receive(far.eventsIn(chat));
+      owner.post("/join/" + chat, "");
+      dan.say(chat, "for Cleo");
+      Client copy = cleo.signIn(gateway);
+      if (joinsToo) copy.post("/join/" + chat, "");
+
+      gateway.receive(far.eventsIn(chat));
+
+      assertThat(owner.texts(chat)).containsExactly("for Cleo");
+      assertThat(copy.texts(chat)).containsExactly(NO_KEY);
+      gateway.restart();
+      assertThat(copy.texts(chat)).containsExactly(NO_KEY);
+      String own = copy.post("/createRoom", "{}").path("room_id").asText();
+      copy.say(own, "its own");
+      assertThat(copy.texts(own)).containsExactly("its own");
+    }
+  }
+
+  private static List<Event> enrolmentsOf(int user, Replica replica) {
+    return List.copyOf(replica.history().enrolmentsOf(new UserId(user)));
   }
 
   @Test

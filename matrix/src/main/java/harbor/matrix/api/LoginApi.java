@@ -66,7 +66,7 @@ final class LoginApi {
     api.addOpenExtension("POST", "/device/challenge", this::challengeDevice);
     api.addOpenExtension("POST", "/device/login", call -> admit(call, badgeSignIn::admitBrowser));
     api.addOpenExtension("POST", "/device/logout", this::logOutDevice);
-    api.addExtension("POST", "/password", this::drawPassword);
+    api.addOpenExtension("POST", "/password", this::drawPassword);
     api.add("POST", "/logout", this::logOut);
     api.add("GET", "/account/whoami", this::whoAmI);
   }
@@ -172,13 +172,19 @@ final class LoginApi {
     }
   }
 
-  private CompletableFuture<JsonNode> drawPassword(Exchange exchange) {
-    calls.spend(exchange.session().user());
-    if (exchange.session().keyInBrowser()) {
+  private CompletableFuture<JsonNode> drawPassword(Call call) {
+    return sessions
+        .authenticateInPassing(call.accessToken())
+        .thenCompose(session -> drawPassword(session, requireNonNull(call.accessToken())));
+  }
+
+  private CompletableFuture<JsonNode> drawPassword(Session session, String token) {
+    calls.spend(session.user());
+    if (session.keyInBrowser()) {
       throw MatrixError.forbidden("A password is for a hosted device: sign in with the badge.");
     }
     return sessions
-        .drawPassword(exchange.session(), requireNonNull(exchange.call().accessToken()))
+        .drawPassword(session, token)
         .thenApply(password -> Json.object().put("password", password));
   }
 

@@ -118,7 +118,7 @@ final class DeviceOffers {
     DeviceId id = enrolment.device();
     noteCall(id);
     if (offer.kind() == Kind.RESUMED) return guest;
-    if (offer.kind() == Kind.REUSED) return guest.with(id, Login::withoutSecrets);
+    if (offer.kind() == Kind.REUSED) return guest.with(id, Login::reused);
     madeInThisRun.computeIfAbsent(id.user(), none -> new ArrayList<>()).add(id);
     List<Login> claimed = claimedBy(replica, guest, enrolment.badge());
     List<DeviceId> forebears =

@@ -3,6 +3,7 @@ package harbor.matrix.session;
 import harbor.node.Replica;
 import harbor.room.History;
 import harbor.room.event.Device;
+import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.event.SignOut;
@@ -59,8 +60,32 @@ public final class Devices {
     return hosted == null ? null : hosted.at(replica.device());
   }
 
-  /** Those with which a hosted device reads, its own first. */
-  public static List<Device> keysOf(Replica replica, DeviceId reader) {
+  /**
+   * Those with which a hosted device reads, its own first.
+   *
+   * @param isReused whether it was given again, to whoever showed its badge
+   */
+  public record Keys(List<Device> all, boolean isReused) {
+    /**
+     * A device is given again only to someone with no private talk, but she may have some beyond a
+     * split. So it then reads only where it was the one to enter.
+     */
+    public List<Device> in(EventId room, History history) {
+      if (!isReused || all.isEmpty()) return all;
+      DeviceId own = all.get(0).id();
+      boolean hasAnotherEntered =
+          entriesTo(room, own.user(), history)
+              .anyMatch(it -> !it.roomEvent().device().equals(own) && !isRepeat(it, history));
+      return hasAnotherEntered ? List.of() : all;
+    }
+  }
+
+  private static boolean isRepeat(Placed entry, History history) {
+    Placed before = entry.membership() == null ? null : history.placed(entry.membership());
+    return before != null && isEntry(before);
+  }
+
+  public static Keys keysOf(Replica replica, DeviceId reader) {
     Guest guest = stored(replica, reader.user());
     Login login = guest.loginOf(reader);
     List<Device> keys = new ArrayList<>();
@@ -68,7 +93,7 @@ public final class Devices {
       Device device = keyOf(replica, guest.loginOf(id));
       if (device != null) keys.add(device);
     }
-    return keys;
+    return new Keys(keys, login != null && login.hosted() != null && login.hosted().isReused());
   }
 
   static boolean hasEnded(Replica replica, DeviceId id) {
@@ -113,8 +138,15 @@ public final class Devices {
   static Stream<Placed> entriesToSealedRooms(UserId user, History history) {
     return history.roomsConcerning(user).stream()
         .filter(room -> history.sealedRoom(room) != null)
-        .flatMap(room -> history.stateEvents(room).stream())
-        .filter(act -> user.equals(act.subject()))
-        .filter(act -> act.kind() == Kind.JOIN || act.kind() == Kind.CREATE);
+        .flatMap(room -> entriesTo(room, user, history));
+  }
+
+  private static Stream<Placed> entriesTo(EventId room, UserId user, History history) {
+    return history.stateEvents(room).stream()
+        .filter(act -> user.equals(act.subject()) && isEntry(act));
+  }
+
+  private static boolean isEntry(Placed act) {
+    return act.kind() == Kind.JOIN || act.kind() == Kind.CREATE;
   }
 }

@@ -21,13 +21,30 @@ import org.jspecify.annotations.Nullable;
  * @param forebears the devices of an earlier release whose keys it also reads with
  * @param isClaimable whether an earlier release left its keys to its badge's next sign-in, and no
  *     client has used it since
+ * @param isReused whether a badge alone has opened it, after an earlier sign-in
  */
 record HostedDevice(
-    String salt, Enrolment enrolment, List<DeviceId> forebears, boolean isClaimable) {
+    String salt,
+    Enrolment enrolment,
+    List<DeviceId> forebears,
+    boolean isClaimable,
+    boolean isReused) {
   private static final byte[] PURPOSE = "harbor/1/hosted".getBytes(UTF_8);
 
   HostedDevice {
     if (enrolment.isErasable()) enrolment = enrolment.stub();
+  }
+
+  HostedDevice(String salt, Enrolment enrolment, List<DeviceId> forebears, boolean isClaimable) {
+    this(salt, enrolment, forebears, isClaimable, false);
+  }
+
+  HostedDevice claimed() {
+    return new HostedDevice(salt, enrolment, forebears, false, isReused);
+  }
+
+  HostedDevice reused() {
+    return new HostedDevice(salt, enrolment, forebears, isClaimable, true);
   }
 
   static HostedDevice read(WireReader in) {
@@ -35,13 +52,14 @@ record HostedDevice(
         in.text(in.varint()),
         (Enrolment) Event.decode(in.bytes(in.varint())),
         in.list(Integer.MAX_VALUE, DeviceId::read),
+        in.bool(),
         in.bool());
   }
 
   void write(WireWriter out) {
     byte[] bytes = enrolment.bytes();
     out.sizedText(salt).varint(bytes.length).bytes(bytes);
-    out.list(forebears, DeviceId::write).bool(isClaimable);
+    out.list(forebears, DeviceId::write).bool(isClaimable).bool(isReused);
   }
 
   static SigningKey keyOf(Device host, Badge badge, String salt) {

@@ -1,6 +1,7 @@
 package harbor.matrix.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import harbor.room.identity.DeviceId;
 import harbor.room.wire.Sha256;
@@ -94,10 +95,18 @@ record Login(
         || token(hash(pepper, ONLY_RESUMES + secret)) != null;
   }
 
-  /** A secret that has lapsed resumes until a client has called, since the answer may be lost. */
+  /**
+   * The secret goes on resuming until a client shows that it has another, even if it has lapsed or
+   * is replaced. The answer with that other may be lost.
+   */
   Login resumedWith(String secret, String present) {
-    if (pepper.equals(present)) return this;
-    return under(present).withToken(new Secret(hash(present, ONLY_RESUMES + secret), "", ""));
+    String hash = hash(present, ONLY_RESUMES + secret);
+    return under(present).withoutToken(hash).withToken(new Secret(hash, "", ""));
+  }
+
+  /** For the next sign-in with its badge. */
+  Login reused() {
+    return new Login(device, revision, requireNonNull(hosted).reused(), pepper, List.of(), null);
   }
 
   /** Whether {@link #claimed} has anything to end. */
@@ -132,11 +141,9 @@ record Login(
   /** Once a client has shown that it has a secret, nothing else has to open the device. */
   Login claimed() {
     if (hosted == null) return this;
-    HostedDevice kept =
-        new HostedDevice(hosted.salt(), hosted.enrolment(), hosted.forebears(), false);
     List<Secret> live =
         tokens.stream().filter(each -> !each.client().isEmpty()).collect(Collectors.toList());
-    return new Login(device, revision, kept, pepper, live, password);
+    return new Login(device, revision, hosted.claimed(), pepper, live, password);
   }
 
   /** Without the secrets that have lapsed. */

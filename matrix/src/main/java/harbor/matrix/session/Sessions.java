@@ -175,6 +175,18 @@ public final class Sessions {
   }
 
   public CompletableFuture<Session> authenticate(@Nullable String token) {
+    return authenticate(token, true);
+  }
+
+  /**
+   * For the call that draws a password. The app then throws the token away, so the call does not
+   * show that anyone keeps a secret of the device.
+   */
+  public CompletableFuture<Session> authenticateInPassing(@Nullable String token) {
+    return authenticate(token, false);
+  }
+
+  private CompletableFuture<Session> authenticate(@Nullable String token, boolean isKept) {
     if (token == null) throw new MatrixError(401, "M_MISSING_TOKEN", "Log in first.");
     if (isPassword(token))
       return owner.thenCompose(
@@ -186,7 +198,7 @@ public final class Sessions {
     Session session = known.get(hash);
     if (session != null) return completedFuture(noteCall(session));
     // A kill after the answer must not undo a claim, though a full disk stops no reader.
-    return node.ask(replica -> noteCall(load(replica, user, parts.group(2), hash)))
+    return node.ask(replica -> noteCall(load(replica, user, parts.group(2), hash, isKept)))
         .thenCompose(loaded -> lastClaim.handle((stored, refusal) -> loaded));
   }
 
@@ -201,7 +213,7 @@ public final class Sessions {
     String tag = parts.group(2);
     String hash = hash(token);
     return replica -> {
-      if (!known.containsKey(hash)) noteCall(load(replica, user, tag, hash));
+      if (!known.containsKey(hash)) noteCall(load(replica, user, tag, hash, true));
     };
   }
 
@@ -230,7 +242,8 @@ public final class Sessions {
     return activeUsers.countWithout(owner.getNow(null));
   }
 
-  private Session load(Replica replica, UserId user, @Nullable String tag, String hash) {
+  private Session load(
+      Replica replica, UserId user, @Nullable String tag, String hash, boolean isKept) {
     Guest guest = guests.of(replica, user);
     Login login =
         guest.only(each -> each.token(hash) != null).logins().stream().findAny().orElse(null);
@@ -244,7 +257,7 @@ public final class Sessions {
     if (device == null) throw unknownToken();
     if (isHosted(device)) {
       // Its client has lost nothing, and so leaves nothing to a sign-in with the badge.
-      if (login.awaitsItsClient()) {
+      if (isKept && login.awaitsItsClient()) {
         offers.noteClaim(id);
         lastClaim = guests.changeInBoth(user, (later, now) -> now.with(id, Login::claimed));
       }
@@ -256,6 +269,7 @@ public final class Sessions {
     }
     DeviceId first = isHosted(device) ? guest.hosted().get(0).device() : id;
     Session session = new Session(device, requireNonNull(login.token(hash)).client(), first);
+    if (!isKept) return session;
     known.put(hash, session);
     hashesByUser.computeIfAbsent(user, same -> new HashSet<>()).add(hash);
     return session;

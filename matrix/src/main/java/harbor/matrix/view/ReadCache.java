@@ -41,7 +41,7 @@ public final class ReadCache implements Listener {
   private static final long BYTES_KEPT = Math.max(2 << 20, Runtime.getRuntime().maxMemory() / 128);
   private static final int REFERENCE_BYTES = 16;
 
-  private record Hosted(@Nullable String note, List<Device> keys) {}
+  private record Hosted(@Nullable String note, Devices.Keys keys) {}
 
   private record Stretch(boolean backwards, @Nullable OrderKey from, int limit) {}
 
@@ -168,7 +168,7 @@ public final class ReadCache implements Listener {
   }
 
   /** As {@link Devices#keysOf}, which takes too long to be asked at each reading. */
-  List<Device> keysOf(Replica replica, DeviceId reader) {
+  List<Device> keysOf(Replica replica, DeviceId reader, EventId room) {
     if (replica.device().id().equals(reader)) return List.of(replica.device());
     String note = replica.note(Devices.noteOf(reader.user()));
     Hosted known = devices.get(reader);
@@ -176,7 +176,7 @@ public final class ReadCache implements Listener {
       known = new Hosted(note, Devices.keysOf(replica, reader));
       devices.put(reader, known);
     }
-    return known.keys();
+    return known.keys().in(room, replica.history());
   }
 
   int invitedCount(Room room) {
