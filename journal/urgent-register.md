@@ -40,6 +40,18 @@ One stored case reads differently: a replaced wording that was made urgent again
 - Counting a correction whose message has not come. An act does not wait for talk, so the banner went until it had. It now keeps its old words.
 - Keeping the first end that a page had met. The property test of the page found it at once: ended in one hall, corrected in the other, ended again in the first, and the page moves. It now keeps the last.
 
+## Who can end one
+
+Only an organiser can raise or correct an alarm, and the manual says that she ends it. But an end is a plain unpinning, which a moderator of the announcements may write, and the app offered it to him. He could also delete the words.
+
+| Option | Why not |
+| --- | --- |
+| The room's rules reject it | An unpinning's verdict would depend on another setting's value |
+| The fold ignores a write that is no organiser's | Alarms that a moderator has ended would come back at the upgrade. And his write still wins the key, so a phone that holds only the winning settings would lose the alarm |
+| **No node signs or drafts it for him** | Chosen, in `SpecialRooms`. That also keeps third persons out of direct conversations and reports |
+
+A moderator with a modified client can still end one. So can one whose host has not yet heard that the message is urgent.
+
 ## Not done
 
 A push and an Android notification are still tagged by the wording. So a correction sends the new words and takes the old ones back, in two pushes, where one with the register's tag would do.

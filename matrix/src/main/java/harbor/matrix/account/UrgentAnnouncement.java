@@ -3,6 +3,7 @@ package harbor.matrix.account;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
+import harbor.room.Action;
 import harbor.room.Entry;
 import harbor.room.Room;
 import harbor.room.event.Body;
@@ -63,6 +64,20 @@ public record UrgentAnnouncement(List<String> wordings, Placed pin, Entry messag
     return register.isUrgent() || message.redaction() != null ? message.redaction() : found.write();
   }
 
+  /** Whether the action writes to the register of one that runs, or deletes its words. */
+  public static boolean isAlteredBy(Action action, Room room, Replica replica) {
+    if (action instanceof Action.Redact redaction) {
+      Placed target = replica.history().placed(redaction.target());
+      EventId message = target == null ? null : messageConcernedBy(target, replica);
+      return message != null && of(message, room, replica) != null;
+    }
+    if (!(action instanceof Action.Configure pin) || !pin.key().startsWith(PIN)) return false;
+    PinRegister.Write write = writeOf(pin.key(), pin.value());
+    return allIn(room, replica).stream()
+        .flatMap(each -> each.wordings().stream())
+        .anyMatch(each -> each.equals(write.message()) || each.equals(write.named()));
+  }
+
   /** Whether the message was ever made urgent, whatever has become of that since. */
   public static boolean wasRaised(EventId message, Room room, Replica replica) {
     if (!RoomView.isAnnouncements(room, replica)) return false;
@@ -120,7 +135,11 @@ public record UrgentAnnouncement(List<String> wordings, Placed pin, Entry messag
 
   private static PinRegister.Write writeIn(Placed pin) {
     Body.Setting setting = (Body.Setting) pin.roomEvent().body();
-    return new PinRegister.Write("$" + setting.key().substring(PIN.length()), setting.value());
+    return writeOf(setting.key(), setting.value());
+  }
+
+  private static PinRegister.Write writeOf(String key, String value) {
+    return new PinRegister.Write("$" + key.substring(PIN.length()), value);
   }
 
   /** The message that an event is, pins or rewords. Another organiser's pin can come before it. */

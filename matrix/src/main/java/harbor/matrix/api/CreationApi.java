@@ -14,6 +14,7 @@ import harbor.matrix.view.StateKey;
 import harbor.node.Answer;
 import harbor.node.Request;
 import harbor.room.Action;
+import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
@@ -73,7 +74,22 @@ final class CreationApi {
   }
 
   private static CompletableFuture<JsonNode> create(Exchange exchange) {
-    List<Action> steps = new CreationApi(exchange.call().body(), exchange.session().user()).steps();
+    CreationApi asked = new CreationApi(exchange.call().body(), exchange.session().user());
+    List<Action> steps = asked.steps();
+    if (!asked.isSealed()
+        || !steps.contains(new Action.Configure(Body.Setting.NAME, ReportApi.ROOM_NAME)))
+      return create(exchange, steps);
+    return exchange
+        .node()
+        .ask(
+            replica -> {
+              SpecialRooms.requireStaff(asked.invitees, exchange, replica);
+              return steps;
+            })
+        .thenComposeAsync(checked -> create(exchange, checked), exchange.call().loop());
+  }
+
+  private static CompletableFuture<JsonNode> create(Exchange exchange, List<Action> steps) {
     Action creation = steps.remove(0);
     Request request = new Request(exchange.session().device(), EventId.VENUE, creation, null);
     CompletableFuture<RoomEvent> made =

@@ -30,7 +30,7 @@ import java.util.stream.Collectors;
 
 /** Reports to the staff. Each is a sealed room with the organisers: docs/client-api.md. */
 final class ReportApi {
-  private static final String ROOM_NAME = "Report to the staff";
+  static final String ROOM_NAME = "Report to the staff";
   private static final String EVIDENCE = "harbor:evidence/";
   private static final int PIECE_LENGTH = 7_000;
   private static final int REASON_LENGTH_MAX = 2_000;
@@ -48,15 +48,6 @@ final class ReportApi {
   private static final long KEPT_FOR_TALK = (8 << 20) / 3;
 
   private ReportApi() {}
-
-  /** A report is known by its name, so no sealed room may take that later, or drop it. */
-  static void requireSameSort(Room room, Action action) {
-    if (room.isSealed()
-        && action instanceof Action.Configure change
-        && change.key().equals(Body.Setting.NAME)
-        && ROOM_NAME.equals(change.value()) != ROOM_NAME.equals(room.setting(Body.Setting.NAME)))
-      throw MatrixError.forbidden("A report keeps its name, and no other room can take it.");
-  }
 
   static void addTo(Api api) {
     api.add("POST", "/rooms/:room/report/:event", filing(ReportApi::ofEvent));
@@ -171,7 +162,7 @@ final class ReportApi {
   }
 
   /** Those whose badges this node holds, and those whom the announcements list. */
-  private static Set<UserId> staffOf(Exchange exchange, Replica replica) {
+  static Set<UserId> staffOf(Exchange exchange, Replica replica) {
     History history = replica.history();
     Set<UserId> staff = new TreeSet<>(exchange.reads().cache.names().staff());
     List<EventId> followed = replica.followers().followedByAll();

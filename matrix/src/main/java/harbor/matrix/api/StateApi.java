@@ -87,15 +87,6 @@ final class StateApi {
         .node()
         .ask(replica -> exchange.view(replica).room().creation().roomEvent().sender())
         .thenApplyAsync(creator -> Actions.ofState(slot, content, creator), call.loop())
-        .thenCompose(
-            action ->
-                exchange
-                    .node()
-                    .ask(
-                        replica -> {
-                          ReportApi.requireSameSort(exchange.view(replica).room(), action);
-                          return action;
-                        }))
         .thenComposeAsync(action -> changes.submit(exchange, action), call.loop())
         .thenApply(receipt -> receipt);
   }

@@ -100,6 +100,7 @@ final class StateChanges {
       return view.current(StateKey.member(user));
     if (room.membership(user) != Membership.JOINED) return null;
 
+    SpecialRooms.requireFitting(action, room, exchange, replica);
     String objection = objection(action, room, replica.history());
     if (objection != null) throw Exchange.missing(replica, MatrixError.forbidden(objection));
 

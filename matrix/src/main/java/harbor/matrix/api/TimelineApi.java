@@ -103,7 +103,12 @@ final class TimelineApi {
     // The setting goes first, since a browser's request ends with the draft of its redaction.
     return exchange
         .node()
-        .<@Nullable Action>ask(replica -> emptying(redaction, exchange, replica))
+        .<@Nullable Action>ask(
+            replica -> {
+              Room room = replica.room(exchange.roomId());
+              if (room != null) SpecialRooms.requireFitting(redaction, room, exchange, replica);
+              return emptying(redaction, exchange, replica);
+            })
         .thenCompose(
             empty ->
                 empty == null ? completedFuture(null) : exchange.submit(exchange.roomId(), empty))
