@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a user is told about herself, when her rooms or her name change. */
 class OwnDataTest {
@@ -45,9 +44,6 @@ class OwnDataTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/kb14-present-names-and-listed-levels.md",
-      withExceptions = AssertionError.class)
   void aMentionByNameOutlastsAChangeOfThatName() {
     ana.post("/join/" + room, "");
     ben.say(room, "@Ana, look");

@@ -14,7 +14,9 @@ import harbor.room.identity.UserId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +90,18 @@ final class People {
     if (profile != null) return ((Body.Profile) profile.roomEvent().body()).name();
     Badge badge = badgeOf(user);
     return badge != null && badge.hasName() ? badge.name() : null;
+  }
+
+  /** By the time in the order from which she bore each. */
+  NavigableMap<Long, String> namesOf(UserId user) {
+    NavigableMap<Long, String> names = new TreeMap<>();
+    Badge badge = badgeOf(user);
+    names.put(Long.MIN_VALUE, badge != null && badge.hasName() ? badge.name() : "");
+    if (profileOf(user) == null) return names;
+    for (Placed each : Pages.ofSender(store, EventId.VENUE, user))
+      if (isProfile(each) && rooms.verdict(each).isAccepted())
+        names.put(each.time(), ((Body.Profile) each.roomEvent().body()).name());
+    return names;
   }
 
   @Nullable Badge badgeOf(UserId user) {

@@ -33,7 +33,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.NavigableMap;
 import java.util.Set;
 
 /**
@@ -97,7 +97,7 @@ final class UnreadCounter {
   /** The same events are judged for every reader, so each is put into JSON once. */
   private final Map<EventId, JsonNode> eventJson = new HashMap<>();
 
-  private final Map<UserId, String> names = new HashMap<>();
+  private final Map<UserId, NavigableMap<Long, String>> names = new HashMap<>();
   private long workDone;
 
   UnreadCounter(Replica replica, ReadCache cache, Feed feed) {
@@ -152,7 +152,7 @@ final class UnreadCounter {
           && feed.reaches(tally.position)
           && feed.about(room, tally.position).isEmpty()) byRoom.put(room, Map.copyOf(tally.counts));
     }
-    return new Snapshot(account.rules(), nameOf(user), byRoom);
+    return new Snapshot(account.rules(), nameAt(Long.MAX_VALUE, user), byRoom);
   }
 
   /** Takes back a snapshot that has been counted on, up to a position in the feed. */
@@ -178,9 +178,9 @@ final class UnreadCounter {
                 new HashMap<>()));
   }
 
-  private String nameOf(UserId user) {
-    return names.computeIfAbsent(
-        user, same -> Objects.toString(replica.history().displayName(user), ""));
+  /** A text mentions her by the name that she had when it was written. */
+  private String nameAt(long time, UserId user) {
+    return names.computeIfAbsent(user, replica.history()::displayNames).floorEntry(time).getValue();
   }
 
   private static Map<String, Counts> asAsked(Map<String, Counts> counts, boolean byThread) {
@@ -342,7 +342,7 @@ final class UnreadCounter {
           && view.shows(placed)
           && !replica.history().isRestored(placed)) {
         workDone += (long) rules.size() * placed.event().bytes().length;
-        addTo(counts, thread, rules.evaluate(factsOf(entry, view, nameOf(user))));
+        addTo(counts, thread, rules.evaluate(factsOf(entry, view, nameAt(placed.time(), user))));
       }
     }
 
