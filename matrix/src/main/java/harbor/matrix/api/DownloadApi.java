@@ -3,6 +3,7 @@ package harbor.matrix.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Call;
 import harbor.matrix.http.Document;
 import harbor.matrix.http.Json;
@@ -79,7 +80,14 @@ final class DownloadApi {
     boolean overBluetooth = exchange.call().body().flag("bluetooth");
     return MediaApi.refusedIfFull(
             media.want(blob, readerOf(exchange), overBluetooth, PROGRESS_MILLIS))
-        .thenApply(received -> Json.object().put("received", received));
+        .thenCompose(received -> progressOf(blob, received));
+  }
+
+  private CompletableFuture<JsonNode> progressOf(BlobId blob, int received) {
+    ObjectNode json = Json.object().put("received", received);
+    return received == blob.size()
+        ? CompletableFuture.completedFuture(json)
+        : media.comesOverBluetooth(blob).thenApply(is -> is ? json.put("bluetooth", true) : json);
   }
 
   private CompletableFuture<Document> downloadBlob(Exchange exchange) {

@@ -40,6 +40,9 @@ final class Download {
   private static final long SEEK_GAP_MAX_MILLIS = 10_000;
   private static final int TRIES_MAX = 4;
 
+  /** Far enough for a gateway, the home server, another gateway and its phone. */
+  private static final int DETOUR_HOPS = 4;
+
   /** One window for each round trip leaves over half of a slow radio to talk. */
   private static final int BLUETOOTH_WINDOW_BYTES = 16 << 10;
 
@@ -63,6 +66,7 @@ final class Download {
   private long wantedAt = Timers.LONG_AGO;
   private long soughtAt = Timers.LONG_AGO;
   private long tappedAt = Timers.LONG_AGO;
+  private long detourSoughtAt = Timers.LONG_AGO;
   private long askedAt;
   private long gainedAt;
   private long waitingSince;
@@ -93,6 +97,10 @@ final class Download {
     return source != null;
   }
 
+  boolean isOverBluetooth() {
+    return source != null && RouteDiscovery.isBluetooth(source.next().lane);
+  }
+
   boolean isToBeKept() {
     return isToBeKept;
   }
@@ -102,9 +110,17 @@ final class Download {
     boolean isNew = !isRecent(overBluetooth ? tappedAt : soughtAt);
     wantedAt = soughtAt = timers.now();
     if (overBluetooth) tappedAt = timers.now();
+    if (isOverBluetooth()) seekDetour();
     if (!isNew || source != null || isWhole()) return;
     searches = 0;
     search();
+  }
+
+  /** The nearest holder answers first, though any way without Bluetooth is far quicker. */
+  private void seekDetour() {
+    if (timers.since(detourSoughtAt) < SEEK_GAP_MAX_MILLIS) return;
+    detourSoughtAt = timers.now();
+    discovery.seek(new Seek(blob, DETOUR_HOPS, false));
   }
 
   /** For another node, which is not. */
@@ -130,7 +146,7 @@ final class Download {
 
   private void use(Route route) {
     long failed = failedAt.getOrDefault(route.next().device, Timers.LONG_AGO);
-    if (isWhole() || (source != null && !isQuicker(route, source))) return;
+    if (isWhole() || (source != null && !isQuicker(route))) return;
     if (timers.since(failed) < SHUN_MILLIS) return;
     source = route;
     gainedAt = timers.now();
@@ -139,10 +155,11 @@ final class Download {
     ask(route);
   }
 
-  private static boolean isQuicker(Route one, Route other) {
-    return RouteDiscovery.isBluetooth(other.next().lane)
-        && !RouteDiscovery.isBluetooth(one.next().lane)
-        && one.distance() == 0;
+  /** Any other search may have found a way that has Bluetooth further on. */
+  private boolean isQuicker(Route route) {
+    return isOverBluetooth()
+        && !RouteDiscovery.isBluetooth(route.next().lane)
+        && (route.distance() == 0 || isRecent(detourSoughtAt));
   }
 
   void heard(Data data, Neighbour from) {

@@ -301,6 +301,16 @@ public final class Media implements Listener {
     return received;
   }
 
+  /** Whether it is on its way here over Bluetooth, which takes minutes for a picture. */
+  public CompletableFuture<Boolean> comesOverBluetooth(BlobId blob) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          Download download = downloads.of(blob);
+          return download != null && download.isOverBluetooth();
+        },
+        disk.node());
+  }
+
   private void await(BlobId blob, long waitMillis, CompletableFuture<Integer> received) {
     Set<Waiter> all = waiters.computeIfAbsent(blob, id -> new HashSet<>());
     Waiter waiter = new Waiter(received);

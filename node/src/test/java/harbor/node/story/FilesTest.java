@@ -64,6 +64,30 @@ class FilesTest extends FileStory {
     assertThat(fileBytesOnAir()).isLessThan(2 * 150_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aFileLeavesBluetoothOnceThereIsAWayRoundIt(long seed) {
+    conference = new Conference(seed);
+    open(conference.home());
+    Peer ana = open(conference.member("ana"));
+    Peer ben = open(conference.member("ben"));
+    conference.air.hall(ana, ben);
+    byte[] blob = draw(5_000_000);
+    of(ana).upload(blob, ana.device.user()).join();
+    for (int second = 0; second < 30; second++) {
+      var unused = want(ben, blob, true);
+      conference.pass(1_000);
+    }
+    var isSlow = of(ben).comesOverBluetooth(BlobId.of(blob));
+    conference.within(1_000, isSlow::isDone);
+    assertThat(isSlow).isCompletedWithValue(true);
+
+    conference.internet.connect(ana);
+    conference.internet.connect(ben);
+
+    assertThat(millisToFetch(ben, blob, true)).isLessThan(30_000);
+  }
+
   @Test
   void talkGoesAheadOfAFileOnTheSameRadio() {
     assertThat(ninetiethWaitMillis(true)).isLessThan(ninetiethWaitMillis(false) + 500);
