@@ -58,7 +58,7 @@ class OldReleasesIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"6803a93", "97b06091", "06b0d33a"})
+  @ValueSource(strings = {"6803a93", "97b06091", "06b0d33a", "7a7a5428"})
   void dataFoldersOpenWholeAndTheVenueGoesOnTalking(String release) throws Exception {
     unpack(release);
     RunningNode home = start(HOME + " --listen 127.0.0.1:0");
@@ -96,7 +96,9 @@ class OldReleasesIT {
         () -> ana.lobby().equals(olga.lobby()) && fay.lobby().equals(olga.lobby()));
     assertThat(fay.texts())
         .contains("素食? 🥗", "In the thread", "Before the ban", "Before the revocation")
-        .doesNotContain("Across the split", "Spam");
+        .doesNotContain("Spam");
+    // Its gateway had it before the ban, and from that release on restored such talk.
+    assertThat(fay.texts().contains("Across the split")).isEqualTo(release.equals("7a7a5428"));
   }
 
   private void assertTheSanctionsHold(RunningNode gateway) throws Exception {
@@ -112,7 +114,7 @@ class OldReleasesIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"6803a93", "97b06091", "06b0d33a"})
+  @ValueSource(strings = {"6803a93", "97b06091", "06b0d33a", "7a7a5428"})
   void backupsAreRestoredWholeAndTheVenueFolderGoesOn(String release) throws Exception {
     unpack(release);
     shell.runHarbor("restore home.zip new-home");
@@ -151,9 +153,10 @@ class OldReleasesIT {
         .isZero();
   }
 
-  @Test
-  void privateTalkFilesAndADesksLedgerGoOn() throws Exception {
-    unpack("06b0d33a");
+  @ParameterizedTest
+  @ValueSource(strings = {"06b0d33a", "7a7a5428"})
+  void privateTalkFilesAndADesksLedgerGoOn(String release) throws Exception {
+    unpack(release);
     RunningNode home = start(HOME + " --listen 127.0.0.1:0");
     String toHome = " --home 127.0.0.1:" + SmallVenue.portOf(home);
     RunningNode desk = start("gateway --data gateway --desk " + DESK + toHome);
@@ -189,13 +192,37 @@ class OldReleasesIT {
           () -> shell.runHarbor("venue list fest --history home").contains(" u" + badge + " "));
   }
 
-  @Test
-  void aBackupsFilesAreRestored() throws Exception {
-    unpack("06b0d33a");
+  @ParameterizedTest
+  @ValueSource(strings = {"06b0d33a", "7a7a5428"})
+  void aBackupsFilesAreRestored(String release) throws Exception {
+    unpack(release);
 
     shell.runHarbor("restore ana.zip new-phone");
 
     person("Ana", start("phone --data new-phone")).awaitFiles("map.txt", "unsent.txt");
+  }
+
+  @Test
+  void whomEachHasBlockedOpensAndAGuestsKeysOutlastALostStore() throws Exception {
+    unpack("7a7a5428");
+    RunningNode home = start(HOME + " --listen 127.0.0.1:0");
+    String toHome = " --home 127.0.0.1:" + SmallVenue.portOf(home);
+    RunningNode gateway = start("gateway --data gateway" + toHome);
+    Person ana = person("Ana", start("phone --data ana"));
+    for (Person each : List.of(ana, person("Olga", home), person("Chen", gateway))) {
+      String path = "v3/user/" + user(each.name) + "/account_data/m.ignored_user_list";
+      assertThat(each.node.callAs(each.token, "GET", path, "").path("ignored_users").fieldNames())
+          .toIterable()
+          .containsExactly("@u999:harbor");
+    }
+    gateway.kill();
+
+    shell.run("rm", "-r", "gateway/store");
+
+    Person chen = person("Chen", start("gateway --data gateway" + toHome));
+    Shell.await(
+        "his token reads the private room",
+        () -> chen.timeline("private").findValuesAsText("body").contains("Before the kick"));
   }
 
   /** By the badge's number and its holder's name. */
