@@ -34,6 +34,7 @@ import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpLimitsTest {
@@ -67,6 +68,9 @@ class HttpLimitsTest {
           waiting.complete(call);
           return completedFuture(Json.object().put("text", "x".repeat(HUGE_BYTES)));
         });
+    for (String path : List.of("/page", "/sync"))
+      routes.add(
+          "GET", path, call -> completedFuture(Json.object().put("text", "x".repeat(2_000))));
     routes.add(
         "GET",
         "/late",
@@ -253,6 +257,16 @@ class HttpLimitsTest {
     try (InputStream in = new GZIPInputStream(asked.getInputStream())) {
       assertThat(in.readAllBytes().length).isEqualTo(HUGE_BYTES + "{'text':''}".length());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/page, gzip", "/sync,"})
+  void soIsOneOfTwoPacketsUnlessItIsASync(String path, String encoding) throws Exception {
+    URL url = URI.create("http://localhost:" + serve(1, 60_000).getPort() + path).toURL();
+    URLConnection asked = url.openConnection();
+    asked.setRequestProperty("Accept-Encoding", "gzip");
+
+    assertThat(asked.getContentEncoding()).isEqualTo(encoding);
   }
 
   @ParameterizedTest

@@ -27,18 +27,23 @@ import org.slf4j.LoggerFactory;
 final class Responses {
   private static final Logger LOG = LoggerFactory.getLogger(Responses.class);
 
-  /** Ten seconds of the thinnest line. No answer that is so large holds a token. */
-  private static final int COMPRESSED_FROM_BYTES = 128 << 10;
+  /** What fits one packet gains little. No answer that is so large holds a token. */
+  static final int COMPRESSED_FROM_BYTES = 1 << 10;
+
+  /**
+   * Ten seconds of the thinnest line: a stock client gives up on a sync after about 110 s, however
+   * much of it has come. Smaller ones would cost the processor for each reader of each message.
+   */
+  static final int SYNC_COMPRESSED_FROM_BYTES = 128 << 10;
 
   /** A weight of 0 rules a coding out (RFC 9110, section 12.4.2). */
   private static final Pattern GZIP = Pattern.compile("(?i)gzip(?!\\s*+;\\s*+q=0[.0]*+\\s*+(,|$))");
 
   private Responses() {}
 
-  /** A stock client gives up on a sync after about 110 s, however much of it has come. */
-  static FullHttpResponse of(JsonNode json, HttpHeaders asked) {
+  static FullHttpResponse of(JsonNode json, HttpHeaders asked, int compressedFromBytes) {
     byte[] body = Json.bytes(json);
-    if (body.length < COMPRESSED_FROM_BYTES || !takesGzip(asked)) return ofJson(200, body);
+    if (body.length < compressedFromBytes || !takesGzip(asked)) return ofJson(200, body);
     FullHttpResponse response = ofJson(200, packed(body));
     response.headers().set("Content-Encoding", "gzip");
     return response;

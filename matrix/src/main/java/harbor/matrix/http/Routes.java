@@ -99,8 +99,15 @@ public final class Routes {
 
   /** In the pattern, a part such as {@code :room} matches anything. */
   public void add(String method, String pattern, Handler handler) {
+    int compressedFrom =
+        pattern.endsWith("/sync")
+            ? Responses.SYNC_COMPRESSED_FROM_BYTES
+            : Responses.COMPRESSED_FROM_BYTES;
     Answerer answerer =
-        call -> handler.handle(call).thenApply(json -> asked -> Responses.of(json, asked));
+        call ->
+            handler
+                .handle(call)
+                .thenApply(json -> asked -> Responses.of(json, asked, compressedFrom));
     routes.add(new Route(method, parts(pattern), answerer));
   }
 
