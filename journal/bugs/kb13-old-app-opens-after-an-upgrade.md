@@ -2,11 +2,11 @@
 
 - **Status:** partly fixed
 - **Found by:** a review of the known issues
-- **Test:** `worker.test.ts`: a page that was opened from an older release's copy reloads; expected to fail: a page that stays open learns of a new release
+- **Test:** `worker.test.ts`: a page that was opened from an older release's copy reloads; a page that stays open reloads for a new release
 - **Cost:** one reload after an upgrade
 
 **How it showed.** Over plain HTTP a browser opens its cached copy of the app, and only then fetches the new one.
 
-**Fix.** The page compares the tag of its copy with the host's, and reloads once if they differ.
+**Fix.** The page compares the tag of its copy with the host's, and reloads once if they differ. It does so at its start and every ten minutes, but not while a dialog is open or something is being typed.
 
-**What no fix can do.** A copy of `06b0d33a` or earlier opens from the cache with no request, and has no code that a host could make reload. So this helps from the next upgrade on. A page that stays open across an upgrade is not reloaded either.
+**What no fix can do.** A copy of `06b0d33a` or earlier opens from the cache with no request, and has no code that a host could make reload. So this helps from the next upgrade on.

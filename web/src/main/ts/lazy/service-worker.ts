@@ -1,8 +1,13 @@
-/** Shows pushes, and opens the app with no network. The copy is only for that: it may be a thief's, or a broken one. */
+/**
+ * Shows pushes, and keeps a copy of the app. That may be a thief's, so the page is fetched anew
+ * while a host answers, and a file is taken from the copy only if it has the digest that the page gives.
+ */
 interface WorkerEvent extends Event {
   request: Request;
   data: { json(): Push };
   notification: Notification;
+  /** Only Chromium has it. */
+  addRoutes?(rule: object): Promise<void>;
   waitUntil(work: Promise<unknown>): void;
   respondWith(response: Promise<Response>): void;
 }
@@ -23,58 +28,121 @@ const CACHE = "harbor";
 /** The edition that was last shown of each event. A restored server pushes them again. */
 const SHOWN = "harbor pushes";
 const SHOWN_MAX = 500;
-const FILES = ["/", "/chat.js", "/screens-HASH.js", "/chat.css", "/app.webmanifest", "/icon.png"];
-/** The host's other pages and scripts. */
-const OTHER_FILE = /^\/[a-z0-9-]+(\.[a-z]+)?$/;
+/** The host's pages and scripts. */
+const FILE = /^\/[\w-]+(\.[a-z]+)?$/;
+/** In the page, by build.js. */
+const LIST = /name="harbor-files" content="([^"]*)"/;
 /** A host that has lost power refuses nothing, so silence must be given up on. */
 const PATIENCE_MILLIS = 2_000;
-/** For so long after a failure the copy is served at once, so that a page is of one version. */
-const OFFLINE_MILLIS = 10_000;
 
 declare const registration: ServiceWorkerRegistration;
 declare const clients: { openWindow(url: string): Promise<unknown> };
 declare function skipWaiting(): Promise<void>;
 
-let failedAt = -Infinity;
+/** The digest of each file, by its path. */
+type Release = Map<string, string>;
+
+/** Of the page that was served last. */
+let served: Release | undefined;
 
 const on = (type: string, handle: (event: WorkerEvent) => void) =>
   addEventListener(type, handle as EventListener);
 
-/** All the files or none, so that the copy is never of two versions. */
-async function renew(mode: RequestCache) {
+const copyOf = (key: string) => caches.match(key, { cacheName: CACHE });
+/** Two releases lie side by side until the later is whole. */
+const keyOf = (path: string, digest: string) => `${path}?${encodeURIComponent(digest)}`;
+
+async function releaseOf(page: Response | undefined): Promise<Release> {
+  const list = LIST.exec((await page?.clone().text()) ?? "")?.[1];
+  return new Map(list?.split(" ").map((each) => each.split(":") as [string, string]));
+}
+
+async function fits(file: Response, digest: string): Promise<boolean> {
+  const actual = await crypto.subtle.digest("SHA-256", await file.clone().arrayBuffer());
+  return btoa(String.fromCharCode(...new Uint8Array(actual))) === digest;
+}
+
+/** To revalidate is not enough: a thief's file in the browser's cache can bear the true ETag. */
+async function fromHost(path: string): Promise<Response> {
+  const answer = await fetch(path, { cache: "reload" });
+  // Read to its end, since the host may also fail halfway.
+  await answer.clone().blob();
+  return answer;
+}
+
+async function fileOf(path: string, digest: string): Promise<Response> {
+  const key = keyOf(path, digest);
+  const copy = await copyOf(key);
+  if (copy && (await fits(copy, digest))) return copy;
+  // At the first visit, the page has just fetched it.
+  let file = await fetch(path, { cache: "force-cache" });
+  if (!(await fits(file, digest))) file = await fromHost(path);
+  if (await fits(file, digest))
+    await (await caches.open(CACHE)).put(key, file.clone()).catch(() => {});
+  return file;
+}
+
+const underWay = new Map<string, Promise<Response>>();
+
+/** The page and `keep` ask for the same files at the same time. */
+async function sharedFileOf(path: string, digest: string): Promise<Response> {
+  const key = keyOf(path, digest);
+  if (!underWay.has(key))
+    underWay.set(
+      key,
+      fileOf(path, digest).finally(() => underWay.delete(key)),
+    );
+  return (await underWay.get(key)!).clone();
+}
+
+/** The page goes in last, so that the copy is never of two releases. */
+async function keep(page: Response) {
+  const files = [...(await releaseOf(page))];
+  await Promise.all(files.map((file) => sharedFileOf(...file)));
+  const keys = files.map((file) => keyOf(...file));
+  if (keys.length === 0 || (await Promise.all(keys.map(copyOf))).includes(undefined))
+    throw new Error("The host did not give the whole app.");
   const cache = await caches.open(CACHE);
-  await cache.addAll(FILES.map((file) => new Request(file, { cache: mode })));
+  await cache.put("/", page);
   for (const kept of await cache.keys())
-    if (!FILES.includes(new URL(kept.url).pathname)) await cache.delete(kept);
+    if (!["/", ...keys].includes(kept.url.slice(location.origin.length))) await cache.delete(kept);
 }
 
-async function fromHostOrCopy(path: string): Promise<Response> {
-  const ask = () => fetch(path, { cache: "no-cache" });
-  const copy = await caches.match(path, { cacheName: CACHE });
-  if (!copy) return ask();
-  if (performance.now() - failedAt < OFFLINE_MILLIS) return copy;
-  const fresh = await Promise.race([
-    // Read to its end, since the host may also fail halfway.
-    ask()
-      .then(async (answer) => (await answer.clone().blob(), answer))
-      .catch(() => undefined),
-    new Promise<undefined>((late) => setTimeout(late, PATIENCE_MILLIS)),
-  ]);
-  if (fresh?.ok) return fresh;
-  failedAt = performance.now();
-  return copy;
+async function pageFor(event: WorkerEvent): Promise<Response> {
+  const asked = fromHost("/");
+  event.waitUntil(asked.then((page) => keep(page.clone())).catch(() => {}));
+  const copy = await copyOf("/");
+  const late = new Promise<undefined>((done) => setTimeout(done, PATIENCE_MILLIS));
+  const fresh = copy ? await Promise.race([asked.catch(() => undefined), late]) : await asked;
+  const page = fresh?.ok || !copy ? fresh! : copy;
+  served = await releaseOf(page);
+  return page;
 }
 
-on("install", (event) => event.waitUntil(renew("no-cache").then(() => skipWaiting())));
+async function fileFor(request: Request, path: string): Promise<Response> {
+  const digest = (served ?? (await releaseOf(await copyOf("/")))).get(path);
+  return digest ? sharedFileOf(path, digest) : fetch(request, { cache: "reload" });
+}
+
+// Otherwise each call of the API wakes the last worker, which can keep its successor waiting.
+on("install", (event) => {
+  const condition = { urlPattern: "*://*:*/_matrix/*" };
+  event.addRoutes?.({ condition, source: "network" }).catch(() => {});
+});
+
+on("install", (event) =>
+  event.waitUntil(
+    fromHost("/")
+      .then(keep)
+      .then(() => skipWaiting()),
+  ),
+);
 
 on("fetch", (event) => {
   const url = new URL(event.request.url);
   if (url.origin !== location.origin) return;
-  // To revalidate is not enough: a thief's file in the browser's cache can bear the true ETag.
-  if (url.pathname === "/") event.waitUntil(renew("reload").catch(() => {}));
-  if (FILES.includes(url.pathname)) event.respondWith(fromHostOrCopy(url.pathname));
-  else if (OTHER_FILE.test(url.pathname))
-    event.respondWith(fetch(event.request, { cache: "reload" }));
+  if (url.pathname === "/") event.respondWith(pageFor(event));
+  else if (FILE.test(url.pathname)) event.respondWith(fileFor(event.request, url.pathname));
 });
 
 async function show({ title, body, tag, route, urgent, id, edition }: Push) {

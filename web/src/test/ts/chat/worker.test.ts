@@ -1,61 +1,99 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { createHash } from "node:crypto";
+import { test, type TestContext } from "node:test";
 import { keepAppOffline } from "../../../main/ts/chat/roaming/offline";
 import { settle } from "./fakes";
 
 const handlers = new Map<string, (event: unknown) => void>();
 
-test("the service worker serves the host's script, and its copy only if the host is silent", async (t) => {
-  t.mock.timers.enable({ apis: ["setTimeout"] });
+const ORIGIN = "https://chat";
+
+/** A host, and a browser's two caches. Returns what opens the app as a browser does. */
+async function browser(t: TestContext) {
+  const [copies, cached] = [new Map<string, Response>(), new Map<string, string>()];
+  const host = { script: "one", isSilent: false, givesScript: true, asked: [] as string[] };
+  const cache = {
+    put: async (key: string, file: Response) => void copies.set(key, file),
+    keys: async () => [...copies.keys()].map((key) => ({ url: ORIGIN + key })),
+    delete: async ({ url }: Request) => copies.delete(url.slice(ORIGIN.length)),
+  };
   Object.assign(globalThis, {
     addEventListener: (type: string, handle: () => void) => handlers.set(type, handle),
-    location: { origin: "https://chat" },
+    location: { origin: ORIGIN },
     caches: {
-      match: async (_: string, { cacheName }: MultiCacheQueryOptions = {}) =>
-        new Response(
-          cacheName === "harbor" ? "the copy" : "one that a thief left in another cache",
-        ),
+      open: async () => cache,
+      match: async (key: string, { cacheName }: MultiCacheQueryOptions) =>
+        cacheName === "harbor" ? copies.get(key)?.clone() : new Response("in a thief's cache"),
     },
   });
+  t.mock.method(globalThis, "fetch", async (asked: string | Request, { cache }: RequestInit) => {
+    const path = typeof asked === "string" ? asked : new URL(asked.url).pathname;
+    if (cache !== "reload" && cached.has(path)) return new Response(cached.get(path));
+    if (host.isSilent) return new Promise<Response>(() => {});
+    host.asked.push(path);
+    if (path !== "/") return new Response(host.givesScript ? host.script : "An error");
+    const digest = createHash("sha256").update(host.script).digest("base64");
+    return new Response(`<meta name="harbor-files" content="/chat.js:${digest}" />`);
+  });
   await import("../../../main/ts/lazy/service-worker");
-  const script = () =>
-    new Promise<Response>((respondWith) =>
-      handlers.get("fetch")!({ request: { url: "https://chat/chat.js" }, respondWith }),
-    ).then((answer) => answer.text());
+  const chores: Promise<unknown>[] = [];
+  const get = (path: string) =>
+    new Promise<Response>((respondWith) => {
+      const waitUntil = (chore: Promise<unknown>) => chores.push(chore);
+      handlers.get("fetch")!({ request: { url: ORIGIN + path }, respondWith, waitUntil });
+    }).then((answer) => answer.text());
+  const open = async () => {
+    host.asked = [];
+    const page = get("/");
+    await settle();
+    if (host.isSilent) t.mock.timers.tick(2_000);
+    await page;
+    const script = await get("/chat.js");
+    if (!host.isSilent) await Promise.all(chores);
+    chores.length = 0;
+    return script;
+  };
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  return { host, copies, cached, get, open };
+}
 
-  const host = t.mock.method(globalThis, "fetch", async () => new Response("the host's"));
-  assert.equal(await script(), "the host's");
+test("a reload fetches only the page, an upgrade each new file once, and no host nothing", async (t) => {
+  const { host, copies, open } = await browser(t);
+  await open();
 
-  host.mock.mockImplementation(() => new Promise<Response>(() => {}));
-  const offline = script();
-  await settle();
-  t.mock.timers.tick(2_000);
-  assert.equal(await offline, "the copy");
+  assert.equal(await open(), "one");
+  assert.deepEqual(host.asked, ["/"]);
+
+  host.script = "two";
+  assert.equal(await open(), "two");
+  assert.deepEqual(host.asked, ["/", "/chat.js"]);
+  assert.equal(copies.size, 2);
+
+  host.isSilent = true;
+  assert.equal(await open(), "two");
 });
 
-test("what a thief left in the browser's cache is replaced, whatever its tag or its age", async (t) => {
-  const reloaded: string[] = [];
-  const note = (url: string, { cache }: RequestInit) => cache === "reload" && reloaded.push(url);
-  const open = async () => ({ addAll: async () => {} });
-  Object.assign(globalThis, { caches: { open, match: async () => new Response("the copy") } });
-  function Request(url: string, options: RequestInit) {
-    note(url, options);
-  }
-  Object.defineProperty(globalThis, "Request", { value: Request, configurable: true });
-  t.mock.method(globalThis, "fetch", async (asked: Request, options: RequestInit) => {
-    note(asked.url, options);
-    return new Response();
-  });
+test("an upgrade that does not come whole leaves the last copy whole", async (t) => {
+  const { host, open } = await browser(t);
+  await open();
+  Object.assign(host, { script: "two", givesScript: false });
+  await open();
 
-  for (const path of ["/", "/qr-reader.js", "/status", "/_matrix/client/v3/sync"]) {
-    const request = { url: `https://chat${path}` };
-    handlers.get("fetch")!({ request, respondWith() {}, waitUntil() {} });
-  }
-  await settle();
+  host.isSilent = true;
 
-  for (const url of ["/", "/chat.js", "https://chat/qr-reader.js", "https://chat/status"])
-    assert.ok(reloaded.includes(url), url);
-  assert.ok(!reloaded.some((url) => url?.includes("sync")));
+  assert.equal(await open(), "one");
+});
+
+test("what a thief left in the browser's caches never runs, whatever its tag or its age", async (t) => {
+  const { host, copies, cached, get, open } = await browser(t);
+  await open();
+  for (const key of copies.keys()) copies.set(key, new Response("the thief's"));
+  for (const path of ["/", "/chat.js", "/qr-reader.js", "/status"]) cached.set(path, "the thief's");
+
+  assert.equal(await open(), "one");
+  for (const path of ["/qr-reader.js", "/status"]) assert.equal(await get(path), "one");
+  host.isSilent = true;
+  assert.equal(await open(), "one");
 });
 
 test("a push that a restored server repeats alerts nobody, and each change of an alarm does", async () => {
@@ -117,16 +155,12 @@ test("an alarm takes the place of the plain notification that came before its pi
 const VERSIONS = JSON.stringify({ unstable_features: { "chat.harbor": true } });
 
 test("each start has the worker fetched anew, so that it is as local as the host that gave it", async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval"] });
   const registered = new Set<string>();
   const serviceWorker = { register: async (url: string) => registered.add(url) };
   Object.assign(globalThis, { location: { protocol: "https:" } });
   Object.defineProperty(globalThis, "navigator", { value: { serviceWorker }, configurable: true });
-  t.mock.method(
-    globalThis,
-    "fetch",
-    async () =>
-      ({ json: async () => JSON.parse(VERSIONS), blob: async () => {} }) as unknown as Response,
-  );
+  t.mock.method(globalThis, "fetch", async () => new Response(VERSIONS));
   for (const now of [1, 2]) {
     t.mock.method(Date, "now", () => now);
     keepAppOffline();
@@ -142,6 +176,7 @@ for (const [who, answer, requests] of [
   ["another Matrix server", '{"unstable_features": {}}', 1],
 ] as const) {
   test(`only a host's answer has the cached app renewed: ${who}`, async (t) => {
+    t.mock.timers.enable({ apis: ["setInterval"] });
     Object.assign(globalThis, { location: { protocol: "http:" } });
     const response = {
       json: async () => JSON.parse(answer),
@@ -157,6 +192,7 @@ for (const [who, answer, requests] of [
 }
 
 test("a page that was opened from an older release's copy reloads, and only once", async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval"] });
   const [reload, kept] = [t.mock.fn(), new Map<string, string>()];
   Object.assign(globalThis, { location: { protocol: "http:", reload } });
   Object.defineProperty(globalThis, "sessionStorage", {
@@ -179,15 +215,28 @@ test("a page that was opened from an older release's copy reloads, and only once
   assert.equal(await reloadsAfterOpening("old"), 1);
 });
 
-test("expected to fail: a page that stays open learns of a new release", async (t) => {
+test("a page that stays open reloads for a new release, once nothing is being typed", async (t) => {
   t.mock.timers.enable({ apis: ["setInterval"] });
-  const fetched = t.mock.method(globalThis, "fetch", async () => new Response(VERSIONS));
+  const [reload, activeElement] = [t.mock.fn(), { value: "" }];
+  const document = { querySelector: () => null, activeElement };
+  Object.assign(globalThis, { location: { protocol: "http:", reload }, document });
+  let release = "first";
+  t.mock.method(
+    globalThis,
+    "fetch",
+    async () => new Response(VERSIONS, { headers: { ETag: release } }),
+  );
+  const reloadsAfterTenMinutes = async () => {
+    t.mock.timers.tick(600_000);
+    await settle();
+    return reload.mock.callCount();
+  };
   keepAppOffline();
   await settle();
-  const asked = () =>
-    fetched.mock.calls.filter((call) => String(call.arguments[0]).endsWith("versions"));
 
-  t.mock.timers.tick(3_600_000);
-
-  assert.throws(() => assert.ok(asked().length > 1, "KB13"), assert.AssertionError);
+  assert.equal(await reloadsAfterTenMinutes(), 0);
+  [release, activeElement.value] = ["second", "Half a sen"];
+  assert.equal(await reloadsAfterTenMinutes(), 0);
+  activeElement.value = "";
+  assert.equal(await reloadsAfterTenMinutes(), 1);
 });

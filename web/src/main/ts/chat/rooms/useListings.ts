@@ -1,3 +1,4 @@
+import { useComputed } from "@preact/signals";
 import { useEffect, useState } from "preact/hooks";
 import { pause } from "../model/requests";
 import type { Session } from "../model/Session";
@@ -24,7 +25,10 @@ interface Page {
   "chat.harbor.incomplete"?: boolean;
 }
 
-/** No sync tells of a room that the user is not in, and they keep coming during a catch-up. */
+/**
+ * No sync tells of a room that the user is not in. They keep coming during a catch-up, and
+ * otherwise each wait is as long as all before it: ten requests in the first hour.
+ */
 const REFRESH_MILLIS = 5_000;
 const SEARCHING_MILLIS = 400;
 const TYPING_MILLIS = 150;
@@ -39,13 +43,22 @@ export function useListings(session: Session, term: string, isEnough = (_: Listi
   const [hasFailed, setHasFailed] = useState(false);
   const [asked, setAsked] = useState({ term, pages: 1 });
   const pages = asked.term === term ? asked.pages : 1;
+  const isSettled = useComputed(
+    () => session.connection.value === "live" && !session.status.value?.catching_up,
+  ).value;
   useEffect(() => {
     let wanted = true;
     void (async () => {
       if (term) await pause(TYPING_MILLIS);
       let all: Page | undefined;
-      const restMillis = () =>
-        all?.["chat.harbor.searching"] ? SEARCHING_MILLIS : pages * REFRESH_MILLIS;
+      let restedMillis = 0;
+      const restMillis = () => {
+        if (all?.["chat.harbor.searching"]) return SEARCHING_MILLIS;
+        if (!all || all["chat.harbor.incomplete"] || !isSettled) return pages * REFRESH_MILLIS;
+        const millis = Math.max(restedMillis, pages * REFRESH_MILLIS);
+        restedMillis += millis;
+        return millis;
+      };
       for (; wanted; await pause(restMillis())) {
         all = await read(session, term.trim(), pages).catch(() => undefined);
         if (!wanted) return;
@@ -57,7 +70,7 @@ export function useListings(session: Session, term: string, isEnough = (_: Listi
       }
     })();
     return () => void (wanted = false);
-  }, [term, pages]);
+  }, [term, pages, isSettled]);
   // A request may wait a long time for a host.
   if (hasFailed || session.connection.value === "lost") {
     const kept = session.shelf.get<Listing[]>("directory") ?? [];

@@ -16,7 +16,9 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -30,6 +32,7 @@ class SiteTest {
   private static final int BUDGET_BYTES = 150_000;
   private static final int LATER_SCREENS_BUDGET_BYTES = 50_000;
   private static final Pattern FILE = Pattern.compile("[\"'`](/[\\w-]+\\.(?:js|css))[\"'`]");
+  private static final Pattern LISTED = Pattern.compile("(/[\\w.-]+:[\\w+/]{43}=)");
   private static final Pattern ADDRESS = Pattern.compile("(\\w+://[\\w-]+\\.[\\w./-]+)");
   private static final Pattern REFERENCE =
       Pattern.compile("(?:src=|href=|url\\(|@import ?)[\"']?([^\"')]*)");
@@ -66,10 +69,23 @@ class SiteTest {
 
   @Test
   void theLaterScreensFitTheirsAndTheServiceWorkerKeepsThem() throws Exception {
-    assertThat(get(laterScreens(), "Accept-Encoding", "gzip").body())
+    String screens = laterScreens();
+    assertThat(get(screens, "Accept-Encoding", "gzip").body())
         .hasSizeLessThanOrEqualTo(LATER_SCREENS_BUDGET_BYTES);
-    assertThat(found(FILE, "/service-worker.js")).contains(laterScreens());
+    assertThat(found(LISTED, "/")).anyMatch(each -> each.startsWith(screens.concat(":")));
     assertThat(get("/screens-000000000000.js").statusCode()).as("another release's").isEqualTo(404);
+  }
+
+  @Test
+  void thePageGivesTheDigestOfEachFileThatTheServiceWorkerIsToKeep() throws Exception {
+    List<String> listed = found(LISTED, "/");
+
+    assertThat(listed).anyMatch(each -> each.startsWith("/chat.js:"));
+    for (String each : listed) {
+      String file = each.substring(0, each.indexOf(':'));
+      byte[] digest = MessageDigest.getInstance("SHA-256").digest(get(file).body());
+      assertThat(each).isEqualTo(file + ":" + Base64.getEncoder().encodeToString(digest));
+    }
   }
 
   @Test

@@ -1,0 +1,32 @@
+# A reload fetches nothing that the browser has
+
+## The problem
+
+In Chromium at a gateway, a reload took 547 kB and an open directory 17 MB an hour. Three things caused that.
+
+- The service worker fetched the whole app anew at each start, so that a thief's script with the true ETag could not outlive him ([M75](bugs/m75-thiefs-script-with-the-true-tag.md)). The page registers the worker under a new address at each start, so its installation asked for it all once more.
+- Answers were compressed only from 128 KiB, and a page of history has less.
+- The directory asked for the same 20 kB every 5 s.
+
+## The app's files
+
+| Option | Why not |
+| --- | --- |
+| Revalidate by ETag | A thief can give his file the true tag |
+| Digests built into the worker | After an upgrade the old worker serves the old app once more |
+| `integrity` attributes in the page | A browser enforces them over plain HTTP too, where it caches the page and its script apart. One renewal without the other would leave an app that does not open |
+| A hash in each file's name | It proves nothing: a thief can serve any bytes under that name |
+| **The page lists each file's SHA-256, and the worker fetches only the page anew** | Chosen |
+
+A copy is served only if it has the digest that the fresh page gives. That is stricter than before, when a thief's script could run once more at the first start with the true host.
+Two releases lie side by side in the cache, by their digests, and the page is replaced last. So a host that fails during an upgrade leaves the old copy whole.
+
+A page that stays open now looks for a release every ten minutes ([KB13](bugs/kb13-old-app-opens-after-an-upgrade.md)).
+
+## Answers
+
+They are compressed from 1 KiB. A stock client's sync keeps the old bound, since there it would cost the processor once for each reader of each message.
+
+## The directory
+
+To ask only once would leave a room that is made meanwhile out of sight, and a push of changes would need a new part of the stream for a screen that is seldom open. So each wait is as long as all before it, which is ten requests in the first hour. While the node is catching up, it is 5 s as before.
