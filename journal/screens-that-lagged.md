@@ -43,4 +43,12 @@ Both rooms may have messages, so neither can be dropped. To accept the second in
 
 ## Finding someone who has not signed in
 
-Only by the badge's number. To find her by name, the organiser would have to publish the list of attendees in the history, where an erasure does not reach a setting, and where it would tell everyone the ticket's name of someone who chose another.
+At first only by the badge's number. A list of names tells every attendee who has a ticket, so the organiser must ask for it with `list-attendees`.
+
+| Where the list is | Why not |
+| --- | --- |
+| In settings of a room, as the programme is | No erasure reaches a setting, and it would go on giving the ticket's name of someone who chose another |
+| An enrolment for each badge, whose key is thrown away | Phones would find people too, and erasures would work. But it is 30,000 devices that get keys unless each also signs out, and everyone would count as signed in and as having two devices |
+| **A file beside each server's `start`** | Chosen. It costs the history nothing, and a name leaves the answers once its badge is used or revoked |
+
+The price is that a phone's own node finds nobody by it, and that a new list must be copied to the servers.

@@ -91,6 +91,7 @@ public final class Searches implements Catalogue {
 
   private BiFunction<String, Integer, List<UserId>> people = (term, limit) -> List.of();
   private Function<UserId, Stream<UserId>> namesakes = user -> Stream.empty();
+  private AttendeeList attendees = AttendeeList.EMPTY;
 
   Searches(StoredHistory storage, Clock clock) {
     this.storage = storage;
@@ -100,6 +101,15 @@ public final class Searches implements Catalogue {
   /** Sets how this node finds so many of the people whom it holds, the best first. */
   public void findPeopleBy(BiFunction<String, Integer, List<UserId>> people) {
     this.people = people;
+  }
+
+  public void list(AttendeeList attendees) {
+    this.attendees = attendees;
+  }
+
+  /** See {@link AttendeeList#findAwaited}. */
+  public List<AttendeeList.Listed> awaited(String term, int limit) {
+    return attendees.findAwaited(term, limit, storage.history());
   }
 
   public void findNamesakesBy(Function<UserId, Stream<UserId>> namesakes) {

@@ -131,6 +131,8 @@ abstract class RoleCommand implements Callable<Integer> {
   /** Tells it of the venue's other servers, before it serves. */
   void introduceOthers(Assembly assembly) {}
 
+  void listAttendees(Node node) throws IOException {}
+
   /** It has been told to stop, and still serves. */
   void handOver(Node node) throws InterruptedException {}
 
@@ -262,6 +264,7 @@ abstract class RoleCommand implements Callable<Integer> {
     pages = pages.andThen(ownPages(assembly));
     InetSocketAddress asked = new InetSocketAddress(apiHost(), apiPort);
     introduceOthers(assembly);
+    listAttendees(assembly.node());
     portInUse =
         assembly.serve(asked, launch.https(), password, pages.andThen(offers(assembly))).getPort();
     return (launch.https() == null ? "http://" : "https://")

@@ -2,10 +2,13 @@ package harbor.cli.role;
 
 import harbor.assembly.Assembly;
 import harbor.matrix.http.ServedCertificate;
+import harbor.node.AttendeeList;
+import harbor.node.Node;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -54,6 +57,26 @@ abstract class ServerCommand extends RoleCommand {
       description =
           "Where the venue's other servers serve the app. An open page moves to one if this fails.")
   List<URI> otherHosts = new ArrayList<>();
+
+  // Lets guests write to someone by her name before she has signed in. It is off because it tells
+  // every badge who has a ticket. Turn it on if the attendees have agreed to that. See
+  // journal/screens-that-lagged.md.
+  @Option(
+      names = "--attendees",
+      paramLabel = "FILE",
+      description = "Badges' numbers and names, to find people who have not signed in yet.")
+  @Nullable Path attendees;
+
+  @Override
+  final void listAttendees(Node node) throws IOException {
+    if (attendees == null) return;
+    try {
+      AttendeeList list = AttendeeList.parse(Files.readAllLines(attendees));
+      node.tell(replica -> replica.searches().list(list));
+    } catch (IllegalArgumentException mistake) {
+      throw new IOException(attendees + ": " + mistake.getMessage(), mistake);
+    }
+  }
 
   @Override
   void introduceOthers(Assembly assembly) {

@@ -9,6 +9,7 @@ import harbor.cli.venue.plan.Plan;
 import harbor.cli.venue.print.BadgeSheet;
 import harbor.cli.venue.print.StartScript;
 import harbor.matrix.view.Ids;
+import harbor.node.AttendeeList;
 import harbor.node.folder.PrivateFiles;
 import harbor.node.link.badge.BadgeLink;
 import harbor.room.identity.PrintedBadge;
@@ -109,8 +110,17 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
     write(setup.resolve(StartScript.BADGE), plan.codeWithGateways(badge) + "\n");
     if (!VenueFolder.exists(setup))
       PrivateFiles.write(setup.resolve(StartScript.EVENTS), Files.readAllBytes(venue.eventsFile()));
+    Path attendees = setup.resolve(StartScript.ATTENDEES);
+    if (plan.listsAttendees()) write(attendees, AttendeeList.textOf(namesOfPeople()));
+    else Files.deleteIfExists(attendees);
     Path script = write(setup.resolve("start"), StartScript.of(plan, server));
     Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------"));
+  }
+
+  private Map<UserId, String> namesOfPeople() {
+    return allotment.badges().entrySet().stream()
+        .filter(each -> each.getKey().isPerson())
+        .collect(Collectors.toMap(each -> each.getValue().user(), each -> each.getValue().name()));
   }
 
   private void equipDesk(Path setup, UserId desk, PrintWriter out) throws IOException {

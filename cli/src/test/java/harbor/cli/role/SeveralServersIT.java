@@ -1,5 +1,8 @@
 package harbor.cli.role;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import harbor.lab.process.Loner;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +50,23 @@ class SeveralServersIT {
     for (RunningNode each : homes) each.awaitTexts(room, "up");
     homes.get(0).say(room, "down");
     gateway.awaitTexts(room, "up", "down");
+  }
+
+  @Test
+  void aServerFindsPeopleBeforeTheySignInOnlyIfTheVenueFileListsThem() throws Exception {
+    new PrintedVenue(folder, "list-attendees = yes");
+    String search = "unstable/chat.harbor/user_directory/search";
+
+    JsonNode found =
+        startFromScript("gateway-hall").call("POST", search, "{\"search_term\": \"an\"}");
+
+    assertThat(found.findValuesAsText("display_name"))
+        .singleElement()
+        .asString()
+        .matches("ana \\(u\\d+\\)");
+    new PrintedVenue(folder, "list-attendees = no");
+    assertThat(folder.resolve("f/setup/gateway-hall/attendees")).doesNotExist();
+    assertThat(commandOf("gateway-hall")).doesNotContain("--attendees");
   }
 
   @Test

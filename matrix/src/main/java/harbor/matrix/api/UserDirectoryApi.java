@@ -6,9 +6,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
+import harbor.matrix.view.Confusables;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.Names;
 import harbor.matrix.view.Person;
+import harbor.node.AttendeeList;
 import harbor.room.identity.UserId;
 import java.util.List;
 import java.util.Objects;
@@ -35,7 +37,9 @@ final class UserDirectoryApi {
         replica -> {
           Names names = exchange.reads().cache.names();
           List<UserId> found = names.find(term, limit + 1);
-          ObjectNode json = Json.object().put("limited", found.size() > limit);
+          int room = Math.max(0, limit - found.size());
+          List<AttendeeList.Listed> awaited = replica.searches().awaited(term, room + 1);
+          ObjectNode json = Json.object().put("limited", found.size() + awaited.size() > limit);
           SearchProgress.of(replica.searches().seekPeople(term), replica).addTo(json);
           ArrayNode results = json.putArray("results");
           for (UserId user : found.subList(0, Math.min(limit, found.size()))) {
@@ -43,6 +47,14 @@ final class UserDirectoryApi {
             ObjectNode result = results.addObject().put("user_id", Ids.user(user));
             result.put("display_name", person.name());
             if (person.staff()) result.put("chat.harbor.staff", true);
+          }
+          for (AttendeeList.Listed each : awaited.subList(0, Math.min(room, awaited.size()))) {
+            // Nobody has compared such a name with the others, so it always has its number.
+            results
+                .addObject()
+                .put("user_id", Ids.user(each.user()))
+                .put("display_name", Confusables.tidy(each.name()) + " (" + each.user() + ")")
+                .put("chat.harbor.awaited", true);
           }
           return json;
         },

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
  * whole table of look-alike letters is too large for the phone app, so this has the common ones,
  * and distrusts any name that mixes alphabets.
  */
-final class Confusables {
+public final class Confusables {
   /** These can reverse the text that follows. The joiners stay: scripts and emoji need them. */
   private static final Pattern CONTROLS =
       Pattern.compile("[\\u200b\\u200e\\u200f\\u202a-\\u202e\\u2060-\\u2069\\ufeff]");
@@ -37,7 +37,7 @@ final class Confusables {
   private Confusables() {}
 
   /** The name without anything that could hide or reorder what is written after it. */
-  static String tidy(String name) {
+  public static String tidy(String name) {
     return BLANKS.matcher(CONTROLS.matcher(name).replaceAll("")).replaceAll(" ").trim();
   }
 

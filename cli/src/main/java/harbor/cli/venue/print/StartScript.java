@@ -13,6 +13,7 @@ public final class StartScript {
   public static final String BADGE = "badge";
   public static final String EVENTS = "venue.events";
   public static final String DESK = "desk";
+  public static final String ATTENDEES = "attendees";
 
   private StartScript() {}
 
@@ -38,6 +39,7 @@ public final class StartScript {
   private static List<String> options(Plan plan, Holder server) {
     List<String> options = new ArrayList<>();
     boolean isHome = server.role() == Role.HOME;
+    if (plan.listsAttendees()) options.add("--attendees \"$here/" + ATTENDEES + "\"");
     boolean hasSiblings = isHome && plan.homes().size() > 1;
     if (isHome) {
       String own = plan.homes().get(plan.holders().indexOf(server));
