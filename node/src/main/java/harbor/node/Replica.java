@@ -76,6 +76,7 @@ public final class Replica {
   private final Deliveries deliveries;
   private final HeldAtHome heldAtHome;
   private final @Nullable Carrying carrying;
+  private final DataAllowance dataAllowance;
   private final RulesVersion rulesVersion;
   private final Eraser eraser;
   private final StoreWiper storeWiper;
@@ -112,6 +113,7 @@ public final class Replica {
     homeCount = new HomeCount(store, sync);
     cargoNote = new CargoNote(store, sync);
     carrying = storage.isHost ? null : new Carrying(storage, device.user(), sync, clock);
+    dataAllowance = new DataAllowance(storage, sync.mobileData(), clock, chores::add);
     inquiry = new ClockInquiry(storage, device, clock, recovery.isRestored(), sync);
     StoredLog log = new StoredLog(storage, sync.heldCount() == 0);
     logs = new GatewayLogs(storage, log, device, sync.sideChannel(), sync.progress(), clock);
@@ -162,6 +164,7 @@ public final class Replica {
     duties.add(rulesVersion);
     if (!storage.isHost) duties.add(new UnfetchedRooms(storage, sync.progress()));
     duties.add(heldAtHome);
+    if (!storage.isHost) duties.add(dataAllowance);
     if (carrying != null) duties.add(carrying);
   }
 
@@ -596,6 +599,11 @@ public final class Replica {
 
   public Followers followers() {
     return storage.followers;
+  }
+
+  /** Null at a server, whose line has no cap. */
+  public @Nullable DataAllowance dataAllowance() {
+    return storage.isHost ? null : dataAllowance;
   }
 
   public Eraser eraser() {

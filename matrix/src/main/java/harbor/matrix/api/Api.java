@@ -84,6 +84,7 @@ public final class Api {
     ProfileApi.addTo(api);
     new ProgrammeApi().addTo(api);
     ErasureApi.addTo(api);
+    MobileDataApi.addTo(api);
     ReportApi.addTo(api);
     new DirectoryApi(timer).addTo(api);
     WarmUp.begin(node, cache);
