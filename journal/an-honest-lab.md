@@ -111,4 +111,4 @@ On the draws of a slightly earlier commit, two seeds of `ExtrasTest` missed too:
 
 **One failure is no mere miss: views differ.** In `BusyVenueTest.otherRoomsTakeOnlySpareAirAndComeWhenTheyAreJoined`, on seed 1, the phone `p8` ends with another view of the room `other2` than the one that the checker compares it with.
 It joined that room while it was cut off, and was back 55 s before the end. The cause was not traced, and it is not known whether the views would agree later.
-The test is expected to fail, so its other promises and its limit on air gate nothing until this is mended.
+It has since been [traced and mended](offers-through-a-relay.md).

@@ -3,7 +3,7 @@
 Real phones on a perfect Wi-Fi waited for talk for over a minute, for three reasons. One rate served all of a radio's peers, so a single false reading of a queue throttled a hall.
 Talk in a busy room was only named, and then pulled behind a crowd's joins. And a phone stayed with a dead gateway for 26 s. [The rules](../docs/connections.md) are documented apart.
 
-**The product has this on Wi-Fi connections only.** Bluetooth keeps its rate, and streams are as they were. [What was left out](#what-was-left-out) says why.
+**The product has this on Wi-Fi connections only.** Bluetooth keeps its rate, and streams are as they were. [What was left out](#what-was-left-out) says why. Since then [the rate has gone](no-rate-for-bluetooth.md).
 
 ## Figures
 

@@ -28,3 +28,5 @@ In the other two runs the rate had fallen to its floor within the five minutes, 
 A feigned queue of 400 ms can also be learnt as the path. The two liars then hide the true queue, and the model's sender overran the channel in 5 runs of 28. Nothing was tried against that.
 
 **Since [one queue](../one-queue.md).** The pings and records are gone. A peer that keeps denying the queue is simply exempt from the rate, which passes all these rhythms. It has still been shown only on a model of one channel.
+
+**Since [the rate has gone](../no-rate-for-bluetooth.md).** Stamps set no pace. The test is now `FlowControlTest.peersThatFeignAQueueSlowOnlyThemselves`.

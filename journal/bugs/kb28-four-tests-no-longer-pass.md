@@ -11,3 +11,5 @@
 **Cause.** Backfill aims at the same queue as talk. A lower aim would make it yield, and would starve it under a smaller delay still. [The journal of neighbours](../bluetooth-neighbours.md) has the concourse.
 
 No fix was tried.
+
+**Since [the rate has gone](../no-rate-for-bluetooth.md).** The three tests of `RateControllerTest` went with it. Backfill no longer starves on a connection that loses nothing, and still does not yield to the talk of other connections there.

@@ -17,3 +17,5 @@ Those halls now send all that is due. A sender that fills the channel by itself 
 **Review.** The halls that [Y40](y40-jitter-stalls-a-gateways-connections.md) was tried with had other rooms in about half of the runs, and none failed. Its trial was also switched off in the rush of [Y75](y75-free-air-of-one-peer-hides-a-queue.md), which made no clear difference. How fast the carried rooms came was not measured.
 
 **Since [one queue](../one-queue.md).** The lower aim and its trial are gone. A delay between the usual aim and one and a half times that is still taken for a queue.
+
+**Since [the rate has gone](../no-rate-for-bluetooth.md).** No delay slows a connection that loses nothing (`CrowdedFeedTest.aConnectionThatLosesNothingIsGivenWhatItTakesWhateverTheDelay`). On others, `FlowControlTest.delayThatIsNoQueueHoldsABacklogOnlyForAWhile` has what is left.

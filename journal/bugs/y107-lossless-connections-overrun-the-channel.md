@@ -14,3 +14,5 @@ Five of those seeds took over its limit of 600 s, against four. But one of the f
 So that test passes partly by chance, and its venue must become quicker before these fixes can be extended to it.
 
 **Since [one queue](../one-queue.md).** Both kinds of connection are paced by the same code, and the test passes.
+
+**Since [the rate has gone](../no-rate-for-bluetooth.md).** Such a connection keeps to no rate, and its test is gone. It takes a frame only when the air has carried the last.

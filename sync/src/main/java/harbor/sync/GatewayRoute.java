@@ -1,7 +1,6 @@
 package harbor.sync;
 
 import harbor.room.event.Event;
-import harbor.room.event.Event;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Root;
 import harbor.sync.held.HeldRooms;

@@ -189,11 +189,6 @@ final class Ports implements Attachments {
   }
 
   @Override
-  public void noteQueue(Link.Medium medium, long millis) {
-    for (Port port : all()) if (port.link.medium() == medium) port.channel.overheard(millis);
-  }
-
-  @Override
   public boolean hasChildren() {
     return any(Link.Medium.BLUETOOTH, port -> port.mesh.hasChildren());
   }

@@ -1,5 +1,6 @@
 package harbor.sync.lane;
 
+import harbor.sync.link.Link;
 import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.Map;
@@ -26,9 +27,9 @@ final class FlowControl {
   private int pingsInSilence;
   private long pingedAt = Timers.LONG_AGO;
 
-  FlowControl(SharedChannel channel, Timers timers) {
+  FlowControl(Link.Medium medium, SharedChannel channel, Timers timers) {
     this.timers = timers;
-    this.roundTrips = new RoundTrips(channel);
+    this.roundTrips = new RoundTrips(medium, channel);
     this.talk = new SendWindow(roundTrips, timers, TALK_QUEUE_MILLIS);
     this.catchUp = new SendWindow(roundTrips, timers, CATCH_UP_QUEUE_MILLIS);
   }

@@ -18,6 +18,7 @@ final class QueueGauge {
   private static final long HUB_SILENCE_MILLIS = 45_000;
   private static final long STALE_MILLIS = 3_000;
   private static final long STUCK_MILLIS = 45_000;
+  private static final long SHORT_MILLIS = 600;
   private static final double DRIFT = 0.004;
 
   private final Timers timers;
@@ -37,7 +38,8 @@ final class QueueGauge {
       hubs.values().removeIf(each -> each.silentMillis() >= HUB_SILENCE_MILLIS);
       if (hubs.size() == HUBS_MAX) return;
     }
-    hubs.computeIfAbsent(from, each -> new OneWayDelay(timers, DRIFT, STUCK_MILLIS, tick))
+    hubs.computeIfAbsent(
+            from, each -> new OneWayDelay(timers, DRIFT, STUCK_MILLIS, SHORT_MILLIS, tick))
         .read(tick);
   }
 

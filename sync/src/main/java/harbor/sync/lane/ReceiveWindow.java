@@ -198,7 +198,6 @@ final class ReceiveWindow {
   /** Frames overtake each other by so much. */
   private long overtakingMillis() {
     long roundTrip = lane.repeatRoundTripMillis();
-    if (!lane.isWindowed()) return roundTrip / 16;
     return Math.max(roundTrip / 16, Math.min(overtakenMillis, roundTrip / 8));
   }
 

@@ -177,12 +177,6 @@ final class RetransmitBuffer {
     return lost.isEmpty() ? null : mostUrgentLost().priority;
   }
 
-  int lostBytes() {
-    int bytes = 0;
-    for (Kept frame : lost) bytes += frame.priority == Priority.BULK ? 0 : frame.bytes.length;
-    return bytes;
-  }
-
   byte[] takeLost() {
     Kept frame = mostUrgentLost();
     lost.remove(frame);

@@ -1,25 +1,31 @@
 package harbor.sync.lane;
 
+import harbor.sync.link.Link;
 import harbor.sync.time.Timers;
 
 /** What the pongs of one connection show of its path. */
 final class RoundTrips {
   private static final int USUAL_BYTES_MAX = 22_000;
 
-  /** A first guess only. */
-  private static final int USUAL_BYTES_PER_MILLI = 100;
-
   private final SharedChannel channel;
+
+  /** In bytes a millisecond. */
+  private final int usualRate;
+
   private boolean isFar = true;
   private long quickestMillis = Timers.NEVER;
   private long lastMillis;
-  private double smoothedMillis = 20;
+  private double smoothedMillis;
 
   /** How much two round trips in a row differ, as in RFC 3550. A queue changes more slowly. */
   private double jitterMillis;
 
-  RoundTrips(SharedChannel channel) {
+  RoundTrips(Link.Medium medium, SharedChannel channel) {
     this.channel = channel;
+    // First guesses only.
+    boolean isSlow = medium == Link.Medium.BLUETOOTH;
+    this.usualRate = isSlow ? 11 : 100;
+    this.smoothedMillis = isSlow ? 2_000 : 20;
   }
 
   void note(long millis) {
@@ -66,7 +72,6 @@ final class RoundTrips {
   /** What such a link usually carries in a round trip and this time. */
   double usualBytesIn(long millis) {
     return Math.min(
-        USUAL_BYTES_MAX,
-        USUAL_BYTES_PER_MILLI * (Math.min(smoothedMillis, (double) leastMillis()) + millis));
+        USUAL_BYTES_MAX, usualRate * (Math.min(smoothedMillis, (double) leastMillis()) + millis));
   }
 }

@@ -120,7 +120,7 @@ final class SendWindow {
     isTested |= 2 * mark.bytesInFlight() >= mark.window();
     excusedMillis =
         Math.min(excusedMillis, Math.max(0, roundTripMillis - roundTrips.leastMillis()));
-    long aimMillis = roundTrips.unqueuedMillis() + excusedMillis * 5 / 4 + queueAimMillis;
+    long aimMillis = roundTrips.unqueuedMillis() + excusedMillis * 9 / 8 + queueAimMillis;
     slowStart &= 2 * roundTripMillis < aimMillis + roundTrips.leastMillis() + excusedMillis;
     ratio = slowStart ? 2 : Math.min(2, (double) aimMillis / roundTripMillis);
     // A window that was not used has not been tested.

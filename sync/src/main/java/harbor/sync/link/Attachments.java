@@ -61,9 +61,6 @@ public interface Attachments {
   /** Whether connections on the given medium have just shown that its channel has room. */
   boolean isKnownCalm(Link.Medium medium);
 
-  /** Tells the connections on a medium how long its broadcasts are waiting. */
-  void noteQueue(Link.Medium medium, long millis);
-
   /** Whether a peer on a Bluetooth connection takes its events from this node. */
   boolean hasChildren();
 

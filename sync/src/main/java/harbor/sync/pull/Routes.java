@@ -1,7 +1,6 @@
 package harbor.sync.pull;
 
 import harbor.room.event.Event;
-import harbor.room.event.Event;
 import harbor.sync.frame.Root;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;

@@ -53,17 +53,8 @@ class OneWayDelayTest {
     assertThat(hear(2_000)).isCloseTo(0, A_TICK);
   }
 
-  @Test
-  void aQueueThatWasThereFromTheStartCanBeLearntFromARoundTrip() {
-    delay = meet(500);
-    delay.assumeQueue(500);
-    assertThat(hear(500)).isCloseTo(500, A_TICK);
-    delay.assumeQueue(100);
-    assertThat(hear(500)).isCloseTo(500, A_TICK);
-  }
-
   private OneWayDelay meet(long queueMillis) {
-    return new OneWayDelay(timers, DRIFT, STUCK_MILLIS, tick(queueMillis));
+    return new OneWayDelay(timers, DRIFT, STUCK_MILLIS, 600, tick(queueMillis));
   }
 
   private long hear(long queueMillis) {

@@ -35,6 +35,9 @@ class CrowdedFeedTest {
   /** The least that one peer must get of a free channel, among twenty radios. */
   private static final int SHARE_BYTES_PER_SECOND = 1_250;
 
+  /** What a connection that loses nothing takes from its sender. */
+  private static final int LINK_BYTES_PER_SECOND = 2_000;
+
   private final Bench bench = new Bench();
   private final Set<Event> sent = new HashSet<>();
   private final List<Unpacking> peers = List.of(new Unpacking(), new Unpacking());
@@ -52,7 +55,6 @@ class CrowdedFeedTest {
   private int pathMillis;
   private int clock;
   private int sentBytes;
-  private int answeredBytes;
 
   @Test
   void aChildGetsItsWholeShare() {
@@ -75,17 +77,8 @@ class CrowdedFeedTest {
   }
 
   @Test
-  void whatTalkNeedsKeepsToTheRateOfACongestedChannel() {
+  void whatTalkNeedsKeepsToItsWindowOnACongestedChannel() {
     lossless = false;
-    talkOnACongestedChannel();
-  }
-
-  @Test
-  void soItDoesOnConnectionsThatLoseNothing() {
-    talkOnACongestedChannel();
-  }
-
-  private void talkOnACongestedChannel() {
     radiosInRange = 2;
     hear(first, Stands.CHILD);
     hear(first, Stands.rooms(List.of(WANTED.hint())));
@@ -107,20 +100,13 @@ class CrowdedFeedTest {
   }
 
   @Test
-  void answersDoNotRushIntoAChannelThatHasJustDrained() {
-    lossless = false;
-    bytesPerSecond(30, 0);
-    bytesPerSecond(15, 1_900);
-    bytesPerSecond(20, 0);
-    assertThat(channel.isFull()).isFalse();
-    second.lane.drain(new EndlessAnswers());
-    bytesPerSecond(5, 0);
-    assertThat(answeredBytes / 5).isPositive().isLessThan(1_000);
-
-    bytesPerSecond(40, 0);
-    answeredBytes = 0;
-    bytesPerSecond(5, 0);
-    assertThat(answeredBytes / 5).isGreaterThan(1_000);
+  void aConnectionThatLosesNothingIsGivenWhatItTakesWhateverTheDelay() {
+    oweABacklog();
+    for (int delayMillis : new int[] {0, 400, 1_900}) {
+      topUp();
+      assertThat(bytesPerSecond(20, delayMillis)).isGreaterThan(LINK_BYTES_PER_SECOND * 3 / 4);
+      assertThat(radio.queuedBytes(first.lane.peer)).isLessThan(1_300);
+    }
   }
 
   @Test
@@ -146,29 +132,12 @@ class CrowdedFeedTest {
     assertThat(bytesPerSecond(30, 400)).isGreaterThan(SHARE_BYTES_PER_SECOND * 3 / 4);
   }
 
-  /** The hub's broadcasts are as late as the peers' frames, and go on seeming to be queued. */
   @Test
   void aMuchLongerPathDoesNotHoldTheBacklogForGood() {
     oweABacklog();
     bytesPerSecond(120, 1_000);
     topUp();
     assertThat(bytesPerSecond(30, 1_000)).isGreaterThan(SHARE_BYTES_PER_SECOND * 3 / 4);
-  }
-
-  @Test
-  void backfillYieldsToAQueueThatOnlyAHubShows() {
-    oweABacklog();
-    for (int step = 0; step < 240; step++) {
-      if (step == 120) sentBytes = 0;
-      if (step % 60 == 0) topUp();
-      stamp(step % 2 == 0 ? first : second, 0);
-      channel.overheard(1_000);
-      bench.pass(250);
-    }
-    assertThat(sentBytes / 30).isBetween(50, 400);
-    bytesPerSecond(90, 0);
-    topUp();
-    assertThat(bytesPerSecond(10, 0)).isGreaterThan(SHARE_BYTES_PER_SECOND);
   }
 
   @Test
@@ -180,7 +149,6 @@ class CrowdedFeedTest {
       sentBytes = 0;
       for (int step = 0; step < 60; step++) {
         stamp(random.nextBoolean() ? first : second, random.nextInt(1_500));
-        channel.overheard(0);
         bench.pass(1_000);
       }
       if (minute >= 2) assertThat(sentBytes / 60).isGreaterThan(SHARE_BYTES_PER_SECOND * 3 / 4);
@@ -206,7 +174,7 @@ class CrowdedFeedTest {
     for (int i = 0; i < 3_000; i++) serve(store(WANTED));
   }
 
-  /** To the first peer, as its feeder. By the end the rate has grown to what the share needs. */
+  /** To the first peer, as its feeder. */
   private void oweABacklog() {
     answersPings = true;
     hear(first, Stands.CHILD);
@@ -222,7 +190,6 @@ class CrowdedFeedTest {
     sentBytes = 0;
     for (int step = 0; step < 4 * seconds; step++) {
       stamp(step % 2 == 0 ? first : second, delayMillis);
-      if (step % 4 == 0) channel.overheard(delayMillis);
       bench.pass(250);
     }
     return sentBytes / seconds;
@@ -285,12 +252,13 @@ class CrowdedFeedTest {
 
     @Override
     public void refill() {
-      answeredBytes += 50 * Integer.BYTES;
       second.lane.send(Priority.BULK, new Item.Have(Item.Tone.BULK, Collections.nCopies(50, 1)));
     }
   }
 
   private final class Radio implements Link {
+    private final double[] freeAt = new double[2];
+
     @Override
     public Medium medium() {
       return Medium.BLUETOOTH;
@@ -322,7 +290,16 @@ class CrowdedFeedTest {
     }
 
     @Override
+    public int queuedBytes(long peer) {
+      double millis = freeAt[(int) peer - 1] - bench.timers.now();
+      return lossless ? (int) Math.max(0, millis * LINK_BYTES_PER_SECOND / 1_000) : 0;
+    }
+
+    @Override
     public void send(long peer, byte[] frame) {
+      freeAt[(int) peer - 1] =
+          Math.max(freeAt[(int) peer - 1], (double) bench.timers.now())
+              + 1_000.0 * frame.length / LINK_BYTES_PER_SECOND;
       for (Item item : peers.get((int) peer - 1).itemsOf(frame)) {
         MeshPeer meshPeer = peer == 1 ? first : second;
         if (item instanceof Item.Slice slice) {
@@ -354,9 +331,6 @@ class CrowdedFeedTest {
     public Demand wantedBelow(Link.Medium medium) {
       return new Demand();
     }
-
-    @Override
-    public void noteQueue(Link.Medium medium, long millis) {}
 
     @Override
     public boolean isHubBelow(Link.Medium medium) {

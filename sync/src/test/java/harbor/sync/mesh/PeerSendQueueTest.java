@@ -335,9 +335,6 @@ class PeerSendQueueTest {
     }
 
     @Override
-    public void noteQueue(Link.Medium medium, long millis) {}
-
-    @Override
     public boolean isHubBelow(Link.Medium medium) {
       return false;
     }
