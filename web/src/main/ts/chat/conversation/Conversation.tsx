@@ -13,6 +13,7 @@ import { Restorable } from "./Restorable";
 import type { Row } from "./rows";
 import type { RowWindow } from "./RowWindow";
 import { Pins } from "./Pins";
+import { useAwaitsEvent } from "./useAwaitsEvent";
 import { removalFrom } from "./words";
 
 const UNREAD_PAGE = 250;
@@ -28,6 +29,7 @@ export function Conversation({ room, focus }: { room: Room; focus?: string }) {
     replaceRoute(hrefOf("room", room.id));
   }, [focus]);
   const obstacle = obstacleIn(room);
+  const awaitsEvent = useAwaitsEvent(room);
   return (
     <div class="conversation">
       <Pins room={room} />
@@ -35,6 +37,11 @@ export function Conversation({ room, focus }: { room: Room; focus?: string }) {
       {hasGap && (
         <p class="reach-note alarm" role="status">
           {t("Some earlier messages are missing here. Still trying to load them.")}
+        </p>
+      )}
+      {awaitsEvent && (
+        <p class="privacy-note" role="status">
+          {t("Something here is still on its way, so others may see more than you do.")}
         </p>
       )}
       {opened ? <History room={room} list={list} /> : <div class="history" />}

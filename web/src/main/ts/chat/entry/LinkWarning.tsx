@@ -1,7 +1,7 @@
 import { android } from "../../common/android";
 import { t } from "../../common/i18n";
 
-/** A page cannot take an address out of the browser's history, and a badge's link is its secret. */
+/** A page can only hide an address in a browser's history, and a badge's link is its secret. */
 export function LinkWarning() {
   if (android) return null;
   return (

@@ -95,7 +95,10 @@ export function takeFromAddress(name: "token" | "badge"): string | undefined {
   const prefix = `#${name}=`;
   if (!location.hash.startsWith(prefix)) return undefined;
   const value = location.hash.slice(prefix.length);
-  history.replaceState(null, "", location.pathname + location.search);
+  const page = location.pathname + location.search;
+  // Only this makes it a redirect, whose first address Chromium leaves out of its list of history.
+  location.replace(`${page}#`);
+  history.replaceState(null, "", page);
   try {
     return decodeURIComponent(value);
   } catch {

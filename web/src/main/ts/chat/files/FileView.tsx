@@ -92,11 +92,10 @@ function noteOn(file: Attachment, state: Fetched, wanted: boolean, tapped: boole
   if (state.isDamaged) return t("Damaged, and cannot be opened");
   if (state.refusal) return state.refusal;
   const size = sizeOf(file.size);
-  if (state.received)
-    return t("{share, number, percent} of {size}", {
-      share: Math.floor((100 * state.received) / file.size) / 100,
-      size,
-    });
+  const share = Math.floor((100 * (state.received ?? 0)) / file.size) / 100;
+  if (state.bluetooth)
+    return t("{share, number, percent} of {size}, slowly over Bluetooth", { share, size });
+  if (state.received) return t("{share, number, percent} of {size}", { share, size });
   if (wanted && state.received === undefined) return t("Loading");
   return tapped ? t("Looking for a device that has it") : t("Fetch {size}", { size });
 }

@@ -15,6 +15,12 @@ const ORPHAN_MILLIS = 24 * 3_600_000;
 /** A full disk may be cleared, and the next host may have room. */
 const REFUSAL_LASTS_MILLIS = 15_000;
 
+export interface Progress {
+  received: number;
+  /** Whether it is coming that way. */
+  bluetooth?: boolean;
+}
+
 export interface Unsent {
   hash: string;
   encrypted: Uint8Array;
@@ -113,13 +119,13 @@ export class Files {
     return (await this.request<{ delivery?: Delivery }>("GET", pathOf(eventId))).delivery;
   }
 
-  /** Has the node fetch it. Gives the file, or else how many of its bytes the node has so far. */
-  async fetch(file: Attachment, bluetooth: boolean): Promise<Uint8Array<ArrayBuffer> | number> {
+  /** Has the node fetch it. Gives the file, or else how far the node has come. */
+  async fetch(file: Attachment, bluetooth: boolean): Promise<Uint8Array<ArrayBuffer> | Progress> {
     const path = `${HARBOR}/blobs/${blobName(file)}`;
     const own = this.unsent.value.has(file.hash) ? (await this.table.all(file.hash))[0] : undefined;
     if (!own) {
-      const { received } = await this.request<{ received: number }>("POST", path, { bluetooth });
-      if (received < file.size) return received;
+      const progress = await this.request<Progress>("POST", path, { bluetooth });
+      if (progress.received < file.size) return progress;
     }
     const encrypted = own?.encrypted ?? (await this.request<Uint8Array>("GET", path));
     // Whoever has the key could make another file that it opens.

@@ -35,6 +35,7 @@ export interface Fetched {
   blob?: Blob;
   /** Undefined until the node has first answered. */
   received?: number;
+  bluetooth?: boolean;
   isDamaged?: boolean;
   /** A picture that can only be saved, since it has too many pixels or cannot be read. */
   isUnfit?: boolean;
@@ -48,14 +49,14 @@ export function useFile(files: Files, file: Attachment, wanted: boolean, tapped:
   const [state, setState] = useState<Fetched>(recent.get(id) ?? {});
   useEffect(() => {
     let stopped = !wanted || state.blob !== undefined;
-    const ask = () => inTurn(async () => (stopped ? 0 : files.fetch(file, tapped)));
+    const ask = () => inTurn(async () => (stopped ? { received: 0 } : files.fetch(file, tapped)));
     void (async () => {
       for (let tries = 0; !stopped; tries++) {
         try {
           const got = await ask();
-          if (typeof got !== "number") return setState(await remember(id, file, got));
-          setState({ received: got });
-          if (!got && !tapped) await pause(Math.min(PAUSE_MAX_MILLIS, 250 * tries));
+          if (got instanceof Uint8Array) return setState(await remember(id, file, got));
+          setState(got);
+          if (!got.received && !tapped) await pause(Math.min(PAUSE_MAX_MILLIS, 250 * tries));
         } catch (failure) {
           if (failure instanceof Damaged) return setState({ isDamaged: true });
           if (isFinal(failure) && failure.status === 403) setState({ refusal: failure.message });

@@ -21,14 +21,14 @@ export function Invite({ room, onClose }: { room: Room; onClose(): void }) {
   const problem = useSignal("");
   /** An unknown badge may be a mistyped number, so it takes a second tap. */
   const doubted = useSignal("");
-  const invite = (user: string) =>
+  const invite = (user: string, isListed = false) =>
     onceCaughtUp(async () => {
       const [holder, badge] = [await holderOf(room.session, user), badgeOf(user)];
       if (holder === "server")
         throw new Mistake(
           t("Badge {badge} is one of the venue’s servers, and not a person.", { badge }),
         );
-      if (holder === "unknown" && doubted.value !== user) {
+      if (holder === "unknown" && !isListed && doubted.value !== user) {
         doubted.value = user;
         throw new Mistake(
           t(
@@ -64,7 +64,7 @@ export function Invite({ room, onClose }: { room: Room; onClose(): void }) {
         {found.length === 0 && (
           <li class="footnote">{t("Nobody found. Try the number on their badge.")}</li>
         )}
-        {found.map(({ user, name, staff }) => (
+        {found.map(({ user, name, staff, isAwaited }) => (
           <li key={user} class="row">
             <Avatar id={user} name={name} size="small" />
             <bdi class="name">{name}</bdi>
@@ -83,7 +83,7 @@ export function Invite({ room, onClose }: { room: Room; onClose(): void }) {
                       ? t("Invite {name}, staff", { name })
                       : t("Invite {name}", { name })
                 }
-                act={() => invite(user)}
+                act={() => invite(user, isAwaited)}
               >
                 {doubted.value === user ? t("Invite anyway") : t("Invite")}
               </ActionButton>

@@ -87,6 +87,7 @@ function takesInvitations({ state, session, reporter }: Room): boolean {
     state.may(session.user, "invite") &&
     !state.isFollowed.value &&
     !hasPartner &&
+    (partner !== undefined || !state.setting("direct")) &&
     reporter.value !== session.user
   );
 }

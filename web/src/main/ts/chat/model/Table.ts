@@ -18,10 +18,23 @@ const STORE = "events";
 /** Safari can lose its database process while a tab sleeps. Nothing opens then, until a reload. */
 export const isDatabaseLost = signal(false);
 
+/** The uses of a table that have taken too long. A tab that is suspended in a write holds up all. */
+export const stalledUses = signal(0);
+const STALL_MILLIS = 5_000;
+
+function watched<T>(use: Promise<T>): Promise<T> {
+  let isStalled = false;
+  const timer = setTimeout(() => ((isStalled = true), stalledUses.value++), STALL_MILLIS);
+  return use.finally(() => {
+    clearTimeout(timer);
+    if (isStalled) stalledUses.value--;
+  });
+}
+
 /** An IndexedDB database. Its transactions are the only lock among tabs that plain HTTP has too. */
 export function tableOf<T>(name: string, keyPath: keyof T & string): Table<T> {
   // Opened for each use, since a browser may close a connection while the page sleeps.
-  async function transact<R>(
+  async function openAndRun<R>(
     mode: IDBTransactionMode,
     work: (store: IDBObjectStore) => () => R,
   ): Promise<R> {
@@ -42,6 +55,8 @@ export function tableOf<T>(name: string, keyPath: keyof T & string): Table<T> {
       transaction.onabort = () => failed(transaction.error);
     }).finally(() => database.close());
   }
+
+  const transact: typeof openAndRun = (mode, work) => watched(openAndRun(mode, work));
 
   return {
     all: (prefix = "") =>

@@ -24,13 +24,13 @@ export function People({ session }: { session: Session }) {
       <div class="scroll">
         <div class="column">
           <ul class="rows" aria-label={t("People")}>
-            {found?.people.map(({ user, name, staff }) => (
+            {found?.people.map(({ user, name, staff, isAwaited }) => (
               <li key={user}>
                 <ActionButton class="row" act={() => openDirect(session, user)}>
                   <Avatar id={user} name={name} size="small" />
                   <bdi class="name">{name}</bdi>
                   {staff && <StaffMark />}
-                  <span class="tag">{badgeOf(user)}</span>
+                  <span class="tag">{isAwaited ? t("Not signed in yet") : badgeOf(user)}</span>
                 </ActionButton>
               </li>
             ))}

@@ -9,10 +9,18 @@ const TYPING_MILLIS = 150;
 const AGAIN_MILLIS = 1_000;
 const FOUND_MAX = 30;
 
-export type Person = Pick<Member, "user" | "name" | "staff">;
+export type Person = Pick<Member, "user" | "name" | "staff"> & {
+  /** She is on the organiser's list, and has not signed in. */
+  isAwaited?: boolean;
+};
 
 interface Answer {
-  results: { user_id: string; display_name: string; "chat.harbor.staff"?: boolean }[];
+  results: {
+    user_id: string;
+    display_name: string;
+    "chat.harbor.staff"?: boolean;
+    "chat.harbor.awaited"?: boolean;
+  }[];
   limited: boolean;
   "chat.harbor.searching"?: boolean;
   "chat.harbor.incomplete"?: boolean;
@@ -46,6 +54,7 @@ export function usePeople(session: Session, term: string): Found | undefined {
           user: each.user_id,
           name: each.display_name,
           staff: each["chat.harbor.staff"],
+          isAwaited: each["chat.harbor.awaited"],
         }));
       const numbered = userNumbered(term);
       const mayBeAwaited =

@@ -13,6 +13,7 @@ import { FormDialog } from "../ui/FormDialog";
 import { Icon, type IconName } from "../ui/Icon";
 
 import { loadAnew } from "../ui/route";
+import { Remedies } from "./Remedies";
 import { isCutOff, sightsIn, type Sight } from "./sights";
 
 /** The line that is always there: who is in reach, and what is still on its way. */
@@ -49,6 +50,7 @@ export function Reach({ session }: { session: Session }) {
           <Note icon="clock" text={t("Connecting…")} calm />
         )}
         {session.connection.value === "lost" && <Note icon="warning" text={lostText(session)} />}
+        <Remedies session={session} />
         {status?.needs_upgrade && <Note icon="warning" text={upgradeText(session)} />}
         {status?.storage_full && (
           <Note icon="warning" text={t("Storage is full: nothing new is saved")} />

@@ -3,11 +3,17 @@ package harbor.cli.browser;
 import com.microsoft.playwright.Browser;
 import com.microsoft.playwright.BrowserContext;
 import com.microsoft.playwright.BrowserType;
+import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -74,6 +80,28 @@ final class Browsers implements AutoCloseable {
         chromium.newContext(options.setViewportSize(Tab.PHONE).setIgnoreHTTPSErrors(true));
     context.setDefaultTimeout(PATIENCE_MILLIS);
     return open(context, url);
+  }
+
+  /** Opens the app in a browser with a profile on the disk. Gives what its History page lists. */
+  List<String> historyAfterOpening(String url, Path profile) throws SQLException {
+    BrowserType.LaunchPersistentContextOptions options =
+        new BrowserType.LaunchPersistentContextOptions().setExecutablePath(onPath("chromium"));
+    try (BrowserContext context = playwright.chromium().launchPersistentContext(profile, options)) {
+      context.setDefaultTimeout(PATIENCE_MILLIS);
+      Page page = context.newPage();
+      page.navigate(url);
+      page.getByText("Start chatting").waitFor();
+    }
+    String endsOfRedirects =
+        "SELECT urls.url FROM visits JOIN urls ON urls.id = visits.url WHERE transition & 0x20000000";
+    List<String> listed = new ArrayList<>();
+    try (Connection history =
+            DriverManager.getConnection("jdbc:sqlite:" + profile + "/Default/History");
+        Statement query = history.createStatement();
+        ResultSet rows = query.executeQuery(endsOfRedirects)) {
+      while (rows.next()) listed.add(rows.getString(1));
+    }
+    return listed;
   }
 
   /** Another tab of the same browser, with the same storage. */
