@@ -4,13 +4,14 @@ import harbor.node.time.Clock;
 import harbor.room.Erasures;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
+import harbor.sync.Sync;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Asks the neighbours for the texts of stubs that nothing accepted has deleted. So a relay gains
@@ -23,12 +24,15 @@ final class MissingTexts implements BackgroundWriter {
   /** A text that every node has erased never comes. */
   private static final long GAP_MAX_MILLIS = 600_000;
 
+  /** A new neighbour may have it. In a crowd they come all the time. */
+  private static final long GAP_FOR_NEWCOMERS_MILLIS = 30_000;
+
   private static final int READ_AT_ONCE = 512;
   private static final int ASKED_AT_ONCE = 24;
 
   private final StoredHistory storage;
   private final Clock clock;
-  private final Consumer<List<Integer>> ask;
+  private final Supplier<Sync> sync;
   private final Set<EventId> suspects = new LinkedHashSet<>();
 
   /** Those that were asked for in this round. */
@@ -36,11 +40,13 @@ final class MissingTexts implements BackgroundWriter {
 
   private long gapMillis = GAP_MIN_MILLIS;
   private long dueAt = Timers.NEVER;
+  private long askedAt = Timers.LONG_AGO;
+  private int neighbourCount;
 
-  MissingTexts(StoredHistory storage, Clock clock, Consumer<List<Integer>> ask) {
+  MissingTexts(StoredHistory storage, Clock clock, Supplier<Sync> sync) {
     this.storage = storage;
     this.clock = clock;
-    this.ask = ask;
+    this.sync = sync;
   }
 
   void suspect(EventId stub) {
@@ -64,7 +70,9 @@ final class MissingTexts implements BackgroundWriter {
 
   @Override
   public void write(boolean maySign) {
+    if (dueAt != Timers.NEVER) noteNewcomers();
     if (dueAt > clock.steadyMillis()) return;
+    askedAt = clock.steadyMillis();
     List<Integer> hints = new ArrayList<>();
     Iterator<EventId> each = suspects.iterator();
     for (int read = 0;
@@ -74,9 +82,18 @@ final class MissingTexts implements BackgroundWriter {
       if (isMissing(id) && asked.add(id)) hints.add(id.hint());
       each.remove();
     }
-    if (!hints.isEmpty()) storage.group().answers.add(() -> ask.accept(hints));
+    if (!hints.isEmpty()) storage.group().answers.add(() -> sync.get().askFor(hints));
     dueAt = clock.steadyMillis() + GAP_MIN_MILLIS;
     if (suspects.isEmpty()) endRound();
+  }
+
+  private void noteNewcomers() {
+    int before = neighbourCount;
+    neighbourCount = sync.get().neighbourCount();
+    if (neighbourCount <= before) return;
+    gapMillis = Math.min(gapMillis, GAP_FOR_NEWCOMERS_MILLIS);
+    long soon = clock.steadyMillis() + GAP_MIN_MILLIS;
+    dueAt = Math.min(dueAt, Math.max(soon, askedAt + GAP_FOR_NEWCOMERS_MILLIS));
   }
 
   private void endRound() {

@@ -99,7 +99,7 @@ public final class Replica {
     this.device = device;
     this.clock = clock;
     storage = new StoredHistory(device, store, marks, notary, clock);
-    MissingTexts missingTexts = new MissingTexts(storage, clock, hints -> sync().askFor(hints));
+    MissingTexts missingTexts = new MissingTexts(storage, clock, this::sync);
     Departures departures = new Departures(storage, clock, () -> sync().ownRoomsChanged());
     Holdings holdings = new StoredHoldings(storage, missingTexts, departures);
     sync = new Sync(device, holdings, notary, random, clock.steadyMillis());

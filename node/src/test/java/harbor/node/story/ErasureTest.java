@@ -205,6 +205,23 @@ class ErasureTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {60, 63, 66, 69})
+  void aTextThatWasLongSoughtInVainComesSoonAfterItsHolder(int minutes) {
+    Event message = ben.post("walrus");
+    venue.meet(ana, ben, olga);
+    olga.actIn(EventId.VENUE, new Action.Retire(ben.device.user(), Reason.ERASED));
+    strip(olga, message);
+    venue.meet(olga, gateway);
+    gateway.publish(venue.revoke(olga.device.user(), Reason.STOLEN, Cut.KEEPS_NOTHING));
+    venue.pass(minutes * 60_000L);
+    assertThat(has(gateway, "walrus")).isFalse();
+
+    venue.air.hall(ana, gateway);
+
+    venue.within(45_000, () -> has(gateway, "walrus"));
+  }
+
+  @ParameterizedTest
   @CsvSource({"-72, false", "72, false", "-72, true", "72, true"})
   void aCorrectedClockShortensNoDay(long skewHours, boolean isSetRightByAReboot) {
     Peer hall = new Peer(venue, venue.enrol("hall", Role.GATEWAY), skewHours * HOUR);
