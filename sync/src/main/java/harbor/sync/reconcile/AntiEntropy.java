@@ -204,11 +204,8 @@ public final class AntiEntropy {
    */
   public void heard(Item.Summary whole, Neighbour speaker, boolean mayAct) {
     Item.Summary summary = withinAppetite(whole, speaker);
-    if (!speaker.isLevelByLog()
-        || summary.digests().stream().anyMatch(each -> leadOf(each) >= StoreSweep.FAR_FROM)) {
-      knownGaps.counted(summary.digests(), speaker);
-      homeLag.counted(summary, speaker);
-    }
+    knownGaps.counted(summary.digests(), speaker);
+    homeLag.counted(summary, speaker);
     if (!mayAct) return;
     comparisonCount++;
     List<Item.Digest> widestFirst = new ArrayList<>(summary.digests());
