@@ -21,6 +21,7 @@ final class CustodianChoice {
     for (Port port : ports.all()) {
       List<LaneHandler> stations = new ArrayList<>(port.stations.values());
       stations.removeIf(handler -> handler.isIgnored() || (tries < 2 && handler.isIdle()));
+      stations.removeIf(CustodianChoice::standsBy);
       if (stations.isEmpty()) continue;
       LaneHandler handler = stations.get(context.random.nextInt(stations.size()));
       // Any other peer would have to fetch the event, on air that is short.
@@ -35,6 +36,11 @@ final class CustodianChoice {
       if (custodian != null) chosen.add(custodian);
     }
     return chosen;
+  }
+
+  private static boolean standsBy(LaneHandler handler) {
+    Neighbour peer = handler.lane.neighbourTable.lastHeard();
+    return peer != null && peer.isStandby();
   }
 
   /** A name that is not enrolled is made up, or else its enrolment has yet to come. */

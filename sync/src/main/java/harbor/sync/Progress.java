@@ -70,6 +70,11 @@ public final class Progress {
     antiEntropy.noteLevelWith(server, asOfMillis);
   }
 
+  /** While a stream stands by, no event is pushed or named on it, and no store is swept. */
+  public void setStandby(Neighbour server, boolean isStandby) {
+    antiEntropy.setStandby(server, isStandby);
+  }
+
   /** See {@link ReconciliationPolicy#isPartial}. */
   public boolean isPartial() {
     return reconciliationPolicy.isPartial();

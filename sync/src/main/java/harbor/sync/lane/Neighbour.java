@@ -17,6 +17,7 @@ public final class Neighbour {
   private static final long ONLINE_MEMORY_MILLIS = 30_000;
 
   private static final long ASLEEP_MEMORY_MILLIS = 30_000;
+  private static final long QUEUE_MILLIS = 250;
 
   public final Lane lane;
   public final DeviceId device;
@@ -36,6 +37,8 @@ public final class Neighbour {
   private int frameCount;
   private long questionedAt = Timers.LONG_AGO;
   private long lateAt = Timers.LONG_AGO;
+  private long lastRoundTripMillis;
+  private long leastRoundTripMillis = Timers.NEVER;
 
   Neighbour(Lane lane, DeviceId device, Timers timers) {
     this.lane = lane;
@@ -156,6 +159,26 @@ public final class Neighbour {
   /** See {@link PeerSyncState#isLevelByLog}. */
   public boolean isLevelByLog() {
     return peerSyncState != null && peerSyncState.isLevelByLog;
+  }
+
+  /** On a stream: of the last pong, and the least of all. */
+  void noteRoundTrip(long millis) {
+    lastRoundTripMillis = millis;
+    leastRoundTripMillis = Math.min(leastRoundTripMillis, millis);
+  }
+
+  public long leastRoundTripMillis() {
+    return Math.min(leastRoundTripMillis, lane.roundTripMillis());
+  }
+
+  /** Whether its last pong on a stream came late, so that the line is most likely full. */
+  public boolean isBehindAQueue() {
+    return lastRoundTripMillis > leastRoundTripMillis() * 3 / 2 + QUEUE_MILLIS;
+  }
+
+  /** See {@link PeerSyncState#isStandby}. */
+  public boolean isStandby() {
+    return peerSyncState != null && peerSyncState.isStandby;
   }
 
   /** Whether it has said that it is a gateway or a home server. */

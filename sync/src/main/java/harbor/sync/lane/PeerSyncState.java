@@ -20,6 +20,12 @@ public final class PeerSyncState {
    */
   public boolean isLevelByLog;
 
+  /** Whether the two are a gateway and its home server, on their stream. */
+  public boolean isOnTheLine;
+
+  /** Whether another gateway's stream carries the events that this one's would. */
+  public boolean isStandby;
+
   /** When a sweep last showed too large a difference, and where its range began. */
   public long abandonedAt = Timers.LONG_AGO;
 

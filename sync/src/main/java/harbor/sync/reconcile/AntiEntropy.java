@@ -32,6 +32,7 @@ public final class AntiEntropy {
   private static final int COMPARISONS_MAX = 16;
   private static final int SWEEPS_WHILE_FULL_MAX = 4;
   private static final long STRANGER_MILLIS = 10_000;
+  private static final long TAKEOVER_MILLIS = 12_000;
   private static final long SUSPICION_GAP_MILLIS = 20_000;
 
   /** However much is already on order, a difference is looked into after this long. */
@@ -130,9 +131,19 @@ public final class AntiEntropy {
     knownGaps.forget(speakers, untilMillis);
   }
 
-  /** What the server has named since then must have come too. */
+  /** What the server has named since then must have come too, unless it no longer sends events. */
   public void noteLevelWith(Neighbour server, long asOfMillis) {
-    if (homeLag.isHome(server) && !homeLag.lacksNamedEvents()) homeLag.prove(server, asOfMillis);
+    if (!homeLag.isHome(server)) return;
+    if (server.isStandby()) initialSyncCheck.end(server);
+    if (server.isStandby() || !homeLag.lacksNamedEvents()) homeLag.prove(server, asOfMillis);
+  }
+
+  /** A stream that takes over names what the last one may have failed to carry. */
+  public void setStandby(Neighbour server, boolean isStandby) {
+    if (server.isStandby() && !isStandby && server.standing().isOnTheLine)
+      for (int hint : held.newsWithin(TAKEOVER_MILLIS))
+        server.lane.mentionWithin(0, Item.Tone.LIVE, hint);
+    server.standing().isStandby = isStandby;
   }
 
   public HomeLag homeLag() {
@@ -461,13 +472,17 @@ public final class AntiEntropy {
     if (lane.isSpeaker() || context.isServer) return false;
     if (!lane.isAmongStrangers() && !lane.mayHaveJoinedACrowd()) return false;
     boolean isPartial = reconciliationPolicy.isPartial();
-    // The sweep of its room finds what it has missed of a rush.
-    if (isPartial && lane.rush.mayFillTheChannel()) return true;
+    // The sweep of its room finds what it has missed of a rush. With a roster, stores differ by
+    // little else.
+    boolean waits =
+        context.roster.isInDemand() ? lane.rush.isBringingAll() : lane.rush.mayFillTheChannel();
+    if (isPartial && waits) return true;
     // Any two leaves differ until both are level with their hub.
     return !source.isSpeaker() && !source.saysServer() && (isPartial || !isLevel());
   }
 
   private boolean hasPlaceFor(Neighbour source) {
+    if (source.isStandby()) return false;
     // A phone has no air for other rooms then, but a stocktake has to end.
     boolean isPulling = reconciliationPolicy.isPartial() && pull.isBehind();
     if ((isPulling || air.isSwamped(source.lane)) && !context.isServer && !isTakingStock())
@@ -553,7 +568,8 @@ public final class AntiEntropy {
 
     @Override
     public boolean admits(int lacking, int surplus) {
-      if (context.isServer || reconciliationPolicy.admits(source, lacking, surplus)) return true;
+      if (context.isServer) return !source.isStandby();
+      if (reconciliationPolicy.admits(source, lacking, surplus)) return true;
       reconciliationPolicy.abandon(source, range);
       letGo(source, 0);
       return false;
