@@ -1,5 +1,7 @@
 package harbor.cli.lab;
 
+import java.util.Scanner;
+import java.nio.charset.StandardCharsets;
 import harbor.lab.bench.clients.VenueBenchmark;
 import harbor.room.Refused;
 import java.io.IOException;
@@ -59,13 +61,20 @@ final class BenchVenueCommand {
         description = "In Unix seconds, the same for all shares.")
     long start;
 
+    // `bench storm` uses it, so that a slow arrival is not counted as waits of talk. It is off
+    // since the shares of a real venue cannot be told at once. See journal/gathering-writes.md.
+    @Option(
+        names = "--on-cue",
+        description = "Once all have arrived, read the first stage's Unix milliseconds from stdin.")
+    boolean isOnCue;
+
     @Option(names = "--out", required = true, paramLabel = "FILE", description = "For the record.")
     Path record;
 
     @Override
     public Integer call() throws IOException, InterruptedException, Refused {
       new VenueBenchmark(folder)
-          .play(share, TimeUnit.SECONDS.toMillis(start), record, spec.commandLine().getOut());
+          .play(share, TimeUnit.SECONDS.toMillis(start), isOnCue ? () -> new Scanner(System.in, StandardCharsets.UTF_8).nextLong() : null, record, spec.commandLine().getOut());
       return ExitCode.OK;
     }
   }

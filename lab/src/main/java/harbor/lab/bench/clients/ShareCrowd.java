@@ -3,6 +3,7 @@ package harbor.lab.bench.clients;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.function.LongSupplier;
 import harbor.lab.bench.clients.ShareRecord.RoomHistory;
 import harbor.lab.bench.clients.VenuePlan.Place;
 import harbor.lab.json.Fields;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Plays one share's part of a {@link Timetable}, and records what its people see. */
 final class ShareCrowd implements AutoCloseable {
+  /** What its people are, in its output, once they have all arrived. */
+  static final String ARRIVED = "reading";
+
   /** A page would ask every gateway, and take the first that answers. */
   private static final int HOSTS_MAX = 3;
 
@@ -105,15 +109,29 @@ final class ShareCrowd implements AutoCloseable {
     return new Guest(callers, badge, style, rooms, ledger, () -> tally, true);
   }
 
-  ShareRecord play(long startNanos) throws InterruptedException {
-    List<Ledger.Message> messages =
-        timetable.steps.stream()
-            .filter(step -> !step.isJoin())
-            .map(step -> enter(step, startNanos))
-            .toList();
-    sleepUntil(startNanos);
-    arrive(startNanos);
+  /**
+   * @param cue waits for the moment at which the stages are to begin; null for the planned one
+   */
+  ShareRecord play(long arrivalNanos, @Nullable LongSupplier cue) throws InterruptedException {
+    long plannedNanos = arrivalNanos + SECONDS.toNanos(venue.plan.arrivalSeconds());
+    // Those who arrive late read what was said meanwhile, and must know it.
+    List<Ledger.Message> messages = cue == null ? enterAll(arrivalNanos) : List.of();
+    sleepUntil(arrivalNanos);
+    arrive(arrivalNanos);
+    if (cue == null) return playStages(arrivalNanos, messages);
+    long startNanos = arrivalNanos + cue.getAsLong() - plannedNanos;
+    return playStages(startNanos, enterAll(startNanos));
+  }
 
+  private List<Ledger.Message> enterAll(long startNanos) {
+    return timetable.steps.stream()
+        .filter(step -> !step.isJoin())
+        .map(step -> enter(step, startNanos))
+        .toList();
+  }
+
+  private ShareRecord playStages(long startNanos, List<Ledger.Message> messages)
+      throws InterruptedException {
     List<CompletableFuture<?>> answers = new ArrayList<>();
     Iterator<Ledger.Message> next = messages.iterator();
     for (Timetable.Step step : timetable.steps) {
@@ -188,7 +206,7 @@ final class ShareCrowd implements AutoCloseable {
     if (place == Place.HOME)
       all("signed in at a spare", startNanos, guest -> guest.roaming.signInAtSpare());
     all(
-        "reading",
+        ARRIVED,
         startNanos,
         guest -> {
           CompletableFuture<Integer> firstSync = guest.nextFirstSync();

@@ -6,6 +6,8 @@ import static harbor.lab.bench.clients.Storm.local;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import harbor.room.Refused;
 import java.io.IOException;
@@ -28,6 +30,7 @@ import java.util.TreeMap;
  */
 public final class StormBenchmark {
   private static final int LEAD_SECONDS = 10;
+  private static final int CUE_SECONDS = 2;
   private static final int SHARES = 3;
   private static final String SERVED =
       " --https-cert v/certificate.pem --https-key v/key.pem --import v/venue.events";
@@ -68,11 +71,11 @@ public final class StormBenchmark {
       // A machine that is slow to start the nodes will be slow to start the shares.
       long start = now + LEAD_SECONDS + (now - began);
       for (int share = 0; share < SHARES; share++) {
-        String play = "bench venue play v --share %d --start %d --out %1$d.json.gz";
+        String play = "bench venue play v --share %d --start %d --on-cue --out %1$d.json.gz";
         start(wifi, "share-" + share, launch.lab(), play.formatted(share, start));
         records.add(folder.resolve(share + ".json.gz"));
       }
-      playStages(wifi, Instant.ofEpochSecond(start + storm.arrivalSeconds()));
+      playStages(wifi, cueAfterArrival(Instant.ofEpochSecond(start)));
       for (int share = 0; share < SHARES; share++)
         if (process("share-" + share).waitFor() != 0) throw failure("share-" + share);
     } finally {
@@ -132,6 +135,25 @@ public final class StormBenchmark {
             .redirectErrorStream(true)
             .redirectOutput(logOf(name).toFile())
             .start());
+  }
+
+  /** Talk that is due while its senders still sign in would time the arrival, and not the talk. */
+  private Instant cueAfterArrival(Instant start) throws IOException, InterruptedException {
+    for (int share = 0; share < SHARES; share++) {
+      String name = "share-" + share;
+      while (!Files.readString(logOf(name)).contains(" are " + ShareCrowd.ARRIVED)) {
+        if (process(name).waitFor(100, MILLISECONDS)) throw failure(name);
+      }
+    }
+    Instant arrived = Instant.now();
+    out.printf("all had arrived after %d s%n", Duration.between(start, arrived).toSeconds());
+    Instant first = arrived.plusSeconds(CUE_SECONDS);
+    for (int share = 0; share < SHARES; share++) {
+      try (OutputStream cue = process("share-" + share).getOutputStream()) {
+        cue.write((first.toEpochMilli() + "\n").getBytes(StandardCharsets.UTF_8));
+      }
+    }
+    return first;
   }
 
   private void playStages(ShapedWifi wifi, Instant first) throws IOException, InterruptedException {

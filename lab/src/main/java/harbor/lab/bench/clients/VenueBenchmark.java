@@ -2,6 +2,8 @@ package harbor.lab.bench.clients;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import harbor.lab.bench.clients.VenuePlan.Place;
 import harbor.lab.json.BadFile;
@@ -80,16 +82,20 @@ public final class VenueBenchmark {
   /**
    * @param startMillis when all shares begin, in Unix time
    */
-  public void play(int share, long startMillis, Path record, PrintWriter out)
+  public void play(int share, long startMillis, @Nullable LongSupplier cueMillis, Path record, PrintWriter out)
       throws IOException, InterruptedException {
     if (share < 0 || share >= plan.shares().size())
       throw new BadFile("the plan has no share " + share);
-    long startNanos =
-        System.nanoTime() + MILLISECONDS.toNanos(startMillis - System.currentTimeMillis());
+    long startNanos = nanosAt(startMillis);
+    LongSupplier cue = cueMillis == null ? null : () -> nanosAt(cueMillis.getAsLong());
     try (OutputStream file = JsonFiles.write(record);
         ShareCrowd crowd = new ShareCrowd(this, share, out)) {
-      JSON.writeValue(file, crowd.play(startNanos));
+      JSON.writeValue(file, crowd.play(startNanos, cue));
     }
+  }
+
+  private static long nanosAt(long unixMillis) {
+    return System.nanoTime() + MILLISECONDS.toNanos(unixMillis - System.currentTimeMillis());
   }
 
   /** Prints the figures, and returns whether every promise held. */
