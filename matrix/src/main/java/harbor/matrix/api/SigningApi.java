@@ -2,6 +2,7 @@ package harbor.matrix.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import harbor.node.Replica;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -74,6 +75,8 @@ final class SigningApi {
 
   private record Draft(
       SuspendedRequest request, RoomEvent event, CompletableFuture<RoomEvent> signed) {}
+
+  private record Drafted(Placed placed, CarriedNeeds needs) {}
 
   private final Node node;
   final NeedsCursors cursors = new NeedsCursors();
@@ -399,25 +402,34 @@ final class SigningApi {
       boolean isSuspended = request.transaction() == null;
       return ready
           .thenCompose(done -> draft(request, cuts ? seenIn(call) : List.of()))
-          .thenCompose(
-              placed ->
-                  node.ask(replica -> CarriedNeeds.ofDraft(replica, placed.roomEvent()))
-                      .thenCompose(
-                          needs ->
-                              offer(
-                                  request.room(),
-                                  placed.roomEvent(),
-                                  placed.time(),
-                                  needs,
-                                  isSuspended)));
+          .thenComposeAsync(
+              drafted ->
+                  offer(
+                      request.room(),
+                      drafted.placed().roomEvent(),
+                      drafted.placed().time(),
+                      drafted.needs(),
+                      isSuspended),
+              call.loop());
     }
 
-    private CompletableFuture<Placed> draft(Request request, List<EventId> tips) {
-      CompletableFuture<Placed> drafted = new CompletableFuture<>();
+    /** In one turn of the node, which may each wait for the disk. */
+    private CompletableFuture<Drafted> draft(Request request, List<EventId> tips) {
+      CompletableFuture<Placed> composed = new CompletableFuture<>();
+      CompletableFuture<Replica> asked = new CompletableFuture<>();
+      CompletableFuture<Drafted> drafted =
+          composed.thenCombine(
+              asked,
+              (placed, replica) ->
+                  new Drafted(placed, CarriedNeeds.ofDraft(replica, placed.roomEvent())));
       Fields body = call.body();
       EventId share = body.has(SHARE) ? Ids.parseEvent(body.text(SHARE)) : null;
       DraftTerms terms = new DraftTerms(notBefore, isExact, tips, share);
-      node.tell(replica -> replica.draft(request, terms, drafted));
+      node.tell(
+          replica -> {
+            asked.complete(replica);
+            replica.draft(request, terms, composed);
+          });
       return drafted;
     }
 

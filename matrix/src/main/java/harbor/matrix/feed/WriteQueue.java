@@ -67,7 +67,8 @@ final class WriteQueue {
 
   private void runSlice() {
     long began = nanoTime.getAsLong();
-    long dueSince = began - holdNanos() + TICK_NANOS;
+    // To wake the loop costs as much as a write, so those that are nearly due go along.
+    long dueSince = began - holdNanos() + Math.max(TICK_NANOS, holdNanos() / 8);
     try {
       for (int i = 0; i < WRITES_PER_SLICE && !turns.isEmpty(); i++) {
         if (turns.element().sinceNanos() - dueSince > 0) break;
