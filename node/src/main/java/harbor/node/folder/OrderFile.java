@@ -27,8 +27,8 @@ public final class OrderFile extends OrderMarks {
   private final Path path;
   private final Map<EventId, Integer> positions = new HashMap<>();
   private final Set<EventId> unsynced = new LinkedHashSet<>();
+  private final Set<EventId> unwritten = new LinkedHashSet<>();
   private final long changedLaterByMillis;
-  private boolean unwritten;
   private int end;
 
   /** It writes nothing yet, so a node can start on a full disk. */
@@ -76,7 +76,7 @@ public final class OrderFile extends OrderMarks {
   public void put(EventId key, long value) {
     super.put(key, value);
     unsynced.add(key);
-    unwritten = true;
+    unwritten.add(key);
     if (positions.putIfAbsent(key, end) == null) end += RECORD_BYTES;
   }
 
@@ -87,7 +87,7 @@ public final class OrderFile extends OrderMarks {
 
   @Override
   public void flush() {
-    if (unwritten) write(false);
+    if (!unwritten.isEmpty()) write(false);
   }
 
   private void write(boolean syncs) {
@@ -99,13 +99,14 @@ public final class OrderFile extends OrderMarks {
         put(WRITTEN_AT, System.currentTimeMillis());
       }
       try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-        for (EventId key : unsynced) {
+        // A sync that failed may have cost the system what was written before it.
+        for (EventId key : syncs ? unsynced : unwritten) {
           file.seek(positions.getOrDefault(key, end));
           file.write(encode(key, get(key)));
         }
         if (syncs) file.getFD().sync();
       }
-      unwritten = false;
+      unwritten.clear();
       if (syncs) unsynced.clear();
     } catch (IOException e) {
       throw new StorageException(
