@@ -82,8 +82,7 @@ final class PlacedIndex implements IndexedTable.Index {
   final ArrivalNumbers arrivals = new ArrivalNumbers(held.byHint::keyAt);
 
   // By position.
-  private final PagedInts timesHigh = new PagedInts();
-  private final PagedInts timesLow = new PagedInts();
+  private final PagedTimes times = new PagedTimes();
   private final PagedInts sendersAndTags = new PagedInts();
   private final BitSet followed = new BitSet();
   private final PagedInts relationKeys = new PagedInts();
@@ -144,8 +143,7 @@ final class PlacedIndex implements IndexedTable.Index {
     ObjIntConsumer<Positions> change = adds ? Positions::add : Positions::remove;
     EventId id = held.file(position, entry, adds);
     OfRoom room = rooms.computeIfAbsent(EventId.read(entry), same -> new OfRoom());
-    timesHigh.set(position, (int) entry.fixed(Integer.BYTES));
-    timesLow.set(position, (int) entry.fixed(Integer.BYTES));
+    times.set(position, entry.fixed(Long.BYTES));
     long arrival = entry.fixed(Long.BYTES);
     if (adds) arrivals.add(position, arrival);
     room.file(position, change);
@@ -242,7 +240,7 @@ final class PlacedIndex implements IndexedTable.Index {
 
   /** Negative if the first event comes before the second, and 0 if only their rows can tell. */
   int compare(int position, int other) {
-    return compare(position, timeAt(other), held.byHint.keyAt(other));
+    return compare(position, times.get(other), held.byHint.keyAt(other));
   }
 
   int compare(int position, OrderKey key) {
@@ -250,7 +248,7 @@ final class PlacedIndex implements IndexedTable.Index {
   }
 
   private int compare(int position, long time, int hint) {
-    int order = Long.compare(timeAt(position), time);
+    int order = Long.compare(times.get(position), time);
     return order != 0 ? order : Integer.compareUnsigned(held.byHint.keyAt(position), hint);
   }
 
@@ -259,10 +257,6 @@ final class PlacedIndex implements IndexedTable.Index {
       int order = Integer.compare(groupAt.applyAsInt(one), groupAt.applyAsInt(other));
       return order != 0 ? order : compare(one, other);
     };
-  }
-
-  private long timeAt(int position) {
-    return (long) timesHigh.get(position) << 32 | Integer.toUnsignedLong(timesLow.get(position));
   }
 
   private int senderAt(int position) {

@@ -37,6 +37,9 @@ public final class HeldSet extends RoomHints {
   public static final int USUAL_SALT = 0;
   private static final int BLOCK = 128;
 
+  /** A quarter of two million events is ten megabytes, which a small gateway does not have. */
+  private static final int GROWTH_MAX = 100_000;
+
   /** Whoever takes a list of hints goes on to put them in sets. */
   private static final int STEPS_PER_LISTED = 10;
 
@@ -444,7 +447,7 @@ public final class HeldSet extends RoomHints {
 
   private void insertListing(int index, long position, EventId id) {
     if (size == positions.length) {
-      int capacity = size + size / 4 + 64;
+      int capacity = size + Math.min(size / 4, GROWTH_MAX) + 64;
       positions = Arrays.copyOf(positions, capacity);
       hints = Arrays.copyOf(hints, capacity);
       middles = Arrays.copyOf(middles, capacity);
