@@ -1,12 +1,12 @@
 package harbor.cli.lab;
 
-import java.util.Scanner;
-import java.nio.charset.StandardCharsets;
 import harbor.lab.bench.clients.VenueBenchmark;
 import harbor.room.Refused;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Scanner;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -74,7 +74,12 @@ final class BenchVenueCommand {
     @Override
     public Integer call() throws IOException, InterruptedException, Refused {
       new VenueBenchmark(folder)
-          .play(share, TimeUnit.SECONDS.toMillis(start), isOnCue ? () -> new Scanner(System.in, StandardCharsets.UTF_8).nextLong() : null, record, spec.commandLine().getOut());
+          .play(
+              share,
+              TimeUnit.SECONDS.toMillis(start),
+              isOnCue ? () -> new Scanner(System.in, StandardCharsets.UTF_8).nextLong() : null,
+              record,
+              spec.commandLine().getOut());
       return ExitCode.OK;
     }
   }

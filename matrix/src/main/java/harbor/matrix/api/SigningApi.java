@@ -2,7 +2,6 @@ package harbor.matrix.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import harbor.node.Replica;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -15,6 +14,7 @@ import harbor.matrix.session.Session;
 import harbor.matrix.view.Ids;
 import harbor.node.DraftTerms;
 import harbor.node.Node;
+import harbor.node.Replica;
 import harbor.node.Request;
 import harbor.node.RoomSetUp;
 import harbor.node.Upload;

@@ -3,6 +3,7 @@ package harbor.lab.bench.clients;
 import harbor.lab.bench.ChatText;
 import harbor.lab.setup.CredulousNotary;
 import harbor.matrix.view.Ids;
+import harbor.node.HeldAtHome;
 import harbor.node.folder.Bundle;
 import harbor.node.folder.DataFolder;
 import harbor.node.store.Sqlite;
@@ -109,6 +110,9 @@ final class Premises {
       for (Path each : folders) open.add(new DataFolder(each));
       for (DataFolder each : open) stores.add(each.openStore(Sqlite.NO_QUOTA));
       talk(stores, messages);
+      // Or a gateway would ask the home server for a receipt for each.
+      stores.forEach(HeldAtHome::noteAllOf);
+      stores.forEach(Store::commit);
     } finally {
       stores.forEach(Store::close);
       for (DataFolder each : open) each.close();

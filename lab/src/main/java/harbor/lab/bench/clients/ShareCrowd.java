@@ -3,7 +3,6 @@ package harbor.lab.bench.clients;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.function.LongSupplier;
 import harbor.lab.bench.clients.ShareRecord.RoomHistory;
 import harbor.lab.bench.clients.VenuePlan.Place;
 import harbor.lab.json.Fields;
@@ -28,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Plays one share's part of a {@link Timetable}, and records what its people see. */

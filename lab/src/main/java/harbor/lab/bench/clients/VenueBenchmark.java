@@ -2,8 +2,6 @@ package harbor.lab.bench.clients;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import harbor.lab.bench.clients.VenuePlan.Place;
 import harbor.lab.json.BadFile;
@@ -21,7 +19,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A crowd on servers and phones that somebody else starts, and may break: see docs/load-test.md.
@@ -82,7 +82,8 @@ public final class VenueBenchmark {
   /**
    * @param startMillis when all shares begin, in Unix time
    */
-  public void play(int share, long startMillis, @Nullable LongSupplier cueMillis, Path record, PrintWriter out)
+  public void play(
+      int share, long startMillis, @Nullable LongSupplier cueMillis, Path record, PrintWriter out)
       throws IOException, InterruptedException {
     if (share < 0 || share >= plan.shares().size())
       throw new BadFile("the plan has no share " + share);
