@@ -15,7 +15,10 @@ final class WriteQueue {
   static final double FREE_SHARE = 0.04;
 
   /** How long a loop that did nothing else would hold a write. */
-  static final long HOLD_NANOS_MAX = 200_000_000;
+  static final long HOLD_NANOS_MAX = 160_000_000;
+
+  /** A write that takes longer was held up by a pause or another thread, and saves no more. */
+  private static final long WRITE_NANOS_MAX = 30_000;
 
   /** The share is a moving average over about this long. */
   private static final double MEMORY_NANOS = 1e9;
@@ -69,14 +72,15 @@ final class WriteQueue {
     long began = nanoTime.getAsLong();
     // To wake the loop costs as much as a write, so those that are nearly due go along.
     long dueSince = began - holdNanos() + Math.max(TICK_NANOS, holdNanos() / 8);
+    int written = 0;
     try {
-      for (int i = 0; i < WRITES_PER_SLICE && !turns.isEmpty(); i++) {
+      for (; written < WRITES_PER_SLICE && !turns.isEmpty(); written++) {
         if (turns.element().sinceNanos() - dueSince > 0) break;
         turns.remove().write().run();
       }
     } finally {
       long now = nanoTime.getAsLong();
-      planSlice(now, now - began);
+      planSlice(now, Math.min(now - began, written * WRITE_NANOS_MAX));
     }
   }
 

@@ -91,6 +91,14 @@ class WriteQueueTest {
   }
 
   @Test
+  void aPauseDuringAWriteIsNotTakenForLoad() {
+    queue.add(() -> now += MILLISECONDS.toNanos(400));
+    talk(10, 2);
+
+    assertThat(Collections.max(waitsMillis.subList(500, waitsMillis.size()))).isLessThan(2);
+  }
+
+  @Test
   void onlyAWaitBeyondTheHoldIsADelay() {
     talk(3_000, 5);
     assertThat(queue.delayMillis()).isLessThan(10);
