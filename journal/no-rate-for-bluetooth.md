@@ -59,9 +59,26 @@ The `Pacer` alone is as good on one link, but [it fails on a shared channel](con
 | A margin of a quarter on the path's delay; none | 3 of 12 such crowds came near an overflow, against 1 of 12 with an eighth. With none, no crowd did, but the link above got 27% |
 | Frames may overtake each other by a sixteenth of a round trip on Bluetooth | The rate had spread frames out. Without it, 13% were repeated on a link that lost none. Wi-Fi's rule now holds everywhere |
 
+## A collapse that the fuzzer found
+
+Plain seed 1100659 has 18 phones, each linked to all the others, on 52 kbit/s with 22% loss. With windows it never recovered, and four messages did not arrive in twelve minutes.
+Acknowledgements, tallies and requests keep to no window, and with their headers they alone were twice the channel. The peers had met behind a full queue, so their stamps showed none.
+
+| | Offered in the first four minutes, on 6.5 kB/s | The last of the early talk |
+| --- | --- | --- |
+| The rate | 25 to 36 kB/s | In the sixth minute |
+| Windows | 20 to 24 kB/s | Never |
+| Small frames take turns when the stamps show 1.4 s, or 0.9 s | 17 to 30 kB/s | Never: the stamps showed nothing |
+| They do so after a pong that took 3.5 s | 4 to 10 kB/s | In the third minute |
+| And the channel then counts as full and congested | 1 to 7 kB/s | In the third minute |
+| **The same, only while over half of the pings go unanswered** | 2 to 8 kB/s | In the third minute |
+
+Late pongs alone will not do, even two in a row: a gateway with ten phones, at 2 s and 1.5 s of jitter, then fell behind. An overflow also drops most pings. The test is in `OverloadedConnectionsTest`.
+
 ## What stays
 
 - **A path that suddenly grows from 2 ms to 2 s stalls catch-up for 80 s** in frames of 1,400 bytes, and for 30 s in frames of 244. A window learns only from its frames, and the least window sends one in 22 s.
 - `LagDetector` chooses parents, `RoundTripCeiling` paces broadcasts, and `OneWayDelay` shows a full channel. None of them served only the rate.
 - `OverloadedConnectionsTest` measures the air a minute after the last delivery. In pockets that now falls on the telling of routes, which follows 84 s after the talk with or without the rate: 1,560 bytes a second, for 1,250. It is a known miss.
+- **A crowd's joins are not put last on Bluetooth.** With 300 joins in 10 s into the room of a floor of 30 phones, talk's p90 was 25 s. Using `CrowdJoins` on the connections too made that 28 s, on one seed, so it was left out. Why it gains nothing was not traced.
 - `summit-links` was not run.

@@ -24,3 +24,19 @@ Four passes were tried first, and were too few: the seed loses eleven answers in
 
 **The third day's 70068.** Dozens of queries on the broadcasts ran into their limit of 28 s. In the one that was traced, a hub passed the query to a gateway that answered only its fifth try, 22 s later.
 A hub takes for its upstream whichever beacon has the fewest hops (`GatewayRoute`), however badly it is heard. To prefer a hub that is heard well was not tried.
+
+**Without [a rate on Bluetooth](../no-rate-for-bluetooth.md).** The 2,000 plain seeds from 1100001 were run, and 66 with all extras from 2001. Findings of one passing fault in the servers' status are left out.
+
+| Seed | What breaks | Cause |
+| --- | --- | --- |
+| 1100659 | Four messages never arrive | A collapse of the channel. It is mended |
+| 1101095, 1101206 | A step is refused, or is unanswered | Not traced |
+| 1101597 | Talk from after a ban is shown in the end | Not traced. It looks like the seeds of KB34 above |
+| 2001, all extras | A window seems to lack 57 messages | **The checker is wrong.** The phone held them all. A ban had withdrawn them, and a `KEEP` restored them 2 s after the gap had closed |
+| 2033, all extras | Idle air | Not traced |
+| 2066, all extras | 16 messages are shown on two phones, and hidden again | Their author was destroyed before they had left it, and an earlier one of its messages did not get through. [A window shows such talk](../../docs/windows.md#what-a-liar-can-do) until its gap closes. Which one was lost was not checked |
+
+Before that change, 1,000 plain seeds from 1000001 broke no promise of delivery, order or equal views, and nor did 100 halls of strangers from 3001, which ran without the audit.
+
+**The audit is stricter than deposits are.** With the patch of the windows on `3424787c`, seed 3 with all extras showed a reply as having left, though no single other disk had all that it needs, and no server had the rest.
+The rest was another author's talk, which the phone had pulled. [A deposit](../../docs/carrying.md#deposits) takes only eight such events. Each was on at least three other disks, so either device could have been lost. Nothing was changed.

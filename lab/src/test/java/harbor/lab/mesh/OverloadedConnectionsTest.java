@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -66,6 +67,23 @@ class OverloadedConnectionsTest {
       withExceptions = AssertionError.class)
   void atTenTimesTheCapacityDeliveryKeepsHalfItsBestRate() {
     for (Radio radio : Radio.values()) assertKeepsHalfItsBestRate(drainedAndQuiet(radio, 10));
+  }
+
+  /** Acknowledgements and requests alone once kept it overflowing. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aThinChannelWithALinkForEveryPairIsNotOverrun(int seed) {
+    Plan plan = new Plan(400, seed);
+    List<String> phones = plan.nodes("p", "phone", 18);
+    String radio =
+        """
+        'kind': 'bluetooth', 'mode': 'unicast', 'channel_kbit': 52, 'link_kbit': 25,
+        'rtt_ms': 420, 'loss': 0.22, 'mtu': 244""";
+    plan.cell("hall", radio, phones);
+    plan.room("session", phones.subList(0, 4));
+    plan.talk("session", phones.subList(0, 4), 10, 60, 1);
+    plan.assertHolds();
+    assertThat(plan.airBytes("hall", 0, 400) / 400).isLessThan(52_000 / Byte.SIZE);
   }
 
   private static Plan drainedAndQuiet(Radio radio, int times) {
