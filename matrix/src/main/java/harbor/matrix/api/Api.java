@@ -23,6 +23,7 @@ import harbor.node.media.Media;
 import harbor.node.time.Clock;
 import harbor.room.event.RoomEvent;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -39,7 +40,20 @@ public final class Api {
     CompletableFuture<JsonNode> answer(Exchange exchange);
   }
 
-  private final Routes routes = new Routes();
+  /** What waits in the {@link BulkQueue}, beside sign-ins and the first syncs of streams. */
+  private static final Set<String> BULK =
+      Set.of(
+          "/join/:room",
+          "/rooms/:room/join",
+          "/rooms/:room/messages",
+          "/rooms/:room/members",
+          "/rooms/:room/joined_members",
+          "/publicRooms",
+          "/search",
+          "/user_directory/search");
+
+  private final Routes routes;
+  private final BulkQueue bulk;
   private final InFlightLimit inFlight = new InFlightLimit(Runtime.getRuntime().maxMemory());
   private final InFlightLimit uploads = InFlightLimit.ofUploads(Runtime.getRuntime().maxMemory());
   private final ReadQueue reads;
@@ -47,7 +61,10 @@ public final class Api {
   private final SigningApi signing;
   private final KeyGranter granter;
 
-  private Api(ReadQueue reads, Sessions sessions, KeyGranter granter) {
+  private Api(
+      Routes routes, BulkQueue bulk, ReadQueue reads, Sessions sessions, KeyGranter granter) {
+    this.routes = routes;
+    this.bulk = bulk;
     this.reads = reads;
     this.granter = granter;
     this.sessions = sessions;
@@ -62,21 +79,27 @@ public final class Api {
       FairScheduler.Timer timer) {
     ReadCache cache = ReadCache.of(node, IgnoreList::of);
     ReadThrottle throttle = new ReadThrottle(sessions::userCount);
-    Api api =
-        new Api(new ReadQueue(node, cache, throttle, timer), sessions, new KeyGranter(node, timer));
-    api.routes.add("GET", CLIENT + "/versions", call -> completedFuture(ServerApi.versions()));
-    ServerApi.addTo(api);
-    new LoginApi(sessions, new BadgeSignIn(node, sessions)).addTo(api);
-    api.signing.addTo(api);
+    Routes routes = new Routes();
     Syncs syncs = new Syncs(node, cache, throttle, timer);
-    new SyncApi(syncs, sessions).addTo(api);
     Streams streams =
-        new Streams(
-            node, syncs, new Streams.Host(sessions, api.routes::describeHost), throttle, timer);
-    api.routes.addStream(CLIENT + "/unstable/chat.harbor/sync", new StreamApi(streams, sessions));
+        new Streams(node, syncs, new Streams.Host(sessions, routes::describeHost), throttle, timer);
     LongSupplier nodeDelay = LoadShedder.delayOf(node);
     LongSupplier delay =
         () -> Math.max(nodeDelay.getAsLong(), Math.max(syncs.delayMillis(), streams.delayMillis()));
+    BulkQueue bulk = BulkQueue.before(node, delay, timer);
+    Api api =
+        new Api(
+            routes,
+            bulk,
+            new ReadQueue(node, cache, throttle, timer),
+            sessions,
+            new KeyGranter(node, timer));
+    api.routes.add("GET", CLIENT + "/versions", call -> completedFuture(ServerApi.versions()));
+    ServerApi.addTo(api);
+    new LoginApi(sessions, new BadgeSignIn(node, sessions, bulk::awaitTurn)).addTo(api);
+    api.signing.addTo(api);
+    new SyncApi(syncs, sessions).addTo(api);
+    routes.addStream(EXTENSIONS + "/sync", new StreamApi(streams, sessions, bulk));
     new AccountApi(accountData, syncs).addTo(api);
     KeysApi.addTo(api);
     SealingApi.addTo(api, api.signing.cursors);
@@ -104,7 +127,16 @@ public final class Api {
   }
 
   void add(String method, String path, Endpoint endpoint) {
-    addOpen(method, path, authenticated(endpoint));
+    addOpen(method, path, authenticated(afterTalkIfBulk(path, endpoint)));
+  }
+
+  private Endpoint afterTalkIfBulk(String path, Endpoint endpoint) {
+    if (!BULK.contains(path)) return endpoint;
+    return exchange -> {
+      if (!sessions.isGuest(exchange.session())) return endpoint.answer(exchange);
+      return bulk.awaitTurn(exchange.session().device().enrolment().badge())
+          .thenComposeAsync(turn -> endpoint.answer(exchange), exchange.call().loop());
+    };
   }
 
   void addOpen(String method, String path, Routes.Handler handler) {
@@ -165,7 +197,7 @@ public final class Api {
 
   /** What Matrix does not have. */
   void addExtension(String method, String path, Endpoint endpoint) {
-    addOpenExtension(method, path, authenticated(endpoint));
+    addOpenExtension(method, path, authenticated(afterTalkIfBulk(path, endpoint)));
   }
 
   void addOpenExtension(String method, String path, Routes.Handler handler) {

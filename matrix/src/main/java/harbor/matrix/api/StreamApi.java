@@ -6,11 +6,13 @@ import harbor.matrix.feed.Streams;
 import harbor.matrix.http.Call;
 import harbor.matrix.http.ResponseStream;
 import harbor.matrix.http.Routes;
+import harbor.matrix.session.Session;
 import harbor.matrix.session.Sessions;
 import java.util.concurrent.CompletableFuture;
 
 /** The live view of Harbor's app: one response that goes on. */
-record StreamApi(Streams streams, Sessions sessions) implements Routes.StreamHandler {
+record StreamApi(Streams streams, Sessions sessions, BulkQueue bulk)
+    implements Routes.StreamHandler {
   @Override
   public CompletableFuture<ResponseStream.Source> handle(Call call) {
     int asked = call.count("heartbeat", 0, Streams.HEARTBEAT_MILLIS_MAX);
@@ -30,6 +32,13 @@ record StreamApi(Streams streams, Sessions sessions) implements Routes.StreamHan
                             requireNonNull(token),
                             heartbeatMillis,
                             isCompact,
+                            turnOf(session),
                             body)));
+  }
+
+  private CompletableFuture<?> turnOf(Session session) {
+    return sessions.isGuest(session)
+        ? bulk.awaitTurnPatiently(session.device().enrolment().badge())
+        : CompletableFuture.completedFuture(true);
   }
 }

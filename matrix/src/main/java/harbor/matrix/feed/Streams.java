@@ -84,6 +84,7 @@ public final class Streams {
    * On the call's loop.
    *
    * @param token the session's
+   * @param turn its first sync waits for this, which is cancelled if the client hangs up
    */
   public void open(
       Call call,
@@ -91,6 +92,7 @@ public final class Streams {
       String token,
       int heartbeatMillis,
       boolean isCompact,
+      CompletableFuture<?> turn,
       ResponseStream responseStream) {
     Consumer<Replica> check = host.sessions().checkOf(token);
     Fanout fanout = fanouts.computeIfAbsent(call.loop(), loop -> new Fanout(loop, json, host));
@@ -105,10 +107,12 @@ public final class Streams {
     enter(subscriber);
     subscriber.start();
     call.hungUp().thenRun(() -> leave(subscriber));
-    String since = call.query("since");
+    call.hungUp().thenRun(() -> turn.cancel(false));
+    String asked = call.query("since");
     // Only a browser that keeps its events can ask how far they have come during a break.
-    if (since != null && !session.keyInBrowser()) since = SyncToken.parse(since).position();
-    catchUp(arrivals, subscriber, since, check);
+    String since =
+        asked == null || session.keyInBrowser() ? asked : SyncToken.parse(asked).position();
+    turn.thenRun(() -> catchUp(arrivals, subscriber, since, check));
   }
 
   /** How long news is waiting for its readers' turns. */

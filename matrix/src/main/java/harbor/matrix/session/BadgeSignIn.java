@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,11 +48,16 @@ public final class BadgeSignIn {
 
   private final Node node;
   private final CompletableFuture<Venue> venue;
+  private final Function<Badge, CompletableFuture<?>> turnOf;
   private final Guests guests;
   private final DeviceOffers offers;
   private final Challenges challenges = new Challenges(Clock.SYSTEM);
 
-  public BadgeSignIn(Node node, Sessions sessions) {
+  /**
+   * @param turnOf is awaited once a badge is proved, before the node is troubled
+   */
+  public BadgeSignIn(Node node, Sessions sessions, Function<Badge, CompletableFuture<?>> turnOf) {
+    this.turnOf = turnOf;
     this.guests = sessions.guests;
     this.offers = sessions.offers;
     this.node = node;
@@ -132,14 +138,16 @@ public final class BadgeSignIn {
                     }));
   }
 
-  private CompletableFuture<Void> verify(
+  private CompletableFuture<?> verify(
       Enrolment enrolment, VerifyingKey prover, byte[] challenge, byte[] proof, Executor caller) {
-    return venue.thenAcceptAsync(
-        here -> {
-          if (!enrolment.isGenuine(here)) throw MatrixError.forbidden("That is a forgery.");
-          challenges.redeem(challenge, proof, prover, enrolment, here);
-        },
-        caller);
+    return venue
+        .thenAcceptAsync(
+            here -> {
+              if (!enrolment.isGenuine(here)) throw MatrixError.forbidden("That is a forgery.");
+              challenges.redeem(challenge, proof, prover, enrolment, here);
+            },
+            caller)
+        .thenCompose(proved -> turnOf.apply(enrolment.badge()));
   }
 
   private static Device browserDevice(Replica replica, Enrolment enrolment) {
