@@ -54,9 +54,9 @@ Two million events, 22,000 people, 2,000 browsers. 220 MB of the heap's 256 were
 | --- | --- |
 | The serial collector, as it was | Its old generation had 170 MB, so every collection was a full one. The first syncs had not ended after a minute |
 | G1 | It marked without a break, and took 38% of the core. The first syncs took 38 s |
-| **Serial, with a tenth for the young, 55% of the memory, and 15 MB less of indexes** | First syncs in 16 to 19 s, and 462 MiB resident. A full collection of 0.3 to 0.6 s every two minutes |
+| **Serial, with a tenth for the young, 55% of the memory, and 15 MB less of indexes** | First syncs in 16 to 19 s, and up to 469 MiB resident. A full collection of 0.3 to 0.6 s every two minutes |
 
-In stages of three minutes at 50 a second, the p99 was 331, 1,255, 195 and 126 ms, on 0.72, 0.48, 0.44 and 0.45 of the core. In the second, some 60 threads of other programs shared the eight cores that it was among.
+In stages of three minutes at 50 a second, the p99 was 331, 1,255, 195, 126 and 91 ms, on 0.72, 0.48, 0.44, 0.45 and 0.45 of the core. Every reader got every message once and in order. An hour was not run. In the second, some 60 threads of other programs shared the eight cores that it was among.
 The first has the compiler, and a pass over the whole history that looks for files. The check of the store's rows, which reads them all every four minutes, makes two fifths of the garbage for good.
 
 ## Smaller things
