@@ -2,6 +2,7 @@
 // NAME/index.html becomes NAME.html; NAME/main.tsx, NAME.js; and NAME/style.css, NAME.css.
 // lazy/NAME.ts becomes NAME.js too: a page loads it when it needs it, with import("/NAME.js").
 // chat/later/screens.ts becomes screens-HASH.js, which takes what it shares with the app from chat.js.
+// src/main/po/LANGUAGE.po becomes words-LANGUAGE-HASH.json, in which the app finds a message by its place.
 // What is in src/main/static is served as it is.
 // chat.html lists the app's files with their digests, and the service worker keeps just those.
 import { execFileSync } from "node:child_process";
@@ -19,6 +20,7 @@ if (changed("node_modules/.package-lock.json") < changed("package-lock.json")) {
 }
 const { build } = await import("esbuild");
 const { messagesPlugin } = await import("./messages.js");
+const { allMessages, compiled, keyOf, translations } = await import("./catalogues.js");
 
 const pages = fs.readdirSync(SOURCES).filter((page) => changed(`${SOURCES}/${page}/index.html`));
 const options = {
@@ -38,7 +40,7 @@ const scriptOf = (page) => ({ in: `${SOURCES}/${page}/main.tsx`, out: page });
 const others = await build({
   ...options,
   entryPoints: [
-    ...pages.filter((page) => page !== "chat").map(scriptOf),
+    ...pages.filter((page) => page !== "chat" && page !== "scan").map(scriptOf),
     ...pages.map((page) => ({ in: `${SOURCES}/${page}/style.css`, out: page })),
     ...fs
       .readdirSync(`${SOURCES}/lazy`)
@@ -46,7 +48,7 @@ const others = await build({
   ],
 });
 // The later screens import the app, so all of it is in the shared chunk, and its entry is empty.
-const chat = await build({
+const chatOptions = {
   ...options,
   entryPoints: [
     { ...scriptOf("chat"), out: "empty" },
@@ -54,8 +56,36 @@ const chat = await build({
   ],
   splitting: true,
   chunkNames: "chat",
-});
-const outputFiles = [...others.outputFiles, ...chat.outputFiles].filter(
+};
+
+// The words that only the later screens have come last, and in a file of their own.
+const trial = await build({ ...chatOptions, plugins: [], metafile: true });
+const laterSources = trial.metafile.outputs[`${SITE}/screens-HASH.js`].inputs;
+const [first, later] = [[], []];
+for (const message of allMessages().values())
+  ([...message.files].every((file) => `${SOURCES}/${file}` in laterSources) ? later : first).push(
+    message,
+  );
+const places = new Map([...first, ...later].map((message, place) => [keyOf(message), place]));
+const languages = ["en", ...translations()];
+const catalogues = new Map(
+  languages.flatMap((language) => [
+    [language, compiled(language, first)],
+    [`${language}-later`, compiled(language, later)],
+  ]),
+);
+const wordsHash = createHash("sha256")
+  .update(`${[...catalogues]}`)
+  .digest("hex")
+  .slice(0, 12);
+const wordsFile = (name) => `words-${name}-${wordsHash}.json`;
+const translated = {
+  plugins: [messagesPlugin((message) => places.get(keyOf(message)))],
+  define: { LANGUAGES: JSON.stringify(languages), WORDS_HASH: `"${wordsHash}"` },
+};
+const scan = await build({ ...options, ...translated, entryPoints: [scriptOf("scan")] });
+const chat = await build({ ...chatOptions, ...translated });
+const outputFiles = [...others.outputFiles, ...scan.outputFiles, ...chat.outputFiles].filter(
   ({ path }) => basename(path) !== "empty.js",
 );
 const hash = createHash("sha256");
@@ -111,7 +141,15 @@ fs.mkdirSync(SITE, { recursive: true });
 for (const file of outputFiles)
   await keep(withHash(basename(file.path)), withHash(await smallest(file)));
 for (const file of fs.readdirSync(STATIC)) await keep(file, fs.readFileSync(`${STATIC}/${file}`));
-const appFiles = ["chat.js", screensFile, "chat.css", "app.webmanifest", "icon.png"]
+for (const [name, words] of catalogues) await keep(wordsFile(name), words);
+const appFiles = [
+  "chat.js",
+  screensFile,
+  ...[...catalogues.keys()].map(wordsFile),
+  "chat.css",
+  "app.webmanifest",
+  "icon.png",
+]
   .map((name) => `/${name}:${digests.get(name)}`)
   .join(" ");
 for (const page of pages) {

@@ -5,6 +5,7 @@ import * as fs from "node:fs";
 
 /**
  * @typedef {{ type: string, start: number, end: number, [field: string]: any }} Node
+ * @typedef {import("@formatjs/icu-messageformat-parser").MessageFormatElement} Element
  * @typedef {{ text: string, context: string, call: Node, isEarly: boolean }} Message
  */
 
@@ -61,7 +62,7 @@ export const elementsOf = (text) =>
 
 /**
  * Each placeholder of a message, those inside others too.
- * @type {(elements: ReturnType<typeof elementsOf>) => ReturnType<typeof elementsOf>}
+ * @type {(elements: Element[]) => Exclude<Element, { type: TYPE.pound }>[]}
  */
 export const placeholdersIn = (elements) =>
   elements.flatMap((each) => {
@@ -72,9 +73,7 @@ export const placeholdersIn = (elements) =>
 
 /** @param {string} text */
 export const namesIn = (text) =>
-  [
-    ...new Set(placeholdersIn(elementsOf(text)).map((each) => "value" in each && each.value)),
-  ].sort();
+  [...new Set(placeholdersIn(elementsOf(text)).map((each) => each.value))].sort();
 
 /**
  * A message as the app takes it, so that the app needs no parser.
@@ -101,7 +100,7 @@ export const messagesPlugin = (compile = ({ text }) => parsed(text)) => ({
           ? build.resolve(`${path}/no-parser.js`, { kind, resolveDir })
           : undefined,
     );
-    build.onLoad({ filter: /src.main.ts.*\.tsx?$/ }, ({ path }) => {
+    build.onLoad({ filter: /src.(main|test).ts.*\.tsx?$/ }, ({ path }) => {
       let contents = fs.readFileSync(path, "utf8");
       const edits = messagesIn(path, contents).flatMap((message) => {
         const [text, , context] = message.call.arguments;

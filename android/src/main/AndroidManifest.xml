@@ -38,6 +38,7 @@
       android:name="harbor.android.HarborApp"
       android:label="@string/app_name"
       android:icon="@mipmap/launcher"
+      android:supportsRtl="true"
       android:allowBackup="false"
       android:networkSecurityConfig="@xml/network_security"
       android:dataExtractionRules="@xml/nothing_leaves"

@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="utf-8"?>
 <resources>
-  <string name="app_name">Harbor</string>
+  <string name="app_name" translatable="false">Harbor</string>
 
   <string name="channel_status">Harbor is running</string>
   <string name="channel_mentions">Mentions, replies and announcements</string>

@@ -1,5 +1,6 @@
 import { render } from "preact";
 import { useEffect, useMemo } from "preact/hooks";
+import { loadLanguage } from "../common/language";
 import { arrive } from "./entry/arrival";
 import { Entry, type Login } from "./entry/Entry";
 import { identityOf, isOfLogin, keptLogin } from "./entry/login";
@@ -63,15 +64,17 @@ function SignedIn({ login, signOut }: { login: Login; signOut(why?: string): voi
   return <Shell session={session} signOut={() => leave()} />;
 }
 
-render(
-  isTooOld ? (
-    <TooOld />
-  ) : (
-    <Entry>{(login, signOut) => <SignedIn login={login} signOut={signOut} />}</Entry>
-  ),
-  document.body,
-);
-void loadLaterScreens();
+void loadLanguage().then(() => {
+  render(
+    isTooOld ? (
+      <TooOld />
+    ) : (
+      <Entry>{(login, signOut) => <SignedIn login={login} signOut={signOut} />}</Entry>
+    ),
+    document.body,
+  );
+  return loadLaterScreens();
+});
 holdPressedControls();
 keepAppOffline();
 finishLogouts(owedLogouts);

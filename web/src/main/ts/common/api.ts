@@ -1,5 +1,6 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import { LineReader } from "./compactStream";
+import { refusalInWords } from "./refusals";
 
 export const CLIENT = "/_matrix/client/v3";
 export const HARBOR = "/_matrix/client/unstable/chat.harbor";
@@ -52,7 +53,8 @@ export async function call<T>(method: string, path: string, options: CallOptions
   const json = JSON.parse(new TextDecoder().decode(bytes));
   if (response.ok) return json;
   const verdict = json["chat.harbor.verdict"];
-  throw new Refusal(response.status, json.errcode, json.error, json.retry_after_ms, verdict, json);
+  const words = refusalInWords(json.errcode, verdict, json.error);
+  throw new Refusal(response.status, json.errcode, words, json.retry_after_ms, verdict, json);
 }
 
 async function readLines(

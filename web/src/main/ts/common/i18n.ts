@@ -12,7 +12,7 @@ const RIGHT_TO_LEFT =
 /** What a `select` chooses by. It cannot disturb the words around it. */
 const KEYWORD = /^[a-z]*$/;
 
-let language = "en";
+export let language = "en";
 let isRightToLeft = false;
 let catalogue: Parsed[] = [];
 const formats = new Map<Parsed, IntlMessageFormat>();
@@ -27,6 +27,9 @@ export function speak(tongue: { language: string; locale: string; dir: string },
   catalogue = words;
   formats.clear();
 }
+
+/** Adds the rest of the catalogue. */
+export const learn = (words: Parsed[]) => void catalogue.push(...words);
 
 /** The build has put the message's place in the catalogue for its text, or else its parsed form. */
 function format<T>(message: Parsed | number, values: object, apart: (text: string) => T) {

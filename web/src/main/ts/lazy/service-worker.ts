@@ -95,9 +95,12 @@ async function sharedFileOf(path: string, digest: string): Promise<Response> {
   return (await underWay.get(key)!).clone();
 }
 
-/** The page goes in last, so that the copy is never of two releases. */
+/** The page goes in last, so that the copy is never of two releases. It has the user's language alone. */
 async function keep(page: Response) {
-  const files = [...(await releaseOf(page))];
+  const words = `/words-${new URLSearchParams(location.search).get("language")}-`;
+  const files = [...(await releaseOf(page))].filter(
+    ([path]) => !path.startsWith("/words-") || path.startsWith(words),
+  );
   await Promise.all(files.map((file) => sharedFileOf(...file)));
   const keys = files.map((file) => keyOf(...file));
   if (keys.length === 0 || (await Promise.all(keys.map(copyOf))).includes(undefined))

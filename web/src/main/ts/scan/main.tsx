@@ -4,6 +4,7 @@ import { t } from "../common/i18n";
 import { ScanStep } from "../chat/entry/ScanStep";
 import { advice } from "../chat/entry/signIn";
 import { android } from "../common/android";
+import { loadLanguage } from "../common/language";
 
 /** The Android app's first screen. There is no node yet, so the code goes to the app. */
 function Scan() {
@@ -27,4 +28,4 @@ function Scan() {
   );
 }
 
-render(<Scan />, document.body);
+void loadLanguage().then(() => render(<Scan />, document.body));

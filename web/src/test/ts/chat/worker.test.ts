@@ -159,7 +159,10 @@ test("each start has the worker fetched anew, so that it is as local as the host
   const registered = new Set<string>();
   const serviceWorker = { register: async (url: string) => registered.add(url) };
   Object.assign(globalThis, { location: { protocol: "https:" } });
-  Object.defineProperty(globalThis, "navigator", { value: { serviceWorker }, configurable: true });
+  Object.defineProperty(globalThis, "navigator", {
+    value: { serviceWorker, languages: ["en-GB"] },
+    configurable: true,
+  });
   t.mock.method(globalThis, "fetch", async () => new Response(VERSIONS));
   for (const now of [1, 2]) {
     t.mock.method(Date, "now", () => now);

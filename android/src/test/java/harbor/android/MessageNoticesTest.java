@@ -29,6 +29,7 @@ import org.junit.Rule;
 import org.junit.Test;
 import org.junit.runner.RunWith;
 import org.robolectric.RobolectricTestRunner;
+import org.robolectric.annotation.Config;
 import org.robolectric.shadows.ShadowNetwork;
 
 /** Ana's phone is in her pocket, and Ben's is on the same Wi-Fi. */
@@ -227,6 +228,16 @@ public class MessageNoticesTest {
     ben.set(room, pin, "");
     receive(ben.say(room, "All clear"));
     assertThat(told()).isEmpty();
+  }
+
+  @Test
+  @Config(qualifiers = "fr")
+  public void anAlarmIsToldInThePhonesLanguage() {
+    ben.set(room, "announcements", "true");
+    new Preferences(phone.app).setInterest("nothing");
+    raise("[en] Evacuate\\n[fr] Évacuez");
+
+    assertThat(told()).containsExactly("urgent: Ben dans Hall A | Évacuez");
   }
 
   @Test

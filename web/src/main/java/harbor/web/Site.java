@@ -18,11 +18,18 @@ import org.bouncycastle.util.io.Streams;
 public final class Site {
   private static final Map<String, String> TYPES =
       Map.of(
-          "html", "text/html; charset=utf-8",
-          "js", "text/javascript; charset=utf-8",
-          "css", "text/css; charset=utf-8",
-          "png", "image/png",
-          "webmanifest", "application/manifest+json");
+          "html",
+          "text/html; charset=utf-8",
+          "js",
+          "text/javascript; charset=utf-8",
+          "css",
+          "text/css; charset=utf-8",
+          "png",
+          "image/png",
+          "json",
+          "application/json",
+          "webmanifest",
+          "application/manifest+json");
 
   // Over plain HTTP there is no service worker, so only the browser's cache can open the app while
   // its host is down. The app has that copy renewed each time it starts.
@@ -30,7 +37,7 @@ public final class Site {
   private static final String KEPT_FOR_A_WEEK = "max-age=604800";
 
   // The name has the file's hash, so a copy needs no renewing.
-  private static final String LATER_SCREENS = "screens-[0-9a-f]+\\.js";
+  private static final String HASHED = "screens-[0-9a-f]+\\.js|words-[a-z-]+-[0-9a-f]+\\.json";
   private static final String KEPT_FOR_A_YEAR = "max-age=31536000";
 
   // A message that slipped into the page as markup could still run nothing, and fetch nothing.
@@ -78,7 +85,7 @@ public final class Site {
   }
 
   private Document file(String name) {
-    if (!name.matches("[a-z-]+(\\.(js|css|png|webmanifest))?|" + LATER_SCREENS)) throw noSuchPage();
+    if (!name.matches("[a-z-]+(\\.(js|css|png|webmanifest))?|" + HASHED)) throw noSuchPage();
     return files.computeIfAbsent(name.contains(".") ? name : name + ".html", this::load);
   }
 
@@ -103,7 +110,7 @@ public final class Site {
   }
 
   private String cachingOf(String file) {
-    if (keptByBrowsers && file.matches(LATER_SCREENS)) return KEPT_FOR_A_YEAR;
+    if (keptByBrowsers && file.matches(HASHED)) return KEPT_FOR_A_YEAR;
     return keptByBrowsers && KEPT.contains(file) ? KEPT_FOR_A_WEEK : "no-cache";
   }
 

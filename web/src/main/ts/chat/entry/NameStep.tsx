@@ -49,6 +49,7 @@ export function NameStep({ suggested, replaced, busy, problem, onName, onBack }:
           <input
             ref={field}
             value={typed}
+            dir="auto"
             autocomplete="name"
             enterKeyHint="go"
             onInput={(event) => setTyped(event.currentTarget.value)}

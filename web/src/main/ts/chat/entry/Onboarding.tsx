@@ -1,6 +1,7 @@
 import { useEffect, useState } from "preact/hooks";
 import { t } from "../../common/i18n";
 import { badgeOf } from "../model/Roll";
+import { LanguageChoice } from "../shell/LanguageChoice";
 import { AppOffer } from "./AppOffer";
 import { Badge } from "./Badge";
 import { noteEnd } from "./farewell";
@@ -86,6 +87,7 @@ export function Onboarding({ code, problem: earlier, onLogin, onStay }: Props) {
         </div>
       )}
       <AppOffer code={code} />
+      {!holder && !busy && <LanguageChoice />}
     </main>
   );
 }

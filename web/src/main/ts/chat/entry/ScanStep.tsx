@@ -73,6 +73,7 @@ export function ScanStep({ purpose, busy, problem, onCode, onProblem }: Props) {
             <input
               ref={pasted}
               required
+              dir="ltr"
               placeholder="harbor:badge/1/…"
               autocomplete="off"
               autocapitalize="off"

@@ -1,6 +1,7 @@
 import { signal } from "@preact/signals";
 import type { FunctionComponent } from "preact";
 import { t } from "../../common/i18n";
+import { loadLaterWords } from "../../common/language";
 import { pause } from "../model/requests";
 import { Dialog } from "../ui/Dialog";
 import { Bar } from "../ui/Pane";
@@ -19,8 +20,10 @@ const hasFailed = signal(false);
 
 /** At once, and not when a screen is opened, since the host may be gone by then. */
 export async function loadLaterScreens() {
-  for (let failures = 0; !screens.value; failures++) {
+  for (let failures = 0, hasWords = false; !screens.value; failures++) {
     try {
+      if (!hasWords) await loadLaterWords();
+      hasWords = true;
       // A browser remembers that an import has failed, so each try has another address.
       screens.value = await import(failures ? `${FILE}?${failures}` : FILE);
     } catch {

@@ -50,7 +50,7 @@ export class Room {
   /** The room's creator, if it is a report. A room's id ends in that user's number. */
   readonly reporter = computed(() =>
     this.readers.isSealed.value &&
-    this.state.name.value === REPORT_ROOM &&
+    this.state.givenName.value === REPORT_ROOM &&
     !this.state.partner.value
       ? userOf(parseInt(hexOf(this.id).slice(-4), 16))
       : undefined,

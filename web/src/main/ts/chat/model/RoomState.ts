@@ -1,5 +1,6 @@
 import { computed, signal } from "@preact/signals";
 import { series, t } from "../../common/i18n";
+import { REPORT_ROOM } from "../reports/report";
 import { isBlank } from "../text/scripts";
 import type { Keeper } from "./Absences";
 import { orderOf, type RoomEvent, SEALED, type StateEvent } from "./events";
@@ -23,7 +24,12 @@ export type Levels = Record<Right | "users_default", number> & {
   events: Record<string, number>;
 };
 
-export const roomName = (given = "") => (isBlank(given) ? t("Unnamed room") : given);
+/** The names that Harbor gives rooms by itself are shown in the user's language. */
+export function roomName(given = ""): string {
+  if (given === REPORT_ROOM) return t("Report to the staff", {}, "name of a room");
+  if (given === "Announcements") return t("Announcements");
+  return isBlank(given) ? t("Unnamed room") : given;
+}
 
 const slotOf = (event: StateEvent) => `${event.type} ${event.state_key}`;
 const inSlot = (event: StateEvent) => [slotOf(event), event] as const;
@@ -62,7 +68,7 @@ export class RoomState implements Keeper {
     const isPair = this.joinRule.value === "invite" && this.joinedCount.value <= 2;
     return this.isOrphaned.value && isPair && this.others().length === 0 ? creator : undefined;
   });
-  private readonly givenName = computed(() =>
+  readonly givenName = computed(() =>
     this.shownText("m.room.name", "name", this.directWith.value !== undefined),
   );
   readonly topic = computed(() => this.shownText("m.room.topic", "topic"));

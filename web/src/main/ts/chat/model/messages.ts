@@ -1,4 +1,5 @@
 import { type Attachment, attachmentIn } from "../files/attachment";
+import { t } from "../../common/i18n";
 import { isEdit, orderOf, UNREADABLE, verdictOf, type RoomEvent } from "./events";
 
 /** A message as it reads now, after its edits, reactions and deletion. */
@@ -79,11 +80,18 @@ export const isMessage = (event: RoomEvent) => event.type === "m.room.message" &
 export const isReadable = (message: Message) =>
   !message.deletion && !message.withdrawn && !message.isBlocked && !message.folded;
 
+/** In the user's language, whoever failed to open it. */
+export function whyUnreadable(code: unknown): string | undefined {
+  if (code === "key_awaited") return t("🔒 Waiting for the key to this message.");
+  if (code === "no_key") return t("🔒 This message was not encrypted for this device.");
+  return code === "damaged" ? t("🔒 This message is damaged, and cannot be read.") : undefined;
+}
+
 function messageOf(event: RoomEvent, deletion: RoomEvent | undefined): Message {
   const withdrawn = verdictOf(event);
   const content = deletion || withdrawn ? {} : event.content;
   const { body = "", "m.relates_to": relation, "m.mentions": mentions } = content;
-  const words = { text: body, file: attachmentIn(content) };
+  const words = { text: whyUnreadable(content[UNREADABLE]) ?? body, file: attachmentIn(content) };
   const isFolded = event.unsigned["chat.harbor.unwitnessed"] && !deletion && !withdrawn;
   return {
     id: event.event_id,
@@ -103,7 +111,8 @@ function messageOf(event: RoomEvent, deletion: RoomEvent | undefined): Message {
 
 function revise(message: Message, edit: RoomEvent) {
   const words = message.folded ?? message;
-  words.text = edit.content["m.new_content"]?.body ?? words.text;
+  words.text =
+    whyUnreadable(edit.content[UNREADABLE]) ?? edit.content["m.new_content"]?.body ?? words.text;
   message.edit = edit;
   message.isLocked = UNREADABLE in edit.content;
 }

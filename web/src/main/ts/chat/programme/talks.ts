@@ -28,7 +28,13 @@ export const inOrder = (talks: Talk[]) =>
   talks.sort((a, b) => Date.parse(a.start) - Date.parse(b.start) || alphabetically(a.hall, b.hall));
 
 /** As the venue's clocks show it, wherever this device thinks it is. */
-export const clockOf = (time: string) => time.slice(11, 16);
+export const clockOf = (time: string) =>
+  new Date(`${time.slice(0, 16)}Z`).toLocaleTimeString(locale, {
+    hour: "2-digit",
+    minute: "2-digit",
+    hourCycle: "h23",
+    timeZone: "UTC",
+  });
 
 const dateOf = ({ start }: Talk) => start.slice(0, 10);
 const dayOf = (talk: Talk) =>

@@ -1,3 +1,5 @@
+import { wantedLanguage } from "../../common/language";
+
 const RELOADED_FOR = "harbor.release.";
 /** How soon a page that stays open learns of an upgrade. Each look takes about 2 kB. */
 const LOOK_MILLIS = 600_000;
@@ -14,7 +16,9 @@ async function followReleases() {
   // Under a new address, so that it is fetched anew. Chromium takes a page to be as public or as
   // local as the server that its worker came from, and lets no public one call the gateways.
   const register = () =>
-    navigator.serviceWorker?.register(`/service-worker.js?${Date.now()}`).catch(() => {});
+    navigator.serviceWorker
+      ?.register(`/service-worker.js?${Date.now()}&language=${wantedLanguage()}`)
+      .catch(() => {});
   const look = async (mayReload: () => boolean) => {
     // A request to a silent host would lock the cached copy, and a captive portal's page would replace it.
     const versions = await fetch("/_matrix/client/versions", { cache: "no-store" });

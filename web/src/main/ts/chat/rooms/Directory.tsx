@@ -1,5 +1,5 @@
 import { useSignal } from "@preact/signals";
-import { dotted, t } from "../../common/i18n";
+import { t } from "../../common/i18n";
 import { roomPath } from "../model/requests";
 import { roomName } from "../model/RoomState";
 import type { Session } from "../model/Session";
@@ -93,9 +93,7 @@ function Suggestions({ session, onDismiss }: { session: Session; onDismiss(): vo
   const { listings } = useListings(session, "", (found) => others(found).length > 0);
   return (
     <section class="welcome" aria-label={t("Welcome")}>
-      <h2 dir="auto">
-        {t("Welcome to {event}", { event: venueSetting(session, "event") ?? "Harbor" })}
-      </h2>
+      <h2>{t("Welcome to {event}", { event: venueSetting(session, "event") ?? "Harbor" })}</h2>
       <IconButton icon="close" label={t("Dismiss the welcome")} onClick={onDismiss} />
       <p class="quiet">
         {t("This room is for the organisers’ news. To talk, join another.")}{" "}
@@ -131,14 +129,18 @@ function Row({ session, listing }: { session: Session; listing: Listing }) {
       )}
       <span class="lines">
         <bdi class="name">{name}</bdi>
-        <span class="preview">
+        <span class="preview parts">
           {/* Before anything that the room's maker wrote, so that it cannot be imitated. */}
           {listing["chat.harbor.official"] && (
             <span class="official">
               <Icon name="shield" size={14} /> {t("Official")} ·{" "}
             </span>
           )}
-          {dotted(audience, topic)}
+          <span>
+            {audience}
+            {topic && " · "}
+          </span>
+          {topic && <bdi>{topic}</bdi>}
         </span>
       </span>
       {room?.membership.value === "join" ? (

@@ -23,11 +23,11 @@ export function NewRoom({ session, onClose }: { session: Session; onClose(): voi
     <FormDialog title={t("New room")} verb={t("Create")} onSubmit={create} onClose={onClose}>
       <label class="field">
         {t("Name")}
-        <input name="name" maxLength={80} pattern=".*\S.*" autoComplete="off" required />
+        <input name="name" dir="auto" maxLength={80} pattern=".*\S.*" autoComplete="off" required />
       </label>
       <label class="field">
         {t("Topic (optional)")}
-        <input name="topic" maxLength={500} autoComplete="off" />
+        <input name="topic" dir="auto" maxLength={500} autoComplete="off" />
       </label>
       <label class="choice">
         <input

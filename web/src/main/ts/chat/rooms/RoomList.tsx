@@ -90,7 +90,7 @@ function Row({ room }: { room: Room }) {
             {latest && <time>{briefTime(latest.time)}</time>}
           </span>
           <span class="line">
-            <span class="preview">{previewOf(room)}</span>
+            <span class="preview parts">{previewOf(room)}</span>
             {isMuted && (
               <span class="quiet" role="img" aria-label={t("Muted")}>
                 <Icon name="muted" size={16} />
@@ -143,11 +143,14 @@ function previewOf(room: Room) {
     join: waitingTalkIn(room),
   }[room.membership.value];
   const latest = room.latest.value;
-  if (standing || !latest) return standing || room.state.topic.value || t("No messages yet");
+  if (standing || !latest)
+    return <bdi>{standing || room.state.topic.value || t("No messages yet")}</bdi>;
   const who = latest.sender === room.session.user ? t("You") : room.state.nameOf(latest.sender);
   return (
     <>
-      <bdi>{who}</bdi>:{" "}
+      <span>
+        <bdi>{who}</bdi>:{" "}
+      </span>
       <bdi>
         <Gist room={room} text={shortened(latest.text, PREVIEW_MAX)} mentioned={latest.mentioned} />
       </bdi>

@@ -176,7 +176,7 @@ export function WhoCanRead({ room, onClose }: { room: Room; onClose(): void }) {
         {devices.map(({ user, fingerprint, mayBeHosted }) => (
           <li key={user + fingerprint}>
             <bdi>{room.state.nameOf(user)}</bdi>{" "}
-            <code>{fingerprint.replace(/.{4}\B/g, "$& ")}</code>
+            <code dir="ltr">{fingerprint.replace(/.{4}\B/g, "$& ")}</code>
             {mayBeHosted && (
               <p class="quiet">
                 {t(

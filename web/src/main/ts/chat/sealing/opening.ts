@@ -1,20 +1,14 @@
 /** Opens the sealed posts in a host's answers, so that the rest of the app sees plain events. */
-import { t } from "../../common/i18n";
+
 import { type RoomEvent, SEALED, UNREADABLE, type Unreadable } from "../model/events";
 import type { Request } from "../model/requests";
 import { idOf, type Kind, linkTo, parse, type Parsed } from "../roaming/drafts";
 import { hexOf, userOf, wordsIn } from "../roaming/intents";
 import { fromBase64, SIGNATURE_BYTES } from "../roaming/signing";
 import { fillContent, putWords } from "./bodies";
+import { whyUnreadable } from "../model/messages";
 import { openWith, shareOf, unlessDamaged } from "./Epoch";
 import type { Keys } from "./Keys";
-
-/** As a node words them. */
-const whyUnreadable = (): Record<Unreadable, string> => ({
-  key_awaited: t("🔒 Waiting for the key to this message."),
-  no_key: t("🔒 This message was not encrypted for this device."),
-  damaged: t("🔒 This message is damaged, and cannot be read."),
-});
 
 /** A content with none of these is of no post, or of one that is deleted or withdrawn. */
 const WORDS = ["body", "m.new_content", "m.relates_to", "m.mentions"];
@@ -85,7 +79,7 @@ function contentOf({ kind, event }: Post, key: Uint8Array | Unreadable): RoomEve
   if (event_id)
     content["m.relates_to"] = rel_type ? { rel_type, event_id } : { "m.in_reply_to": { event_id } };
   if (typeof body !== "string") fillContent(content, kind, body);
-  else putWords(Object.assign(content, { [UNREADABLE]: body }), kind, whyUnreadable()[body]);
+  else putWords(Object.assign(content, { [UNREADABLE]: body }), kind, whyUnreadable(body)!);
   return content;
 }
 

@@ -1,5 +1,5 @@
 import { signal, useSignal } from "@preact/signals";
-import { dotted, rich, t } from "../../common/i18n";
+import { rich, t } from "../../common/i18n";
 import { Conversation } from "../conversation/Conversation";
 import { roomPath } from "../model/requests";
 import { isAnnouncements, type Room } from "../model/Room";
@@ -70,8 +70,12 @@ function Heading({ room }: { room: Room }) {
       <div class="lines">
         <h1 dir="auto">{name.value}</h1>
         {joined && (
-          <p class="preview">
-            {dotted(partner.value ? t("Direct message") : audienceOf(room), topic.value)}
+          <p class="preview parts">
+            <span>
+              {partner.value ? t("Direct message") : audienceOf(room)}
+              {topic.value && " · "}
+            </span>
+            {topic.value && <bdi>{topic.value}</bdi>}
           </p>
         )}
       </div>
@@ -136,7 +140,7 @@ function Doorstep({ session, id }: { session: Session; id: string }) {
               : rich("{name} invites you to {room}.", { name: inviter, room: invited.name.value })}
           </p>
         )}
-        {invited?.topic.value && <p>{invited.topic.value}</p>}
+        {invited?.topic.value && <p dir="auto">{invited.topic.value}</p>}
         {invited && <p class="quiet">{aboutEncryption(session.readersOf(id).isSealed.value)}</p>}
         <div class="sheet-buttons">
           {invited && (

@@ -12,6 +12,7 @@ import { Icon } from "../ui/Icon";
 
 import { Blocked } from "./Blocked";
 import { shortcuts } from "./keys";
+import { LanguageChoice } from "./LanguageChoice";
 import { interestOf, setInterest, systemPermission, type Interest } from "./notifications";
 import { Bar } from "../ui/Pane";
 import { canPush, pushState, renewPush } from "./webPush";
@@ -34,6 +35,7 @@ export function Settings({ session, signOut }: { session: Session; signOut(): vo
         <div class="column">
           <Profile session={session} />
           <Notifications session={session} />
+          <LanguageChoice />
           <Blocked session={session} />
           <Keys />
           {!android && <StockPassword session={session} />}
@@ -77,6 +79,7 @@ function Profile({ session }: { session: Session }) {
             {t("Your name")}
             <input
               name="displayname"
+              dir="auto"
               defaultValue={name.value}
               maxLength={64}
               pattern=".*\S.*"

@@ -32,9 +32,13 @@ export function StockPassword({ session }: { session: Session }) {
             <dt>{t("Homeserver")}</dt>
             <dd>{homeserver.value}</dd>
             <dt>{t("User")}</dt>
-            <dd>{session.user}</dd>
+            <dd>
+              <bdi dir="ltr">{session.user}</bdi>
+            </dd>
             <dt>{t("Password")}</dt>
-            <dd>{password.value}</dd>
+            <dd>
+              <bdi dir="ltr">{password.value}</bdi>
+            </dd>
           </dl>
         )}
       </div>

@@ -1,18 +1,19 @@
 import { signal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { rich, sentences, t } from "../../common/i18n";
+import { usersLanguages } from "../../common/language";
 import { clockOf, dayOf } from "../conversation/words";
 import { mayPin, setPin } from "../model/pins";
 import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { UrgentAnnouncement } from "../model/UrgentAnnouncement";
 import type { Announcement } from "../model/UrgentNews";
+import { versionFor } from "../text/multilingual";
 import { ActionButton } from "../ui/ActionButton";
-import { FormDialog, mustShow } from "../ui/FormDialog";
+import { FormDialog } from "../ui/FormDialog";
 import { Icon, IconButton } from "../ui/Icon";
 import { notifyUrgently } from "./notifications";
-
-const TEXT_MAX = 300;
+import { bodyIn, UrgentFields } from "./UrgentFields";
 
 interface Writing {
   announcement: UrgentAnnouncement;
@@ -33,20 +34,32 @@ export function UrgentBanners({ session }: { session: Session }) {
   );
 }
 
-/** A view that covers the whole screen draws them again. */
-export function Banners({ session }: { session: Session }) {
+/** A view that covers the whole screen draws them again. One that `isForAll` has each language. */
+export function Banners({ session, isForAll }: { session: Session; isForAll?: boolean }) {
   return (
     <>
       {session.urgent.shown.value.map((each) => (
         // A new wording is a new alert, to a screen reader too.
-        <Banner key={each.event_id + each.body} session={session} announcement={each} />
+        <Banner
+          key={each.event_id + each.body}
+          session={session}
+          announcement={each}
+          isForAll={isForAll}
+        />
       ))}
     </>
   );
 }
 
-function Banner({ session, announcement }: { session: Session; announcement: Announcement }) {
-  const { event_id: id, body: text, origin_server_ts: time, sender_name } = announcement;
+interface BannerProps {
+  session: Session;
+  announcement: Announcement;
+  isForAll?: boolean;
+}
+
+function Banner({ session, announcement, isForAll }: BannerProps) {
+  const { event_id: id, body, origin_server_ts: time, sender_name } = announcement;
+  const text = isForAll ? body : versionFor(usersLanguages(), body);
   const isCorrected = announcement.edit || (announcement.wordings?.[0] ?? id) !== id;
   const room = session.room(announcement.room_id);
   useEffect(() => notifyUrgently({ id, text }), []);
@@ -59,6 +72,12 @@ function Banner({ session, announcement }: { session: Session; announcement: Ann
           {t("{day}, {time}", { day: dayOf(time), time: clockOf(time) })}
         </p>
         <p dir="auto">{text}</p>
+        {text !== body && (
+          <details>
+            <summary>{t("All languages")}</summary>
+            <p dir="auto">{body}</p>
+          </details>
+        )}
         {room && <UrgentActions room={room} id={id} />}
       </div>
       <IconButton
@@ -121,9 +140,7 @@ function UrgentForm({ session }: { session: Session }) {
       title={t("Urgent announcement")}
       verb={hasEnded ? t("Raise it again") : t("Send to everyone")}
       danger
-      onSubmit={({ text }) =>
-        announcement.send(mustShow(text, t("The announcement needs something that can be seen.")))
-      }
+      onSubmit={(fields) => announcement.send(bodyIn(fields))}
       onClose={() => (writing.value = undefined)}
     >
       <p>
@@ -134,16 +151,7 @@ function UrgentForm({ session }: { session: Session }) {
           ),
         )}
       </p>
-      <label class="field">
-        {t("Announcement")}
-        <textarea
-          name="text"
-          defaultValue={corrected?.body}
-          maxLength={TEXT_MAX}
-          rows={3}
-          required
-        />
-      </label>
+      <UrgentFields body={corrected?.body} />
       {hasEnded && (
         <p class="problem" role="alert">
           {t(

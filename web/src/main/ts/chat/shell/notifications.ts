@@ -1,6 +1,7 @@
 import { effect, untracked } from "@preact/signals";
 import { android } from "../../common/android";
 import { t } from "../../common/i18n";
+import { usersLanguages } from "../../common/language";
 import { removalFrom } from "../conversation/words";
 import type { Membership } from "../model/events";
 import type { Message } from "../model/messages";
@@ -9,6 +10,7 @@ import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { isQueued } from "../reports/queue";
 import { unreadInWords } from "../rooms/counts";
+import { versionFor } from "../text/multilingual";
 import { shortened } from "../text/scripts";
 import { toast } from "../ui/Toasts";
 import { hrefOf, openRoomId } from "../ui/route";
@@ -45,7 +47,7 @@ export function notify(session: Session): () => void {
       room.state.partner.value
         ? name
         : t("{name} in {room}", { name, room: room.state.name.value }),
-      message.text,
+      isAnnouncements(room) ? versionFor(usersLanguages(), message.text) : message.text,
       room,
       hrefOf("room", room.id, "event", message.id),
     );

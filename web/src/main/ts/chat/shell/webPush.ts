@@ -2,6 +2,7 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { effect, signal } from "@preact/signals";
 import { HARBOR } from "../../common/api";
+import { language } from "../../common/i18n";
 import { isFinal, requestWithin } from "../model/requests";
 import type { Session } from "../model/Session";
 import { type DeviceKey, fromBase64, signAs, toBase64 } from "../roaming/signing";
@@ -70,7 +71,13 @@ async function subscribe(session: Session, device: DeviceKey, choices: object) {
   if (old && toBase64(new Uint8Array(old)) !== home.key) await unsubscribe();
   const options = { userVisibleOnly: true, applicationServerKey: fromBase64(home.key) };
   const { endpoint, keys } = (await (await manager()).subscribe(options)).toJSON();
-  const settings = JSON.stringify({ endpoint, keys, origin: location.origin, ...choices });
+  const settings = JSON.stringify({
+    endpoint,
+    keys,
+    origin: location.origin,
+    language,
+    ...choices,
+  });
   const proof = toBase64(signAs(device, "push", utf8ToBytes(settings)));
   await at(home.address)("PUT", PATH, { enrolment: device.enrolment, settings, proof });
   session.shelf.put("pushHost", home.address);

@@ -47,7 +47,7 @@ export function Projector({ room }: { room: Room }) {
   }, []);
   return (
     <dialog class="projector" aria-label={t("Projector")} {...modal} onClick={undefined}>
-      <Banners session={room.session} />
+      <Banners session={room.session} isForAll />
       <header>
         <h1 dir="auto">{room.state.name.value}</h1>
         <IconButton icon="close" label={t("Close")} onClick={close} />

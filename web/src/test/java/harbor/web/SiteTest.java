@@ -19,6 +19,7 @@ import java.net.http.HttpResponse;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -33,6 +34,8 @@ class SiteTest {
   private static final int LATER_SCREENS_BUDGET_BYTES = 50_000;
   private static final Pattern FILE = Pattern.compile("[\"'`](/[\\w-]+\\.(?:js|css))[\"'`]");
   private static final Pattern LISTED = Pattern.compile("(/[\\w.-]+:[\\w+/]{43}=)");
+  private static final Pattern WORDS = Pattern.compile("(/words-[a-z]+-\\w+\\.json)");
+  private static final Pattern LATER_WORDS = Pattern.compile("(/words-[a-z]+-later-\\w+\\.json)");
   private static final Pattern ADDRESS = Pattern.compile("(\\w+://[\\w-]+\\.[\\w./-]+)");
   private static final Pattern REFERENCE =
       Pattern.compile("(?:src=|href=|url\\(|@import ?)[\"']?([^\"')]*)");
@@ -60,7 +63,7 @@ class SiteTest {
   void allThatItTakesToSignInReadAndWriteFitsItsBudget() throws Exception {
     List<String> files = filesOfTheChatApp();
     files.remove(laterScreens());
-    int bytes = 0;
+    int bytes = largest(WORDS);
     for (String file : files) bytes += get(file, "Accept-Encoding", "gzip").body().length;
 
     assertThat(files).contains("/chat.js", "/chat.css", "/qr-reader.js");
@@ -71,7 +74,7 @@ class SiteTest {
   void theLaterScreensFitTheirsAndTheServiceWorkerKeepsThem() throws Exception {
     String screens = laterScreens();
     assertThat(get(screens, "Accept-Encoding", "gzip").body())
-        .hasSizeLessThanOrEqualTo(LATER_SCREENS_BUDGET_BYTES);
+        .hasSizeLessThanOrEqualTo(LATER_SCREENS_BUDGET_BYTES - largest(LATER_WORDS));
     assertThat(found(LISTED, "/")).anyMatch(each -> each.startsWith(screens.concat(":")));
     assertThat(get("/screens-000000000000.js").statusCode()).as("another release's").isEqualTo(404);
   }
@@ -169,6 +172,15 @@ class SiteTest {
       })
   void anOddPathFindsNothing(String path) throws Exception {
     assertThat(get(path).statusCode()).isEqualTo(404);
+  }
+
+  /** The compressed size of that catalogue, in the language that takes most. */
+  private int largest(Pattern catalogue) throws Exception {
+    List<Integer> sizes = new ArrayList<>();
+    for (String file : found(catalogue, "/"))
+      sizes.add(get(file, "Accept-Encoding", "gzip").body().length);
+    assertThat(sizes).hasSizeGreaterThan(1);
+    return Collections.max(sizes);
   }
 
   private String laterScreens() throws Exception {

@@ -7,16 +7,19 @@ import android.content.Context;
 import android.os.Bundle;
 import android.os.Handler;
 import android.os.Looper;
+import android.text.BidiFormatter;
 import harbor.android.HarborApp;
 import harbor.android.R;
 import harbor.android.power.WakeLocks;
 import harbor.android.screen.MainActivity;
+import harbor.matrix.account.Multilingual;
 import harbor.room.event.EventId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -198,6 +201,10 @@ public final class MessageNotices {
   }
 
   private Notification notice(Message message, boolean soundsAgain) {
+    Locale locale = context.getResources().getConfiguration().getLocales().get(0);
+    boolean isUrgent = message.importance() == Importance.URGENT;
+    String text = isUrgent ? Multilingual.versionFor(locale, message.text()) : message.text();
+    BidiFormatter bidi = BidiFormatter.getInstance(locale);
     Bundle extras = new Bundle();
     extras.putStringArray(EXTRA_MESSAGE, message.fields());
     return new Notification.Builder(context, message.importance().channel)
@@ -205,9 +212,12 @@ public final class MessageNotices {
         .setContentTitle(
             message.roomName().isEmpty()
                 ? message.sender()
-                : context.getString(R.string.sender_in_room, message.sender(), message.roomName()))
-        .setContentText(message.text())
-        .setStyle(new Notification.BigTextStyle().bigText(message.text()))
+                : context.getString(
+                    R.string.sender_in_room,
+                    bidi.unicodeWrap(message.sender()),
+                    bidi.unicodeWrap(message.roomName())))
+        .setContentText(text)
+        .setStyle(new Notification.BigTextStyle().bigText(text))
         .setCategory(Notification.CATEGORY_MESSAGE)
         .setContentIntent(MainActivity.opening(context, message.room()))
         .addExtras(extras)

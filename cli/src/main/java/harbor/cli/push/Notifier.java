@@ -1,5 +1,6 @@
 package harbor.cli.push;
 
+import harbor.cli.words.Phrases;
 import harbor.matrix.account.Mentions;
 import harbor.matrix.account.UrgentAnnouncement;
 import harbor.matrix.session.AccountData;
@@ -148,7 +149,7 @@ final class Notifier implements Listener {
     Room room = replica.room(news.room());
     if (placed == null || room == null) return;
     List<UserId> users = candidates(room.entry(placed), room);
-    if (users.isEmpty() || wording.payloadOf(news) == null) return;
+    if (users.isEmpty() || wording.payloadOf(news, new Phrases("en")) == null) return;
     if (news.isUrgent()) wording.noteRaised(news.event());
     tellInTurns(news, users);
   }
@@ -183,7 +184,10 @@ final class Notifier implements Listener {
       if (news.edit() != null && !isFirstMentionedBy(news.edit(), user, entry, room)) continue;
       for (Subscription to : subscriptions.of(user)) {
         if (news.isUrgent() || to.wants(room.id(), sender, AccountData.choicesOf(replica, user)))
-          queue.add(to, news, () -> node.ask(same -> Optional.ofNullable(wording.payloadOf(news))));
+          queue.add(
+              to,
+              news,
+              () -> node.ask(same -> Optional.ofNullable(wording.payloadOf(news, to.phrases()))));
       }
     }
     if (count < users.size())

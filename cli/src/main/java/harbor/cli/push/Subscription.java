@@ -2,6 +2,7 @@ package harbor.cli.push;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.zerodeplibs.webpush.UserAgentMessageEncryptionKeyInfo;
+import harbor.cli.words.Phrases;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.own.Choices;
@@ -18,6 +19,7 @@ record Subscription(DeviceId device, Fields settings) {
     settings.flag("urgent_only");
     settings.texts("muted");
     settings.texts("blocked");
+    settings.text("language", "");
     if (!origin().matches("https://[\\w.:-]{1,260}") || endpoint().isEmpty())
       throw MatrixError.invalid("Only a page with HTTPS can subscribe.");
     try {
@@ -35,6 +37,10 @@ record Subscription(DeviceId device, Fields settings) {
   /** The venue's page, which is whom a push service would contact. */
   String origin() {
     return settings.text("origin");
+  }
+
+  Phrases phrases() {
+    return new Phrases(settings.text("language", ""));
   }
 
   UserAgentMessageEncryptionKeyInfo keys() {

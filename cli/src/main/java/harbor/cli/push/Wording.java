@@ -1,11 +1,14 @@
 package harbor.cli.push;
 
+import harbor.cli.words.Phrases;
 import harbor.matrix.account.Mentions;
+import harbor.matrix.account.Multilingual;
 import harbor.matrix.account.UrgentAnnouncement;
 import harbor.matrix.http.Json;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.Names;
 import harbor.matrix.view.Person;
+import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.room.Entry;
 import harbor.room.Room;
@@ -17,6 +20,7 @@ import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import java.util.HashSet;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** What a push says, by the history as it is now. Only for the node's thread. */
 final class Wording {
   private static final int LETTERS_MAX = 200;
-  private static final String TAKEN_BACK = "An earlier announcement has been corrected or ended.";
 
   private final Replica replica;
   private final Names names;
@@ -41,7 +44,7 @@ final class Wording {
   }
 
   /** Null if it has been deleted or withdrawn, or is over, unless an alarm must be taken back. */
-  @Nullable String payloadOf(News news) {
+  @Nullable String payloadOf(News news, Phrases phrases) {
     Placed placed = replica.history().placed(news.event());
     Room room = replica.room(news.room());
     if (placed == null || room == null) return null;
@@ -53,8 +56,8 @@ final class Wording {
     String name = person == null ? sender.toString() : person.name();
     String place = Objects.toString(room.shownSetting(Body.Setting.NAME), "");
     return Json.object()
-        .put("title", shortened(place.isEmpty() ? name : name + " in " + place))
-        .put("body", stands ? bodyOf(entry, room) : TAKEN_BACK)
+        .put("title", shortened(place.isEmpty() ? name : phrases.get("push.title", name, place)))
+        .put("body", stands ? bodyOf(entry, room, phrases) : phrases.get("push.ended"))
         .put("route", "#/room/" + Ids.room(room.id()))
         .put("tag", news.tag())
         .put("id", Ids.event(news.event()))
@@ -81,10 +84,14 @@ final class Wording {
         && !UrgentAnnouncement.wasRaised(news.event(), room, replica);
   }
 
-  private static String bodyOf(Entry entry, Room room) {
-    if (entry.placed().kind() == Kind.INVITE) return "An invitation";
+  private String bodyOf(Entry entry, Room room, Phrases phrases) {
+    if (entry.placed().kind() == Kind.INVITE) return phrases.get("push.invitation");
     boolean isPublic = !room.isSealed() && room.joinRule() == JoinRule.PUBLIC;
-    return isPublic ? shortened(Mentions.textOf(entry)) : "A private message";
+    if (!isPublic) return phrases.get("push.private");
+    String text = Mentions.textOf(entry);
+    Locale reader = Locale.forLanguageTag(phrases.language());
+    boolean isAnnouncement = RoomView.isAnnouncements(room, replica);
+    return shortened(isAnnouncement ? Multilingual.versionFor(reader, text) : text);
   }
 
   private static String shortened(String text) {

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.cli.venue.plan.Plan;
 import harbor.cli.venue.print.BadgeSheet;
 import harbor.matrix.session.Secrets;
@@ -48,13 +50,24 @@ public record DeskFile(
   public record Imprint(
       String name,
       String wifi,
+      String language,
       @Nullable URI address,
       @Nullable String home,
       List<String> gateways) {
     public String card(PrintedBadge badge) {
       return BadgeSheet.single(
           new Plan(
-              name, wifi, address, home, gateways, List.of(), List.of(), false, List.of(), false),
+              name,
+              wifi,
+              List.of(language),
+              address,
+              home,
+              gateways,
+              List.of(),
+              List.of(),
+              false,
+              List.of(),
+              false),
           badge);
     }
   }
@@ -102,13 +115,23 @@ public record DeskFile(
         Secrets.text(certificate.toBytes()),
         Secrets.text(Arrays.copyOf(key.derive("password", new byte[0]), 15)),
         venue.servers().size() == 1,
-        new Imprint(plan.name(), plan.wifi(), plan.address(), plan.home(), plan.gatewayAddresses()),
+        new Imprint(
+            plan.name(),
+            plan.wifi(),
+            plan.languages().get(0),
+            plan.address(),
+            plan.home(),
+            plan.gatewayAddresses()),
         people);
   }
 
   public static DeskFile read(Path file) throws IOException {
     try {
-      return JSON.readValue(PrivateFiles.readSecret(file), DeskFile.class);
+      JsonNode stored = JSON.readTree(PrivateFiles.readSecret(file));
+      // Earlier releases printed only English, and named no language.
+      if (stored.path("imprint") instanceof ObjectNode imprint && !imprint.has("language"))
+        imprint.put("language", "en");
+      return JSON.readValue(stored.toString(), DeskFile.class);
     } catch (JsonProcessingException e) {
       throw new IOException(file + " is not a desk's file, or is damaged", e);
     }

@@ -7,6 +7,7 @@ import harbor.cli.venue.plan.Holder;
 import harbor.cli.venue.plan.HostNames;
 import harbor.cli.venue.plan.Plan;
 import harbor.cli.venue.print.BadgeSheet;
+import harbor.cli.venue.print.OutageSign;
 import harbor.cli.venue.print.StartScript;
 import harbor.matrix.view.Ids;
 import harbor.node.AttendeeList;
@@ -63,6 +64,8 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
       print(layout, sheet.getKey(), sheet.getValue(), out);
     }
     mention(out, write(folder.resolve("badges.csv"), table.toString()), "the same codes, to send");
+    mention(
+        out, write(folder.resolve("sign.html"), OutageSign.html(plan)), "to print, for the walls");
     HostNames names = new HostNames(plan);
     list("dnsmasq.conf", DnsmasqFile.lines(names), "for the venue's DNS server", out);
     list("dns-hosts", names.hostsFile(), "the same, if that is no dnsmasq", out);

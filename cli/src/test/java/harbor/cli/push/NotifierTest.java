@@ -131,6 +131,19 @@ class NotifierTest {
   }
 
   @Test
+  void aPushIsWordedInTheBrowsersLanguageAndHasItsVersionOfAnAlarm() throws Exception {
+    subscribe(ben.id(), service.subscription().replaceFirst("\\{", "{\"language\": \"fr\", "));
+
+    EventId alarm = raiseAlarm("[en] " + "Leave the building. ".repeat(12) + "\n[fr] Sortez");
+
+    JsonNode push = service.next();
+    assertThat(push.path("title").asText()).isEqualTo("Olga dans Announcements");
+    assertThat(push.path("body").asText()).isEqualTo("Sortez");
+    act(olga, news, pin(alarm, ""));
+    assertThat(nextBody()).isEqualTo("Une annonce précédente a été corrigée ou levée.");
+  }
+
+  @Test
   void norIsOneWhoseEndCameFirst() throws Exception {
     Device laptop = Device.enrol(olgasBadge, SigningKey.generate(random));
     elsewhere.add(laptop.enrolment());

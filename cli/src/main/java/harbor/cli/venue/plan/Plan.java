@@ -1,5 +1,6 @@
 package harbor.cli.venue.plan;
 
+import harbor.cli.words.Phrases;
 import harbor.node.link.badge.BadgeLink;
 import harbor.room.event.Body;
 import harbor.room.identity.Badge;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * What the venue file and the CSV ask for, checked whole before anything is made.
  *
  * @param wifi the name of the venue's network, or empty
+ * @param languages those of the sign. The first is that of the badges
  * @param address where attendees' browsers find the app, without a closing slash
  * @param home the HOST:PORT that gateways dial, and after commas those of further home servers
  * @param gatewayAddresses the IP addresses of the first gateways, on the venue's network
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public record Plan(
     String name,
     String wifi,
+    List<String> languages,
     @Nullable URI address,
     @Nullable String home,
     List<String> gatewayAddresses,
@@ -60,6 +63,7 @@ public record Plan(
     top.allowOnly(
         "name",
         "wifi",
+        "languages",
         "address",
         "home",
         "gateways",
@@ -86,6 +90,7 @@ public record Plan(
     return new Plan(
         name,
         top.text("wifi", WIFI_BYTES_MAX, ""),
+        languages(top.get("languages")),
         address,
         home,
         gatewayAddresses(top),
@@ -143,6 +148,16 @@ public record Plan(
   public List<String> gatewayHosts() {
     String linked = address == null ? "" : String.valueOf(address.getHost());
     return gatewayAddresses.isEmpty() && isIpv4(linked) ? List.of(linked) : gatewayAddresses;
+  }
+
+  private static List<String> languages(Section.Value value) throws IOException {
+    for (String language : value.items()) {
+      if (Phrases.LANGUAGES.contains(language)) continue;
+      throw value
+          .place()
+          .mistake("'" + language + "' is none of " + String.join(", ", Phrases.LANGUAGES));
+    }
+    return value.items().isEmpty() ? List.of("en") : value.items().stream().distinct().toList();
   }
 
   private static @Nullable URI address(Section.Value value) throws IOException {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import harbor.cli.venue.plan.Holder;
 import harbor.cli.venue.plan.Plan;
+import harbor.cli.words.Phrases;
 import harbor.node.folder.PrivateFiles;
 import harbor.room.event.EventId;
 import harbor.room.identity.PrintedBadge;
@@ -39,10 +40,12 @@ public final class BadgeSheet {
   public record Card(Holder holder, PrintedBadge printed) {}
 
   private final Plan plan;
+  private final Phrases phrases;
   private final Set<Holder> namesakes = new HashSet<>();
 
   public BadgeSheet(Plan plan) {
     this.plan = plan;
+    this.phrases = new Phrases(plan.languages().get(0));
     Collator alphabet = alphabet();
     for (List<Holder> bearers :
         plan.holders().stream()
@@ -125,27 +128,32 @@ public final class BadgeSheet {
     String name = printed.badge().name();
     return """
         <article>
-        <div class="front"><p class="venue">%s</p><h2 dir="auto"%s>%s</h2><p class="role">%s</p></div>
-        <div class="back">%s<div><h3>Join the chat</h3><p>%s</p>
-        <p>Keep this side hidden: it signs you in.</p><p class="number">%s <span>%s</span></p></div></div>
+        <div class="front" %s><p class="venue" dir="auto">%s</p><h2 dir="auto"%s>%s</h2><p class="role">%s</p></div>
+        <div class="back">%s<div %s><h3>%s</h3><p>%s</p><p>%s</p>
+        <p>%s</p><p class="number" dir="ltr">%s <span>%s</span></p></div></div>
         </article>
         """
         .formatted(
+            phrases.attributes(),
             escaped(plan.name()),
             name.length() > LONG_NAME ? " class=\"long\"" : "",
             escaped(name),
-            printed.badge().role() == Role.ORGANISER ? "Organiser" : "",
+            printed.badge().role() == Role.ORGANISER ? phrases.get("badge.organiser") : "",
             drawing.apply(plan.link(printed)),
-            instructions(),
+            phrases.attributes(),
+            phrases.get("badge.heading"),
+            naming(plan.wifi(), phrases, plan.address() == null ? "badge.scan" : "badge.camera"),
+            phrases.get("badge.outage"),
+            phrases.get("badge.secret"),
             printed.badge().user(),
             escaped(email));
   }
 
-  private String instructions() {
-    String wifi = plan.wifi().isEmpty() ? "" : " <b>" + escaped(plan.wifi()) + "</b>";
-    if (plan.address() != null) return "Join the Wi-Fi" + wifi + ", and point your camera here.";
-    return (wifi.isEmpty() ? "" : "Join the Wi-Fi" + wifi + ". ")
-        + "Open Harbor, and scan this code.";
+  /** That phrase, or its form that names the Wi-Fi if the venue file does. */
+  static String naming(String wifi, Phrases phrases, String key) {
+    return wifi.isEmpty()
+        ? phrases.get(key)
+        : phrases.get(key + ".wifi", "<b>" + escaped(wifi) + "</b>");
   }
 
   public static String style() throws IOException {

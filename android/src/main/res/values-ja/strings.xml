@@ -1,0 +1,76 @@
+<?xml version="1.0" encoding="utf-8"?>
+<!-- Machine-translated. docs/languages.md says how to mend it. -->
+<resources>
+  <string name="channel_status">Harbor は実行中です</string>
+  <string name="channel_mentions">メンション、返信、お知らせ</string>
+  <string name="channel_urgent">緊急のお知らせ</string>
+  <string name="channel_messages">その他のメッセージ</string>
+  <string name="invites_you">会話に招待しています</string>
+  <string name="sender_in_room">%1$s（%2$s）</string>
+  <string name="nothing_unsent">送信待ちのメッセージはありません</string>
+  <plurals name="unsent">
+    <item quantity="other">%d 件のメッセージがまだこの端末から出ていません</item>
+  </plurals>
+  <string name="online">イベントのサーバーに接続しています</string>
+  <string name="nobody_near">近くに誰もいません</string>
+  <plurals name="near">
+    <item quantity="other">近くに %d 台の端末があります</item>
+  </plurals>
+  <string name="not_running">送受信していません。タップして解決してください。</string>
+  <string name="stop">停止</string>
+  <string name="not_a_badge">Harbor のバッジのコードではありません。</string>
+  <string name="damaged_badge">このコードは壊れているか、新しいバージョンの Harbor が必要です。</string>
+  <string name="machines_badge">このバッジはイベントのサーバー用で、スマートフォン用ではありません。</string>
+  <string name="join_as">%s として参加しますか？</string>
+  <string name="join_text">ご自分のバッジの場合のみ続けてください。名前は後で変更できます。</string>
+  <string name="replace_badge_text">この端末にはすでにバッジがあり、このバッジに置き換わります。別の人や別のイベントのものだと、ご自分のバッジをもう一度スキャンするまで、ルームは非表示になり、未送信のメッセージは送信されません。</string>
+  <string name="join">参加</string>
+  <string name="cancel">キャンセル</string>
+  <string name="permissions">インターネットなしでチャット</string>
+  <string name="why_bluetooth">Harbor は Bluetooth で端末から端末へメッセージを中継します。付近の端末の検出と接続を許可してください。</string>
+  <string name="why_location">Harbor は Bluetooth で端末から端末へメッセージを中継します。このバージョンの Android では、そのために位置情報の権限が必要です。Harbor が現在地を取得することはありません。</string>
+  <string name="why_notifications">通知で、メンションや、まだ端末から出ていないメッセージをお知らせします。</string>
+  <string name="why_camera">Harbor はバッジのコードを読み取るためにカメラを使います。画像は保存しません。</string>
+  <string name="only_in_settings">Harbor からは許可を求められなくなりました。設定の「権限」で許可できます。</string>
+  <string name="open_settings">設定を開く</string>
+  <string name="go_on">続ける</string>
+  <string name="not_now">後で</string>
+  <string name="no_app_for_that">この端末には開けるアプリがありません。</string>
+  <string name="storage_full">端末のストレージがいっぱいです。Harbor は送受信できません。</string>
+  <string name="bluetooth_refused">Bluetooth の使用が許可されていないため、Wi-Fi かインターネットが必要です。</string>
+  <string name="bluetooth_off">Bluetooth がオフのため、Wi-Fi かインターネットが必要です。</string>
+  <string name="location_off">位置情報がオフの間は、Android の制限により Bluetooth で端末を見つけられません。</string>
+  <string name="notifications_off">通知がオフです。メンションやお知らせは通知されません。</string>
+  <string name="background_refused">バックグラウンドでの実行を許可しないと、アプリを離れたときに Android が Harbor を停止します。</string>
+  <string name="battery_optimised">節電のため、画面がオフの間は Android がメッセージを保留することがあります。Harbor のバックグラウンドでの実行を許可してください。</string>
+  <string name="wifi_port_taken">別のアプリが原因で Harbor が Wi-Fi を使えません。付近の端末とファイル共有やチャットをするアプリを終了してください。</string>
+  <string name="wifi_without_internet">Harbor はインターネットのない Wi-Fi でも使えますが、Android が再接続しないことがあります。設定でイベントの Wi-Fi を選び、接続を維持すると答えてください。</string>
+  <string name="wifi_settings">Wi-Fi 設定</string>
+  <string name="free_space">空き容量を増やす</string>
+  <string name="allow">許可</string>
+  <string name="turn_on">オンにする</string>
+  <string name="starting">起動中…</string>
+  <string name="stopped">Harbor は停止しています</string>
+  <string name="stopped_text">起動するまで送受信は行われません。</string>
+  <string name="start">起動</string>
+  <string name="try_again">再試行</string>
+  <string name="no_webview">Android System WebView の更新が必要です</string>
+  <string name="no_webview_text">Harbor はこれを使ってチャットを表示します。更新または有効化するか、別のブラウザでイベントのアドレスを開いてください。</string>
+  <string name="update">更新</string>
+  <string name="no_room">端末のストレージがいっぱいです</string>
+  <string name="no_room_text">Harbor の起動には少し空きが必要です。空き容量を増やすと自動的に続行します。</string>
+  <string name="port_taken">別のアプリが妨げています</string>
+  <string name="port_taken_text">Harbor がこの端末で使うポートを別のアプリが使用しています。Harbor は再試行を続けます。別のポートに移るとメッセージは残りますが、下書きと「送信中」のものは引き継がれません。</string>
+  <string name="port_taken_mend">別のポートを使う</string>
+  <string name="key_lost">この端末は鍵を失いました</string>
+  <string name="key_lost_text">Harbor は再試行を続けます。鍵が戻らない場合は、バッジをもう一度スキャンしてください。メッセージは保持されます。</string>
+  <string name="key_lost_mend">バッジをスキャン</string>
+  <string name="damaged">Harbor の保存データが壊れています</string>
+  <string name="damaged_text">最初からやり直すと、ルームはほかの端末から戻ります。この端末から出ていなかったメッセージは戻りません。</string>
+  <string name="damaged_mend">最初からやり直す</string>
+  <string name="too_old">古い Harbor で保存されたメッセージがあります</string>
+  <string name="key_too_old_text">このバージョンでは読めないため、表示も送信もされません。バッジをもう一度スキャンして、最初からやり直してください。</string>
+  <string name="too_old_text">このバージョンでは読めません。壊れてはおらず、最初からやり直してもこの端末に残りますが、表示も送信もされません。</string>
+  <string name="failed">Harbor を実行できません</string>
+  <string name="failed_text">この端末で問題が発生しました。何も削除されていません。再試行しても直らない場合は、端末を再起動してください。</string>
+</resources>

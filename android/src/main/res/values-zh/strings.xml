@@ -1,0 +1,76 @@
+<?xml version="1.0" encoding="utf-8"?>
+<!-- Machine-translated. docs/languages.md says how to mend it. -->
+<resources>
+  <string name="channel_status">Harbor 正在运行</string>
+  <string name="channel_mentions">提及、回复和公告</string>
+  <string name="channel_urgent">紧急公告</string>
+  <string name="channel_messages">其他消息</string>
+  <string name="invites_you">邀请你聊天</string>
+  <string name="sender_in_room">%1$s（%2$s）</string>
+  <string name="nothing_unsent">没有等待发送的消息</string>
+  <plurals name="unsent">
+    <item quantity="other">%d 条消息尚未离开这部手机</item>
+  </plurals>
+  <string name="online">已连接到活动的服务器</string>
+  <string name="nobody_near">附近没有人</string>
+  <plurals name="near">
+    <item quantity="other">附近有 %d 台设备</item>
+  </plurals>
+  <string name="not_running">当前不收发消息。点按以解决。</string>
+  <string name="stop">停止</string>
+  <string name="not_a_badge">这不是 Harbor 胸卡上的码。</string>
+  <string name="damaged_badge">此码已损坏，或需要更新版本的 Harbor。</string>
+  <string name="machines_badge">这张胸卡用于活动的服务器，不能用于手机。</string>
+  <string name="join_as">以 %s 的身份加入？</string>
+  <string name="join_text">请确认这是你自己的胸卡再继续。名字可以稍后修改。</string>
+  <string name="replace_badge_text">这部手机已有一张胸卡，新卡会取代它。如果新卡属于别人或别的活动，在你重新扫描自己的胸卡之前，你的房间会被隐藏，未发送的消息也不会发出。</string>
+  <string name="join">加入</string>
+  <string name="cancel">取消</string>
+  <string name="permissions">没有互联网也能聊天</string>
+  <string name="why_bluetooth">Harbor 通过蓝牙在手机之间传递消息。为此，请允许它查找并连接附近的设备。</string>
+  <string name="why_location">Harbor 通过蓝牙在手机之间传递消息。此版本的 Android 要求为此授予位置权限。Harbor 从不获取你的位置。</string>
+  <string name="why_notifications">通知会告诉你有人提及你，以及哪些消息尚未离开你的手机。</string>
+  <string name="why_camera">Harbor 用相机读取胸卡上的码，不保存任何图片。</string>
+  <string name="only_in_settings">Android 不再允许 Harbor 询问。你可以在设置的“权限”中允许。</string>
+  <string name="open_settings">打开设置</string>
+  <string name="go_on">继续</string>
+  <string name="not_now">暂不</string>
+  <string name="no_app_for_that">这部手机上没有应用能打开它。</string>
+  <string name="storage_full">手机存储空间已满，Harbor 无法收发消息。</string>
+  <string name="bluetooth_refused">Harbor 未获准使用蓝牙，因此需要 Wi-Fi 或互联网。</string>
+  <string name="bluetooth_off">蓝牙已关闭，Harbor 需要 Wi-Fi 或互联网。</string>
+  <string name="location_off">定位关闭时，Android 不允许蓝牙查找手机。</string>
+  <string name="notifications_off">通知已关闭。你不会收到提及或公告的提醒。</string>
+  <string name="background_refused">除非允许后台运行，否则你离开应用后 Android 会停止 Harbor。</string>
+  <string name="battery_optimised">为了省电，Android 可能在熄屏时暂缓消息。请允许 Harbor 在后台运行。</string>
+  <string name="wifi_port_taken">另一个应用使 Harbor 无法使用 Wi-Fi。请关闭其他用于附近分享文件或聊天的应用。</string>
+  <string name="wifi_without_internet">Harbor 可以在没有互联网的 Wi-Fi 上使用，但 Android 可能不会重新连接它。请在设置中选择活动的 Wi-Fi，并选择保持连接。</string>
+  <string name="wifi_settings">Wi-Fi 设置</string>
+  <string name="free_space">释放空间</string>
+  <string name="allow">允许</string>
+  <string name="turn_on">开启</string>
+  <string name="starting">正在启动…</string>
+  <string name="stopped">Harbor 已关闭</string>
+  <string name="stopped_text">启动之前不会收发任何消息。</string>
+  <string name="start">启动</string>
+  <string name="try_again">重试</string>
+  <string name="no_webview">Android System WebView 需要更新</string>
+  <string name="no_webview_text">Harbor 用它来显示聊天。请更新或启用它，或在其他浏览器中打开活动的网址。</string>
+  <string name="update">更新</string>
+  <string name="no_room">手机存储空间已满</string>
+  <string name="no_room_text">Harbor 启动需要一点空间。释放一些空间后，它会自动继续。</string>
+  <string name="port_taken">另一个应用造成了冲突</string>
+  <string name="port_taken_text">它占用了 Harbor 在这部手机上使用的端口。Harbor 会继续尝试。如果改用其他端口，消息会保留，但草稿和仍标为“发送中”的内容不会带过去。</string>
+  <string name="port_taken_mend">使用其他端口</string>
+  <string name="key_lost">这部手机丢失了密钥</string>
+  <string name="key_lost_text">Harbor 会继续尝试。如果密钥没有恢复，请重新扫描胸卡。你的消息会保留。</string>
+  <string name="key_lost_mend">扫描胸卡</string>
+  <string name="damaged">Harbor 的存储已损坏</string>
+  <string name="damaged_text">重新开始后，你的房间会从其他手机恢复，但尚未离开这部手机的消息不会。</string>
+  <string name="damaged_mend">重新开始</string>
+  <string name="too_old">你的消息是旧版 Harbor 保存的</string>
+  <string name="key_too_old_text">此版本无法读取它们，它们不会显示，也不会发送。请重新扫描胸卡以重新开始。</string>
+  <string name="too_old_text">此版本无法读取它们。它们没有损坏，重新开始后仍留在这部手机上，但不会显示，也不会发送。</string>
+  <string name="failed">Harbor 无法运行</string>
+  <string name="failed_text">这部手机上出了问题。没有删除任何内容。如果重试无效，请重启手机。</string>
+</resources>
