@@ -13,6 +13,7 @@ import { Icon } from "../ui/Icon";
 import { Blocked } from "./Blocked";
 import { shortcuts } from "./keys";
 import { LanguageChoice } from "./LanguageChoice";
+import { MobileData } from "./MobileData";
 import { interestOf, setInterest, systemPermission, type Interest } from "./notifications";
 import { Bar } from "../ui/Pane";
 import { canPush, pushState, renewPush } from "./webPush";
@@ -36,6 +37,7 @@ export function Settings({ session, signOut }: { session: Session; signOut(): vo
           <Profile session={session} />
           <Notifications session={session} />
           <LanguageChoice />
+          <MobileData session={session} />
           <Blocked session={session} />
           <Keys />
           {!android && <StockPassword session={session} />}
