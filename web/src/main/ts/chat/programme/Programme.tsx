@@ -9,7 +9,6 @@ import { Icon } from "../ui/Icon";
 import { Bar, Blank } from "../ui/Pane";
 import { hrefOf, route } from "../ui/route";
 import { SearchBox } from "../ui/SearchBox";
-
 import {
   alphabetically,
   byDay,

@@ -8,7 +8,6 @@ import type { Room } from "../model/Room";
 import type { Removal } from "../model/Screening";
 import { Dialog } from "../ui/Dialog";
 import { Icon, IconButton } from "../ui/Icon";
-
 import type { Arrival } from "./Readers";
 
 /** No sync tells of a new device. */

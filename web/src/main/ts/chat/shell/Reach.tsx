@@ -11,7 +11,6 @@ import { unsentIn } from "../rooms/counts";
 import { Dialog } from "../ui/Dialog";
 import { FormDialog } from "../ui/FormDialog";
 import { Icon, type IconName } from "../ui/Icon";
-
 import { loadAnew } from "../ui/route";
 import { Remedies } from "./Remedies";
 import { isCutOff, sightsIn, type Sight } from "./sights";

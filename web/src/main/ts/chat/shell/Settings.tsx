@@ -9,7 +9,6 @@ import { ActionButton } from "../ui/ActionButton";
 import { Avatar } from "../ui/Avatar";
 import { FormDialog, mustShow } from "../ui/FormDialog";
 import { Icon } from "../ui/Icon";
-
 import { Blocked } from "./Blocked";
 import { shortcuts } from "./keys";
 import { LanguageChoice } from "./LanguageChoice";

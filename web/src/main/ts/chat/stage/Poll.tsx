@@ -7,7 +7,6 @@ import type { Room } from "../model/Room";
 import { isBlank } from "../text/scripts";
 import { FormDialog, Mistake, mustShow } from "../ui/FormDialog";
 import { Icon } from "../ui/Icon";
-
 import { ownVoteOn } from "./ownVote";
 import { choiceOf, CHOICES_MAX, type Poll, textOf, voteFor, votesIn } from "./polls";
 
