@@ -4,8 +4,8 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Range;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Arrival;
-import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,8 +25,8 @@ final class ArrivalQueue {
   private final Map<EventId, Arrival> fresh = new LinkedHashMap<>();
   private final Map<Integer, Event> freshByHint = new HashMap<>();
 
-  ArrivalQueue(Timers timers) {
-    orphans = new Orphans(timers);
+  ArrivalQueue(SyncContext context) {
+    orphans = new Orphans(context);
   }
 
   void add(Arrival arrival) {

@@ -1,6 +1,7 @@
 package harbor.sync;
 
 import harbor.room.event.Event;
+import harbor.room.event.RoomEvent;
 import harbor.sync.custody.Custodian;
 import harbor.sync.frame.Item;
 import harbor.sync.held.SyncContext;
@@ -8,14 +9,16 @@ import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.relay.BroadcastRelay;
+import harbor.sync.roster.Roster;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** This node on a link where everyone in range may hear a frame. */
-final class BroadcastHandler extends LaneHandler implements BroadcastRelay.Freight {
+final class BroadcastHandler extends LaneHandler implements BroadcastRelay.Freight, Roster.Host {
   final BroadcastRelay broadcastRelay;
   private final SleeperDigests sleepers;
-  private final RollCall rollCall;
+  private final Roster roster;
+  private final EventReceiver eventReceiver;
 
   BroadcastHandler(
       Lane lane,
@@ -34,10 +37,13 @@ final class BroadcastHandler extends LaneHandler implements BroadcastRelay.Freig
             repairReceiver,
             unsettled -> context.canStore() && mayBeHeard() ? summary(unsettled) : Optional.empty(),
             this);
-    rollCall = new RollCall(lane, context, broadcastRelay::hub);
+    this.eventReceiver = eventReceiver;
+    roster = new Roster(lane, context, this);
+    fetchServer.shareWith(roster.backlog());
   }
 
   void spread(Arrival arrival) {
+    if (arrival.from() == null && !arrival.bulk() && !isIgnored()) roster.beforeOwnTalk();
     broadcastRelay.spread(arrival);
   }
 
@@ -48,7 +54,19 @@ final class BroadcastHandler extends LaneHandler implements BroadcastRelay.Freig
 
   @Override
   public void passOnRush(Arrival arrival) {
-    fetchServer.passOnRush(arrival);
+    if (arrival.event() instanceof RoomEvent event)
+      for (Event enrolment : roster.introduce(event.device())) fetchServer.passOnRush(enrolment);
+    fetchServer.passOnRush(arrival.event());
+  }
+
+  @Override
+  public @Nullable Event take(byte[] bytes, Neighbour from) {
+    return eventReceiver.takeFromRoster(bytes, from);
+  }
+
+  @Override
+  public void drain() {
+    lane.drain(fetchServer);
   }
 
   @Override
@@ -64,7 +82,7 @@ final class BroadcastHandler extends LaneHandler implements BroadcastRelay.Freig
   @Override
   void observe(Item item, Neighbour from) {
     broadcastRelay.heard(item, from);
-    rollCall.heard(item, from);
+    roster.heard(item, from);
     if (item instanceof Item.Summary summary) sleepers.heard(summary, from, broadcastRelay.isHub());
   }
 
@@ -84,7 +102,7 @@ final class BroadcastHandler extends LaneHandler implements BroadcastRelay.Freig
   }
 
   @Override
-  boolean isFaint(Neighbour neighbour) {
+  public boolean isFaint(Neighbour neighbour) {
     return broadcastRelay.isFaint(neighbour);
   }
 
@@ -109,7 +127,7 @@ final class BroadcastHandler extends LaneHandler implements BroadcastRelay.Freig
   }
 
   @Override
-  @Nullable Neighbour hub() {
+  public @Nullable Neighbour hub() {
     return broadcastRelay.hub();
   }
 

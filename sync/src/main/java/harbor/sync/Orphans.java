@@ -4,11 +4,14 @@ import harbor.room.event.Event;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Item;
+import harbor.sync.held.RosterState;
+import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.FalseIdBackoff;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
+import harbor.sync.lane.Rush;
 import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
@@ -28,6 +31,7 @@ final class Orphans {
   private static final int DEVICES_PER_ITEM = 24;
   private static final int TRIES_MAX = 4;
   private static final long KEEP_MILLIS = 90_000;
+  private static final long ROSTER_WAIT_MAX_MILLIS = 75_000;
   private static final long TURN_SPAN_MILLIS = 10_000;
   private static final int MANY = 16;
 
@@ -41,6 +45,7 @@ final class Orphans {
   private record Question(Neighbour source, boolean bulk) {}
 
   private final Timers timers;
+  private final RosterState roster;
   private final Timers.Alarm ask;
   private final Map<Integer, Orphan> byHint = new LinkedHashMap<>();
   private final Map<DeviceId, Search> searches = new BoundedMap<>(DEVICES_MAX);
@@ -48,8 +53,9 @@ final class Orphans {
   private long turnMillis;
   private long turnDrawnAt = Timers.LONG_AGO;
 
-  Orphans(Timers timers) {
-    this.timers = timers;
+  Orphans(SyncContext context) {
+    this.timers = context.timers;
+    this.roster = context.roster;
     this.ask = timers.alarm(this::ask);
   }
 
@@ -60,6 +66,8 @@ final class Orphans {
         != null) return;
     bytes += event.bytes().length;
     dropOld();
+    // One who has only just come could check none of a rush, and would ask as if all were quiet.
+    if (roster.isAwaited() && from.lane.isBroadcast() && !arrival.bulk()) from.lane.rush.noteTalk();
     boolean bulk = arrival.bulk() && from.lane.isWindowed();
     Search known = searches.get(event.device());
     if (known == null || (known.bulk() && !bulk))
@@ -161,10 +169,29 @@ final class Orphans {
     }
   }
 
+  /**
+   * A hub's parcels of a rush have the enrolments that its roster has not. Anyone can list a block
+   * that never comes, so the wait has an end.
+   */
+  private boolean isOnItsWay(Lane lane) {
+    boolean isInParcels =
+        !lane.isSpeaker()
+            && lane.isAmongStrangers()
+            && (lane.rush.isSurging() || lane.rush.isBringingAll());
+    if (!lane.isBroadcast() || byHint.isEmpty() || !(isInParcels || roster.isAwaited()))
+      return false;
+    long waited = timers.since(byHint.values().iterator().next().atMillis());
+    return waited < (searches.size() < MANY ? Rush.WAKE_MILLIS : ROSTER_WAIT_MAX_MILLIS);
+  }
+
   private void ask() {
     Map<Question, List<DeviceId>> bySource = new LinkedHashMap<>();
     searches.replaceAll(
         (device, search) -> {
+          if (isOnItsWay(search.source().lane)) {
+            ask.within(search.source().lane.roundTripMillis() / 2);
+            return search;
+          }
           if (search.dueAt() > timers.now()) {
             ask.within(
                 Math.max(

@@ -47,7 +47,8 @@ public final class RandomItems {
   }
 
   public Item next() {
-    return switch (random.nextInt(27)) {
+    return switch (random.nextInt(28)) {
+      case 27 -> roster();
       case 26 -> flag() ? cargo() : query(question());
       case 25 -> transfer();
       case 22 -> index();
@@ -185,6 +186,19 @@ public final class RandomItems {
             0,
             false,
             random.nextLong() >>> 16));
+  }
+
+  private Item roster() {
+    Supplier<Integer> block = () -> random.nextInt(3) << 8 | random.nextInt(flag() ? 3 : 256);
+    return switch (random.nextInt(3)) {
+      case 0 ->
+          new Item.RosterShare(
+              block.get(), random.nextInt(256), flag() ? bytes(flag() ? 3 : 200) : plainShare());
+      case 1 -> new Item.RosterList(some(20, block), flag());
+      default ->
+          new Item.RosterRequest(
+              to(), some(20, () -> new Item.BlockLack(block.get(), random.nextInt(256))));
+    };
   }
 
   /** A real event starts it, and is cut short if it is long. */

@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Phones that do not know each other, beside a gateway that holds 6,000 old messages. */
 class CrowdOfStrangersTest {
@@ -41,7 +40,6 @@ class CrowdOfStrangersTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Newcomers make ever more hubs", withExceptions = AssertionError.class)
   void thoseWhoArriveOneByOneLeaveHalfOfANarrowChannelFree() {
     Plan morning = new Plan(150);
     List<String> host = morning.nodes("g", "gateway", 1);

@@ -114,8 +114,10 @@ public final class CargoForwarder {
     if (context.isServer || from == null) return !context.isServer;
     if (arrival.claimed() && isForThisNode(null, from)) return true;
     // Its own device sees it to a server, and a whole crowd need not offer it too.
-    if (arrival.event() instanceof Enrolment && from.lane.isAmongStrangers()) return false;
-    return !from.saysServer() && (!reconciliationPolicy.isPartial() || isFarFromServers());
+    if (arrival.isOfRoster()
+        || (arrival.event() instanceof Enrolment && from.lane.isAmongStrangers())) return false;
+    boolean differs = reconciliationPolicy.isPartial() || context.roster.isInDemand();
+    return !from.saysServer() && (!differs || isFarFromServers());
   }
 
   public void heard(Item.Cargo item, Neighbour from) {
@@ -134,6 +136,8 @@ public final class CargoForwarder {
     round.after(ROUND_MILLIS);
     said.keySet().removeIf(lane -> !lane.isOpen());
     List<Way> all = ways.get();
+    // A rush is news too, although it comes in parcels.
+    if (all.stream().anyMatch(way -> way.lane().rush.wasHeavyWithin(NEWS_MILLIS))) return;
     boolean hasWayUp = all.stream().anyMatch(Way::leadsUp);
     boolean isPartial = reconciliationPolicy.isPartial();
     all.removeIf(way -> !isPartial && (way.to() == null || !way.to().isApart()));

@@ -55,13 +55,14 @@ public final class FetchServer implements Lane.Backlog {
   private final Map<EventId, RequestedEvent> live = new LinkedHashMap<>();
   private final Map<EventId, RequestedEvent> bulk = new LinkedHashMap<>();
   private final FecSender fecSender;
-  private final Introductions introductions;
   private final Timers.Alarm gather;
   private final Timers.Alarm gatherBulk;
   private final CatchUpDelegation catchUpDelegation;
   private final Timers.Alarm share;
   private final List<RequestedEvent> toShare = new ArrayList<>(0);
+  private Lane.@Nullable Backlog roster;
   private @Nullable Lane source;
+  private int turns;
   private boolean draining;
   private boolean volunteering;
 
@@ -76,7 +77,6 @@ public final class FetchServer implements Lane.Backlog {
     this.lane = lane;
     this.context = context;
     this.fecSender = new FecSender(lane, context);
-    this.introductions = new Introductions(lane, context);
     this.gatherBulk = context.timers.alarm(this::drain);
 
     this.catchUpDelegation = new CatchUpDelegation(lane, context, this::queue);
@@ -150,15 +150,18 @@ public final class FetchServer implements Lane.Backlog {
 
   /** These go ahead of the catch-up that cannot be checked without them. */
   public void take(Item.WhoIs question) {
-    int count = question.devices().size();
-    if (!lane.isInACrowd() || (count > 0 && count < PARCEL_FROM_EVENTS)) {
+    if (!lane.isInACrowd() || question.devices().size() < PARCEL_FROM_EVENTS) {
       answerEach(question);
       return;
     }
     // One by one, each would be missed by some of a crowd, and be asked for again.
-    for (Event event : introductions.answerTo(question)) {
-      if (count > 0) favour(List.of(event.id().hint()));
-      orderInParcel(event, context.self());
+    for (DeviceId device : question.devices()) {
+      for (Event event : context.enrolments(device)) {
+        if (lane.hintLog.wasParcelledWithin(2L * lane.roundTripMillis(), event.id().hint()))
+          continue;
+        favour(List.of(event.id().hint()));
+        orderInParcel(event, context.self());
+      }
     }
     if (!bulk.isEmpty()) gatherBulk.within(lane.roundTripMillis() / 8);
   }
@@ -196,13 +199,13 @@ public final class FetchServer implements Lane.Backlog {
   }
 
   /** As {@link #volunteer}, for a hub whose leaves rely on it for all of a rush. */
-  public void passOnRush(Arrival arrival) {
+  public void passOnRush(Event event) {
     RequestedEvent requestedEvent =
-        RequestedEvent.forAllOf(arrival.event(), context.self(), context.timers.now());
+        RequestedEvent.forAllOf(event, context.self(), context.timers.now());
     requestedEvent.volunteered = true;
     requestedEvent.regardless = true;
     requestedEvent.ofRush = true;
-    if (isSendingBacklog()) favour(List.of(arrival.event().id().hint()));
+    if (isSendingBacklog()) favour(List.of(event.id().hint()));
     queue(requestedEvent);
   }
 
@@ -441,8 +444,22 @@ public final class FetchServer implements Lane.Backlog {
     if (lane.isSpeaker()) lane.pingIfDue();
   }
 
+  /** The lane takes one backlog, so the roster goes out through this one. */
+  public void shareWith(Lane.Backlog backlog) {
+    roster = backlog;
+  }
+
   @Override
   public boolean isEmpty() {
+    return isDone() && (roster == null || roster.isEmpty());
+  }
+
+  /** Only a rush goes first. What is asked for gets one frame in four. */
+  private boolean isRostersTurn() {
+    return !volunteering && ++turns % 4 != 0;
+  }
+
+  private boolean isDone() {
     draining &= !bulk.isEmpty();
     volunteering &= !bulk.isEmpty() || fecSender.sharesOwed() > 0;
     return !draining && fecSender.sharesOwed() == 0;
@@ -455,6 +472,10 @@ public final class FetchServer implements Lane.Backlog {
 
   @Override
   public void refill() {
+    if (roster != null && !roster.isEmpty() && (isDone() || isRostersTurn())) {
+      roster.refill();
+      return;
+    }
     if (fecSender.sharesOwed() > 0) {
       fecSender.sendNext();
       return;

@@ -17,7 +17,11 @@ public final class RosterState {
 
   /** If so, the crowd's stores differ by its enrolments, and no sweep is to mend that. */
   public boolean isInDemand() {
-    return timers.since(demandedAt) < DEMAND_MILLIS;
+    return millisSinceDemand() < DEMAND_MILLIS;
+  }
+
+  public long millisSinceDemand() {
+    return timers.since(demandedAt);
   }
 
   public void noteDemand() {

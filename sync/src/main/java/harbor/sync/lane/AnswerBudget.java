@@ -63,7 +63,6 @@ public final class AnswerBudget {
 
   private final Map<Integer, Long> firstHeardAt = new BoundedMap<>(256);
   private long sleeperAt = Timers.LONG_AGO;
-  private long restoredAt = Timers.LONG_AGO;
   private double paidPerItem;
   private double purse;
 
@@ -136,17 +135,6 @@ public final class AnswerBudget {
   /** For the {@link Repeater}. If so, it is spent. */
   boolean affordsRepeats(int bytes) {
     return affords(repeats, bytes);
-  }
-
-  /**
-   * A crowd of so many has begun a heavy rush. Its enrolments may have used up the reserve, without
-   * which nothing goes in parcels, so their share is given back, once in the reserve's span.
-   */
-  public void restoreForRush(int crowd) {
-    if (context.timers.since(restoredAt) < RESERVE_SPAN_MILLIS) return;
-    restoredAt = context.timers.now();
-    int share = RESERVE_BYTES + AIRINGS * USUAL_EVENT_BYTES * crowd;
-    events.drawn.add(-Math.min(share, events.drawn.count()));
   }
 
   public boolean isShortOfEvents() {

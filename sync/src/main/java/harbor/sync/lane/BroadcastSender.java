@@ -64,12 +64,14 @@ final class BroadcastSender extends Sender {
 
   /**
    * All other traffic of a rush is for want of its parcels, and grows as they yield. So the hubs
-   * that send them keep half of what the channel was heard to carry, between them.
+   * that send them keep half of what the channel was heard to carry, between them. So does a lone
+   * hub whose newest leaves can read none of the rush until they have the roster.
    */
   private double shareOfRush() {
     if (!hub || !hasBacklog() || !lane.rush.mayFillTheChannel()) return 0;
     int others = lane.neighbourTable.latest(HUBS_COUNTED, Neighbour::isParcellingRush).size();
-    return others == 0 ? 0 : congestionEstimator.peakLoad() / 1_000 / 2 / (1 + others);
+    if (others == 0 && !context.roster.isInDemand()) return 0;
+    return congestionEstimator.peakLoad() / 1_000 / 2 / (1 + others);
   }
 
   /** A sleeper says so in every frame that has room, so one frame of its own undoes a forgery. */

@@ -2,6 +2,7 @@ package harbor.sync.lane;
 
 import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,7 @@ public final class Rush {
     this.burst = new DecayingCounter(timers, 1_000);
   }
 
-  /** New talk has come over the lane, and its signature was good. */
+  /** New talk has come over the lane, and its signature was good or awaits the roster. */
   public void noteTalk() {
     talk.add(1);
     burst.add(1);
@@ -91,9 +92,17 @@ public final class Rush {
     standIn = peer;
   }
 
-  /** Sets the hubs that this node cannot do without. A leaf has one. */
+  /**
+   * Sets the hubs that this node cannot do without. A leaf has one, and those that it has left in a
+   * rush.
+   */
   public void relyOn(List<Neighbour> hubs) {
-    suppliers = hubs;
+    // Each hub parcels a rush in its own order, so a leaf's new parent has sent some of it already.
+    List<Neighbour> all = new ArrayList<>(hubs);
+    if (!lane.isSpeaker() && wasHeavyWithin(WAKE_MILLIS))
+      for (Neighbour former : suppliers)
+        if (former.isParcellingRush() && !all.contains(former)) all.add(former);
+    suppliers = all;
     if (wasSeenWithin(WAKE_MILLIS) && isSupplied()) suppliedAt = timers.now();
   }
 

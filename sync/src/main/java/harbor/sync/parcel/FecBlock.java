@@ -24,7 +24,7 @@ public final class FecBlock {
   public static final int SHARES_MAX = 256;
   public static final int BYTES_MAX = 32 * 1024;
 
-  private static final int POINTER_BYTES = 2;
+  public static final int POINTER_BYTES = 2;
   private static final int NO_START = 0xffff;
 
   /** What a length takes at most. */
@@ -46,7 +46,7 @@ public final class FecBlock {
     return size > 0 && size <= SIZE_MAX && size * shareBytes <= BYTES_MAX;
   }
 
-  static FecBlock of(List<Event> events, int shareBytesMax, boolean deflated) {
+  public static FecBlock of(List<Event> events, int shareBytesMax, boolean deflated) {
     List<byte[]> singles = new ArrayList<>();
     for (Event event : events) singles.add(FecPayload.single(event.bytes()));
     return cut(deflated ? FecPayload.bundled(singles) : singles, shareBytesMax);

@@ -163,7 +163,8 @@ public final class FecReceiver {
       int lacking = label.size - heap.shares.size();
       Item shortage = new Item.Shortage(label.sender.address(), label.parcel, lacking);
       lane.send(Priority.CONTROL, shortage);
-      lane.sendAgain(shortage);
+      // In a crowd, another leaf's request stands in for a lost one.
+      if (lane.isSpeaker() || !lane.isAmongStrangers()) lane.sendAgain(shortage);
       awaitAnswer(heap, lane);
     }
   }

@@ -43,7 +43,9 @@ final class QueryTurn {
                 || lane.rush.wasHeavyWithin(3 * Rush.WAKE_MILLIS));
     long cycle = lane.crowdQueries.cycleMillis(allMayAsk);
     boolean holdsUpAJoin = isPage && !context.held.hasHint(question.topic());
-    boolean yields = lane.rush.fillsTheHubs() && !holdsUpAJoin && waitedMillis < YIELD_MAX_MILLIS;
+    boolean isFull =
+        lane.rush.fillsTheHubs() || (lane.rush.mayFillTheChannel() && context.roster.isAwaited());
+    boolean yields = isFull && !holdsUpAJoin && waitedMillis < YIELD_MAX_MILLIS;
     if (!yields && cycle < STEP_MILLIS) {
       cyclesLeft = -1;
       return true;

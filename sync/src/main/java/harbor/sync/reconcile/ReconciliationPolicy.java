@@ -41,6 +41,9 @@ public final class ReconciliationPolicy {
   /** In a rush a phone may have heard only a fifth of the talk. */
   private static final int MISSED_PER_HEARD = 4;
 
+  /** More are most likely enrolments, which each newcomer would have aired again. */
+  private static final int BESIDE_A_ROSTER_MAX = 12;
+
   private static final int CROWD_FROM = 16;
   private static final long REFILL_MILLIS = 120_000;
   private static final long ABANDONED_MILLIS = 300_000;
@@ -119,6 +122,8 @@ public final class ReconciliationPolicy {
         hasMissed && !context.isServer && air.copies(lane) >= CROWD_FROM
             ? 0
             : COPIES_MAX / air.copies(lane);
+    if (context.roster.isInDemand() && !context.isServer && !lane.isHurried())
+      alone = Math.min(alone, lane.isBroadcast() ? BESIDE_A_ROSTER_MAX : 0);
     int spare = air.isSwamped(lane) || context.held.hasEvicted() ? 0 : alone + shared;
     int left = context.isServer ? spare : Math.max(0, spare - (int) taken.count());
     return new Item.Appetite(left, context.isServer, hasMissed());
@@ -147,6 +152,8 @@ public final class ReconciliationPolicy {
     PeerSyncState peerSyncState = neighbour.standing();
     boolean theyWantAll = peerSyncState.appetite.wantsAll();
     if (context.isServer ? deficit > 0 || theyWantAll : deficit < 0 && theyWantAll) return true;
+    // The roster may yet make the two equal, and until it has come nothing is swept.
+    if (neighbour.lane.isGathering()) return true;
     if (range.from() <= peerSyncState.abandonedTo && hasAbandoned(neighbour)) return false;
     return Math.max(1, Math.abs(deficit)) <= limit(neighbour);
   }

@@ -149,7 +149,7 @@ final class Candidacy {
         && !hubs.isDeaf()
         && !hubs.isAsleep()
         && !isOrphan(election::believes)
-        && ((isNeededByLeaves() && !lane.isCongested() && !lane.isGathering())
+        && ((isNeededByLeaves() && !lane.isCongested())
             || (election.fillsGap(election::believes) && !isGapDoubtful()));
   }
 

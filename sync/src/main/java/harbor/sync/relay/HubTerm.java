@@ -53,7 +53,7 @@ final class HubTerm {
    */
   HubTerm(Election election, HubTable hubs, Lane lane, SyncContext context, boolean forLeaves) {
     this.forLeaves = forLeaves;
-    this.crowd = Math.min(255, lane.neighbourTable.size() / (1 + hubs.leftBehindCount()));
+    this.crowd = inAByte(lane.neighbourTable.size() / (1 + hubs.leftBehindCount()));
     this.election = election;
     this.hubs = hubs;
     this.lane = lane;
@@ -61,6 +61,10 @@ final class HubTerm {
     this.beganAt = context.timers.now();
     this.awakeAt = context.timers.now();
     this.predecessors = new HashSet<>(hubs.inReach());
+  }
+
+  private static int inAByte(int count) {
+    return count <= 128 ? count : Math.min(255, 128 + (count - 128) / 4);
   }
 
   Office office() {

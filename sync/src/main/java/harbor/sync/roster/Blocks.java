@@ -1,0 +1,78 @@
+package harbor.sync.roster;
+
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.sync.held.SyncContext;
+import harbor.sync.time.BoundedMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The blocks of the roster that this node holds, oldest first. */
+final class Blocks {
+  /** Their labels fit one frame. */
+  static final int COUNT_MAX = 48;
+
+  private static final int ENTRIES_MAX = 2_048;
+  private static final long KEEP_MILLIS = 1_800_000;
+
+  private final SyncContext context;
+  private final Map<Integer, RosterBlock> held = new BoundedMap<>(COUNT_MAX);
+  private final Map<Integer, Boolean> known = new BoundedMap<>(16 * COUNT_MAX);
+  private final Map<EventId, Boolean> entries = new BoundedMap<>(ENTRIES_MAX);
+
+  Blocks(SyncContext context) {
+    this.context = context;
+  }
+
+  /** Returns how many of its events were on no block before. With none, it is not kept. */
+  int add(RosterBlock block) {
+    noteKnown(block.label());
+    int news = 0;
+    for (EventId id : block.ids()) if (entries.put(id, true) == null) news++;
+    if (news > 0) held.put(block.label(), block);
+    return news;
+  }
+
+  /** It is not to be asked for again, whether or not it is kept. */
+  void noteKnown(int label) {
+    known.put(label, true);
+  }
+
+  boolean knows(int label) {
+    return known.containsKey(label);
+  }
+
+  boolean lists(Event event) {
+    return entries.containsKey(event.id());
+  }
+
+  @Nullable RosterBlock withLabel(int label) {
+    return held.get(label);
+  }
+
+  void remove(RosterBlock block) {
+    held.remove(block.label());
+  }
+
+  /** Whoever was on an old block and is still there can then be listed again. */
+  void dropOld() {
+    for (RosterBlock block : List.copyOf(held.values())) {
+      if (context.timers.since(block.atMillis()) < KEEP_MILLIS) return;
+      remove(block);
+      block.ids().forEach(entries::remove);
+    }
+  }
+
+  List<Integer> labels() {
+    return List.copyOf(held.keySet());
+  }
+
+  int count() {
+    return held.size();
+  }
+
+  int shareCount() {
+    return held.keySet().stream().mapToInt(RosterBlock::sizeOf).sum();
+  }
+}
