@@ -165,7 +165,7 @@ public final class Roster {
 
   private void heard(Item.RosterList list, Neighbour from) {
     boolean isParents = !lane.isSpeaker() && from.equals(host.hub());
-    boolean goesOn = isParents && state.isInDemand() && blocks.count() > 0;
+    boolean goesOn = isParents && blocks.count() > 0 && (state.isInDemand() || lane.isInACrowd());
     if (strangers.areMany() || (!list.blocks().isEmpty() && (goesOn || strangers.mayBeMany())))
       noteDemand();
     if (isParents) listHeardAt = timers.now();
@@ -230,7 +230,9 @@ public final class Roster {
 
   private void publishState() {
     boolean isWaiting = receiver.isWaiting();
-    if (strangers.areMany() || (isWaiting && strangers.mayBeMany())) lane.noteStrangers();
+    // The crowd's rules must also bind the few who happen to know everyone.
+    if (strangers.areMany() || (state.isInDemand() && (isWaiting || blocks.count() > 0)))
+      lane.noteStrangers();
     state.setAwaited(isWaiting);
     lane.setGathering(strangers.isNodeNew() && (strangers.areMany() || isWaiting));
   }
