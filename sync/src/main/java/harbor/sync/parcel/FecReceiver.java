@@ -163,8 +163,9 @@ public final class FecReceiver {
       int lacking = label.size - heap.shares.size();
       Item shortage = new Item.Shortage(label.sender.address(), label.parcel, lacking);
       lane.send(Priority.CONTROL, shortage);
-      // In a crowd, another leaf's request stands in for a lost one.
-      if (lane.isSpeaker() || !lane.isAmongStrangers()) lane.sendAgain(shortage);
+      // In a crowd many lack a few shares, and another's request stands in for a lost one.
+      boolean isUsual = !heap.wasAskedFor && 8 * lacking < label.size;
+      if (lane.isSpeaker() || !lane.isAmongStrangers() || !isUsual) lane.sendAgain(shortage);
       awaitAnswer(heap, lane);
     }
   }
