@@ -8,6 +8,8 @@
 
 **How it showed.** Three runs of four were not level after a minute. [The journal of rushes](../broadcasting-a-rush.md) has them.
 
-**Cause.** Not traced. Each hub airs the whole rush, so the load grows with their number.
+**Cause.** Each hub airs the whole rush, so the load grows with their number. One run like the test's was traced (105 s, 3.4 MB, four hubs).
+The hubs' parcels took 1,280 kB and the authors' first copies 190. The hubs overran the channel while the talk was still coming, and only 40 phones of 150 turned their brake on, since a queue that paced senders make is left to them.
+So authors' repeats and leaves' answers took another 350 kB. Afterwards, comparisons and offers of cargo took 700 kB.
 
 In the test, 150 phones in a square of 30 m say 1,000 messages in ten seconds, and are level 111 s later. Nothing is lost. No fix was tried.
