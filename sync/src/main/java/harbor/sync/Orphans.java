@@ -184,6 +184,15 @@ final class Orphans {
     return waited < (searches.size() < MANY ? Rush.WAKE_MILLIS : ROSTER_WAIT_MAX_MILLIS);
   }
 
+  /** An author may have been heard by luck, and a leaf's parent has checked all of a rush. */
+  private static Neighbour whomToAsk(Search search) {
+    Lane lane = search.source().lane;
+    boolean isLeaf = lane.isAmongStrangers() && !lane.isSpeaker();
+    return isLeaf && lane.rush.mayFillTheChannel() && search.tries() % 2 == 0
+        ? lane.rush.supplierOr(search.source())
+        : search.source();
+  }
+
   private void ask() {
     Map<Question, List<DeviceId>> bySource = new LinkedHashMap<>();
     searches.replaceAll(
@@ -200,7 +209,7 @@ final class Orphans {
           }
           bySource
               .computeIfAbsent(
-                  new Question(search.source(), search.bulk()), each -> new ArrayList<>())
+                  new Question(whomToAsk(search), search.bulk()), each -> new ArrayList<>())
               .add(device);
           Lane lane = search.source().lane;
           long patience =

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The queries that others put on a crowd's broadcasts. Hundreds who join one room ask the same, so
- * one reply can serve them all. What each must ask for itself has to wait its turn. Without
- * this, {@code keynote-hall} takes about twice the air: see journal/a-coded-roster.md.
+ * one reply can serve them all. What each must ask for itself has to wait its turn. Without this,
+ * {@code keynote-hall} takes about twice the air: see journal/a-coded-roster.md.
  */
 public final class CrowdQueries {
   /** Hears what passes between others. */

@@ -126,9 +126,11 @@ public final class Rush {
    */
   public Neighbour inPlaceOf(Neighbour source) {
     if (standIn != null && standIn.lane.isOpen()) return standIn;
-    return lane.isSpeaker() || suppliers.isEmpty() || timers.since(suppliedAt) > WAKE_MILLIS
-        ? source
-        : suppliers.get(0);
+    return lane.isSpeaker() || timers.since(suppliedAt) > WAKE_MILLIS ? source : supplierOr(source);
+  }
+
+  public Neighbour supplierOr(Neighbour other) {
+    return suppliers.isEmpty() ? other : suppliers.get(0);
   }
 
   private boolean isSupplied() {
