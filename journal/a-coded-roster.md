@@ -73,7 +73,18 @@ The test of 124 phones that come one by one went from 8.2 kB/s to 5.6, for a lim
 
 ## What ships
 
-RESULTS
+Five seeds that had not been looked at, each for all 150 s. Nothing was lost, and all views were equal.
+
+| `keynote-hall` | 7111 | 7112 | 7113 | 7114 | 7115 | Median | Limit, goal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Catch-up, s | 17.9 | 26.6 | 22.0 | 24.3 | 33.6 | 24.3 | 45, 20 |
+| The median phone, s | 9.2 | 10.9 | 12.0 | 13.9 | 16.6 | 12.0 | |
+| Air | 2.35 | **4.03** | **3.23** | 2.99 | **3.44** | **3.23** | 3, 2.5 |
+| Hubs when the rush began | 4 | 7 | 6 | 5 | 4 | 5 | |
+
+**The air misses its limit on three seeds of five.** Those five were also lucky in their last phones. One change earlier, seeds 7105 to 7108 took 23, **94**, 34 and **100** s, at 3.3 to 5.3×.
+In the two slow ones the gateway stood at one side, and the far side had no hub until just before the rush. So its roster came after the rush, at 600 kB.
+On 7108 the last phone had asked only a far author for an enrolment, and given up. The last change has it ask its parent too.
 
 ## What is left
 
