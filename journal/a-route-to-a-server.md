@@ -54,9 +54,7 @@ The story has two gateways on one Wi-Fi, and three phones with mobile data that 
 | A channel that stayed full put comparisons off for ever | They are put off for a minute |
 | A next hop whose cost rose was dropped for the hold-down, though only a change of hop can close a loop | It stays |
 
-## What is left
+## What it left
 
-- The phones still pay over ten times the floor, and in `uplink` up to 14 pass their limit. That is the crossings, each of which carries all talk. The route is what a single trunk would follow.
-- A few waits of the first minute are still 27 to 55 s. They were not traced.
-- Neither adverts nor answers are signed. A liar who claims a stream, and answers that nothing is lacking, keeps the route.
-- A phone whose mobile data is slow or dear is chosen like any other.
+The phones still paid over ten times the floor, since each crossing carried all talk. Neither adverts nor answers were signed, so a liar who claimed a stream and denied every difference kept the route. [The trunk](one-trunk.md) ends both.
+A phone whose mobile data is slow is still chosen like any other.

@@ -11,6 +11,8 @@ import harbor.sync.link.Demand;
 import harbor.sync.link.Link;
 import harbor.sync.pull.Routes;
 import harbor.sync.route.ServerRoute;
+import harbor.sync.route.Trunk;
+import harbor.sync.route.TrunkMonitor;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +36,7 @@ final class GatewayRoute implements Routes {
   private final Ports ports;
   private final SpareAir spareAir;
   private final ServerRoute serverRoute;
+  private final Trunk trunk;
 
   /** For each broadcast lane, the hub in earshot that is nearest to where its partition begins. */
   private final Map<Lane, Beacon> nearest = new HashMap<>();
@@ -44,6 +47,8 @@ final class GatewayRoute implements Routes {
 
   GatewayRoute(SyncContext context, Ports ports, SpareAir spareAir) {
     this.serverRoute = new ServerRoute(context, this::lanesForAdverts);
+    this.trunk = new Trunk(context, serverRoute, this::towardsBestServer, ports::reviewFeeds);
+    ports.follow(serverRoute, trunk);
     this.spareAir = spareAir;
     this.context = context;
     this.ports = ports;
@@ -53,6 +58,7 @@ final class GatewayRoute implements Routes {
   /** For every turn of the node. */
   void look() {
     serverRoute.setOnline(ports.sharesStream());
+    trunk.look();
   }
 
   void lanesChanged() {
@@ -61,7 +67,7 @@ final class GatewayRoute implements Routes {
 
   /** Returns whether the item is about routes. */
   boolean take(Item.Extension item, Neighbour from) {
-    if (item.kind() != ServerRoute.KIND) return false;
+    if (item.kind() != ServerRoute.KIND) return trunk.take(item, from);
     serverRoute.heard(item, from);
     return true;
   }
@@ -123,19 +129,20 @@ final class GatewayRoute implements Routes {
   }
 
   @Override
-  public void noteComparison(Neighbour side, boolean hasFoundServer) {
-    serverRoute.judge(side, hasFoundServer);
+  public TrunkMonitor ownTrunk() {
+    return trunk.monitor();
   }
 
   @Override
   public boolean reliesOnStream() {
-    return context.mobileData.isUsedUp() && ports.hasStream();
+    return context.hasInbox() && ports.hasStream();
   }
 
   @Override
   public void noteEvent(Event event, Neighbour from, boolean isOfOwnRoom) {
     if (context.isServer) return;
-    if (from.lane.isStream() ? !isOfOwnRoom : ports.sharesStream() && from.lane.isToChild())
+    boolean goesUp = ports.sharesStream() && (from.lane.isToChild() || trunk.includes(from.lane));
+    if (from.lane.isStream() ? !isOfOwnRoom : goesUp)
       context.mobileData.spend(event.bytes().length);
   }
 
@@ -203,7 +210,7 @@ final class GatewayRoute implements Routes {
 
   @Override
   public boolean isOwedHere(Event event, Neighbour from) {
-    return from == serverRoute.next() && wanted().readersOf(HeldRooms.roomOf(event)) > 0;
+    return trunk.includes(from.lane) && wanted().readersOf(HeldRooms.roomOf(event)) > 0;
   }
 
   @Override

@@ -4,6 +4,7 @@ import harbor.room.event.Event;
 import harbor.sync.custody.CargoForwarder;
 import harbor.sync.frame.AirPlan;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Root;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Attachments;
@@ -12,6 +13,8 @@ import harbor.sync.link.Link;
 import harbor.sync.link.MobileData;
 import harbor.sync.relay.BroadcastRelay;
 import harbor.sync.relay.Landmarks;
+import harbor.sync.route.ServerRoute;
+import harbor.sync.route.Trunk;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -31,10 +34,31 @@ final class Ports implements Attachments {
   private final BooleanSupplier level;
 
   private final MobileData mobileData;
+  private @Nullable ServerRoute route;
+  private @Nullable Trunk trunk;
 
   Ports(MobileData mobileData, BooleanSupplier level) {
     this.mobileData = mobileData;
     this.level = level;
+  }
+
+  void follow(ServerRoute newRoute, Trunk newTrunk) {
+    route = newRoute;
+    trunk = newTrunk;
+  }
+
+  @Override
+  public boolean isOnTrunk(Link link, long peer) {
+    return trunk != null && trunk.includes(link, peer);
+  }
+
+  @Override
+  public boolean hasJustHeardSearch() {
+    return route != null && route.hasJustHeardSearch();
+  }
+
+  void reviewFeeds() {
+    for (Port port : all()) port.mesh.reviewFeeds();
   }
 
   void add(Port port) {
@@ -199,7 +223,7 @@ final class Ports implements Attachments {
     if (mobileData.isUsedUp()) return wanted;
     for (Port port : all()) {
       if (port.hasConnections()) wanted.add(port.mesh.wantedByPeers());
-      if (!isHub(port)) continue;
+      if (!isHub(port) && !isBridgeOnWifi(port)) continue;
       // Those who only listen to a hub subscribe nowhere.
       Port connections = connectionsOn(port.link.medium());
       boolean isSelective =
@@ -230,13 +254,20 @@ final class Ports implements Attachments {
 
   private OptionalInt wifiNetwork() {
     OptionalInt name = partitionOn(Link.Medium.WIFI);
-    for (Port port : all())
-      if (!name.isPresent() && port.link.medium() == Link.Medium.WIFI)
-        name = port.mesh.networkName();
-    if (name.isPresent()) return OptionalInt.of(Landmarks.ofNetwork(name.getAsInt()));
+    if (name.isPresent()) return OptionalInt.of(landmarkOf(name.getAsInt(), false));
+    for (Port port : all()) {
+      name = port.link.medium() == Link.Medium.WIFI ? port.mesh.networkName() : name;
+      if (name.isPresent())
+        return OptionalInt.of(
+            landmarkOf(name.getAsInt(), Item.Partition.isOfNetwork(name.getAsInt())));
+    }
     return any(Link.Medium.WIFI, Port::hasWorkingPeers)
         ? OptionalInt.of(Landmarks.UNNAMED_NETWORK)
         : OptionalInt.empty();
+  }
+
+  private static int landmarkOf(int network, boolean hasGateway) {
+    return Landmarks.ofNetwork(Root.nameOfWifi(network, hasGateway));
   }
 
   private boolean any(Link.Medium medium, Predicate<Port> test) {
@@ -247,6 +278,11 @@ final class Ports implements Attachments {
   private static boolean hasRushedCell(Port port) {
     BroadcastRelay broadcastRelay = port.cell();
     return broadcastRelay != null && broadcastRelay.isRushed();
+  }
+
+  private static boolean isBridgeOnWifi(Port port) {
+    LaneHandler air = port.cell() == null ? null : port.stations.get(Link.EVERYONE);
+    return air != null && air.lane.isSpeaker() && port.link.medium() == Link.Medium.WIFI;
   }
 
   private static boolean isHub(Port port) {

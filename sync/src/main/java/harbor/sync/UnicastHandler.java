@@ -20,6 +20,8 @@ final class UnicastHandler extends LaneHandler {
   private static final long SUMMARY_GAP_MAX_MILLIS = 600_000;
   private static final long SUMMARY_LINGER_MAX_MILLIS = 6_000;
 
+  private static final long PARTIAL_STREAM_GAP_MILLIS = 60_000;
+
   private static final int SUMMARIES_BEFORE_REST = 4;
 
   /** A run of losses must not end a catch-up; but a peer may be full, or lie, and never agree. */
@@ -71,7 +73,8 @@ final class UnicastHandler extends LaneHandler {
           from.isApart()
               || summary.digests().stream().mapToLong(Item.Digest::count).sum()
                   == context.held.size();
-      if (level && !lane.isStream() && gapMillis < busyGapMillis()) startBusyPace();
+      if (level && (!lane.isStream() || isPartialPhonesStream()) && gapMillis < busyGapMillis())
+        startBusyPace();
     }
   }
 
@@ -143,7 +146,7 @@ final class UnicastHandler extends LaneHandler {
       summary(0)
           .ifPresent(
               item -> lane.sendWithin(Math.min(gapMillis / 8, SUMMARY_LINGER_MAX_MILLIS), item));
-    if (!isIdle()) lane.pingIfDue();
+    if (!isIdle() && !(context.isServer && isPartialPhonesStream())) lane.pingIfDue();
     if (!isIdle()) health.checkIfSilent();
     int due = level ? SUMMARIES_BEFORE_REST : SUMMARIES_IN_DOUBT_MAX;
     boolean resting = ++quietSummaries > due && lane.neighbourTable.lastHeard() != null;
@@ -159,7 +162,16 @@ final class UnicastHandler extends LaneHandler {
     gapMillis = busyGapMillis();
   }
 
+  /** Its two ends can never hold the same, so their digests tell little. */
+  private boolean isPartialPhonesStream() {
+    Neighbour peer = lane.neighbourTable.lastHeard();
+    return lane.isStream()
+        && peer != null
+        && (context.isServer ? peer.standing().appetite.hasMissed() : peer.isApart());
+  }
+
   private long busyGapMillis() {
+    if (isPartialPhonesStream()) return PARTIAL_STREAM_GAP_MILLIS;
     long gap =
         Math.min(
             lane.isStream() ? 20_000 : 240_000, (lane.isStream() ? 3_000L : 6_000L) * mesh.size());

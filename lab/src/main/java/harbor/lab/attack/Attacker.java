@@ -135,6 +135,7 @@ public final class Attacker implements Receiver {
       case TOUR -> liar::tour;
       case DENY -> number -> falseKeeper.deny(number, attack.at() + attack.seconds());
       case BOAST -> number -> falseKeeper.boast(number, attack.at() + attack.seconds());
+      case SINKHOLE -> number -> falseKeeper.sinkhole(attack.at() + attack.seconds());
       case COUNTERFEIT -> falseKeeper::counterfeit;
     };
   }

@@ -8,6 +8,7 @@ import harbor.sync.frame.Item;
 import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
 import harbor.sync.held.HeldRooms;
+import harbor.sync.route.ServerRoute;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -40,6 +41,14 @@ final class FalseKeeper {
   void boast(int number, double untilSeconds) {
     boastsUntil = untilSeconds;
     attract(number);
+  }
+
+  /**
+   * It claims the best way to the home server, carries nothing, and says that nothing is lacking.
+   */
+  void sinkhole(double untilSeconds) {
+    deniesUntil = untilSeconds;
+    say(new Item.Extension(ServerRoute.KIND, new byte[] {0, 0, 0}));
   }
 
   /** It sends forgeries that have the hints of real talk, for relays to pass on and keep. */

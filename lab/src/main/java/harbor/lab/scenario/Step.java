@@ -151,7 +151,8 @@ public sealed interface Step {
       TOUR,
       DENY,
       BOAST,
-      COUNTERFEIT;
+      COUNTERFEIT,
+      SINKHOLE;
 
       boolean needsTarget() {
         return this == FORGE || this == BACKDATE_BAN;

@@ -23,6 +23,18 @@ public interface Attachments {
     return false;
   }
 
+  /**
+   * Whether the way to a peer carries all talk between a gateway with no line and the home server.
+   */
+  default boolean isOnTrunk(Link link, long peer) {
+    return false;
+  }
+
+  /** Whether a gateway with no line has just been heard to look for a stream. */
+  default boolean hasJustHeardSearch() {
+    return false;
+  }
+
   /** Whether this node is a hub on a slower medium than the given one. */
   boolean isHubBelow(Link.Medium medium);
 

@@ -75,7 +75,7 @@ public final class MeshPeer {
     }
     if (lane.isStream()) {
       if (item instanceof Item.Subscribe change) treePeer.take(change);
-      else if (item instanceof Item.Summary summary) mesh.heardOnStream(summary);
+      else if (item instanceof Item.Summary summary) mesh.heardOnStream(summary, this);
       return;
     }
     // Its first name stays, or every new one would be told to the whole mesh.
@@ -144,7 +144,12 @@ public final class MeshPeer {
 
   boolean wantsNoOtherRooms() {
     Neighbour peer = lane.neighbourTable.lastHeard();
-    return peer != null && peer.standing().appetite.events() == 0;
+    Item.Appetite appetite = peer == null ? Item.Appetite.WIDEST : peer.standing().appetite;
+    return appetite.hasMissed() || appetite.events() == 0;
+  }
+
+  boolean isOnTrunk() {
+    return mesh.isOnTrunk(lane);
   }
 
   boolean isInTree() {

@@ -80,12 +80,18 @@ final class TreeForwarder {
             : null;
     Enrolment fetched = calm ? justFetchedSignerOf(arrival) : null;
     List<MeshPeer> alsoWant = new ArrayList<>();
+    // The trunk takes its talk to both servers, and the parent hangs from one of them.
+    if (parent != null && !parent.isOnTrunk() && source != null && source.isOnTrunk())
+      audience.remove(parent);
     for (MeshPeer meshPeer : audience) {
       if (!meshPeer.treePeer.isFeeding()) {
         if (room != HeldRooms.VENUE && meshPeer.treePeer.demand().readersOf(room) > 0)
           alsoWant.add(meshPeer);
       } else if (!arrival.bulk() && calm && !claimed && isAboutToDrop(meshPeer, room)) {
         meshPeer.queue.recallWithin(resubscribingMillis(meshPeer));
+      } else if (meshPeer.isOnTrunk()) {
+        if (fetched != null) meshPeer.queue.introduce(fetched);
+        meshPeer.queue.add(arrival, List.of(), calm, claimed, false);
       } else if (meshPeer == parent && isSecondHand) {
         passUpSecondHand(meshPeer, arrival, source);
       } else if (meshPeer == parent || arrival.bulk() || !tree.sharesBroadcasts(meshPeer, room)) {
@@ -224,7 +230,8 @@ final class TreeForwarder {
       // On a full channel a backlog comes as a trickle, and would be lost by leaving the tree.
       topics.noteBacklog();
     }
-    if (source == parent || source.treePeer.isCrossing()) fedAt = context.timers.now();
+    if (source == parent || source.treePeer.isCrossing() || source.isOnTrunk())
+      fedAt = context.timers.now();
     // It had to be fetched from a bystander. Only a parent that brings nothing is to blame.
     else if (parent != null && !source.treePeer.isFeeding() && arrival.repaired() && !isFlowing())
       parent.lapsed();

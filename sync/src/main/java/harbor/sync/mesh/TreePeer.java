@@ -120,12 +120,12 @@ final class TreePeer {
   }
 
   boolean wants(int room) {
-    return room == HeldRooms.VENUE || isTrunk() || demand().wants(room);
+    return room == HeldRooms.VENUE || isOnTheWay() || demand().wants(room);
   }
 
   /** Whether the peer wants everything, since it is on the way to others. */
-  boolean isTrunk() {
-    return mine.role() == Item.Role.PARENT || isCrossing() || demand().wantsAll();
+  private boolean isOnTheWay() {
+    return mine.role() == Item.Role.PARENT || isCrossing() || meshPeer.isOnTrunk();
   }
 
   void say(Item.Stand stand) {
@@ -141,7 +141,7 @@ final class TreePeer {
   void settle() {
     if (subscriptions.review(isChild()))
       meshPeer.lane.send(Priority.CONTROL, new Item.Resubscribe());
-    if (!isChild() && !isCrossing() && mine.role() != Item.Role.PARENT) close();
+    if (!isChild() && !isOnTheWay()) close();
     else if (!feeding) open();
     meshPeer.lane.setToChild(isChild() || isCrossing());
   }

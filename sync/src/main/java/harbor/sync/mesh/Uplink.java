@@ -11,10 +11,11 @@ import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A phone's subscription at the home server. Once other talk is heavy, it asks only for its own
- * rooms and for those of the nodes that depend on it.
+ * A phone's subscription at the home server. Once it is partial, or other talk is heavy, it asks
+ * only for its own rooms and for those of the nodes that depend on it.
  */
 final class Uplink {
   private static final long REVIEW_MILLIS = 1_000;
@@ -22,6 +23,8 @@ final class Uplink {
 
   /** A child that has gone is mostly back in seconds, and a stream repeats nothing. */
   private static final long LINGER_MILLIS = 60_000;
+
+  private static final long CHANGEOVER_MILLIS = 30_000;
 
   private final SyncContext context;
   private final List<MeshPeer> streams;
@@ -35,6 +38,7 @@ final class Uplink {
   private final Map<Integer, Long> wantedAt = new BoundedMap<>(Demand.ROOMS_MAX);
   private long serversLead = Long.MAX_VALUE;
   private boolean subscribes;
+  private @Nullable MeshPeer greeted;
 
   Uplink(SyncContext context, List<MeshPeer> streams, Attachments attachments) {
     this.context = context;
@@ -51,7 +55,17 @@ final class Uplink {
     if (subscribes) review.within(hasChanged ? 0 : REVIEW_MILLIS);
   }
 
-  void heard(Item.Summary servers) {
+  void reviewNow() {
+    if (subscribes) review.within(0);
+  }
+
+  void heard(Item.Summary servers, MeshPeer stream) {
+    // What was said as the networks changed has gone into a dead link, and is too new for a sweep.
+    if (stream != greeted && context.hasInbox())
+      stream.nameSurely(topics.lately(CHANGEOVER_MILLIS, room -> true));
+    greeted = stream;
+    subscribes |= context.hasInbox();
+    reviewNow();
     long lead = 0;
     for (Item.Digest digest : servers.digests())
       lead += digest.count() - (long) context.held.count(digest.range());
@@ -66,7 +80,7 @@ final class Uplink {
   private void review() {
     Demand wanted = attachments.wantedOnRadios();
     Demand rooms = new Demand();
-    rooms.setAll(wanted.wantsAll());
+    rooms.setAll(wanted.wantsAll() || streams.stream().anyMatch(MeshPeer::isOnTrunk));
     // The server has no use for the counts of readers, which change all the time.
     rooms.set(HeldRooms.VENUE, 1);
     for (int room : wanted.rooms()) wantedAt.put(room, context.timers.now());

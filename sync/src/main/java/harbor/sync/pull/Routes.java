@@ -7,6 +7,7 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Demand;
 import harbor.sync.link.Link;
 import harbor.sync.route.ServerRoute;
+import harbor.sync.route.TrunkMonitor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,8 @@ public interface Routes {
   /** The next hop of that route, or the stream at its end. */
   @Nullable Neighbour towardsBestServer();
 
-  /** A comparison that was passed on to that hop has found a server, or has not. */
-  void noteComparison(Neighbour side, boolean hasFoundServer);
+  /** What this node knows of its own trunk, if it is such a gateway. */
+  TrunkMonitor ownTrunk();
 
   /** Whether its stream brings all that it wants, so that others' gains are no sign of a loss. */
   boolean reliesOnStream();

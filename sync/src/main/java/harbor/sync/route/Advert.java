@@ -12,13 +12,19 @@ import org.jspecify.annotations.Nullable;
  * lesser: the home server comes before any gateway that has no line, and of those the lowest badge.
  *
  * @param gateway null for the home server, and for {@link #NONE}
+ * @param isDoubted a hop of this way has lately failed
  */
-record Advert(@Nullable DeviceId gateway, int cost) implements Comparable<Advert> {
+record Advert(@Nullable DeviceId gateway, int cost, boolean isDoubted)
+    implements Comparable<Advert> {
   static final int INFINITY = 64;
   static final Advert NONE = new Advert(null, INFINITY);
 
   private static final Comparator<Advert> BEST_FIRST =
       Comparator.comparingLong(Advert::rank).thenComparingInt(Advert::cost);
+
+  Advert(@Nullable DeviceId gateway, int cost) {
+    this(gateway, cost, false);
+  }
 
   static Advert home(int cost) {
     return new Advert(null, cost);
@@ -29,13 +35,24 @@ record Advert(@Nullable DeviceId gateway, int cost) implements Comparable<Advert
     return (long) gateway.user().number() << Integer.SIZE | gateway.tag();
   }
 
-  /** Whether it tells of a gateway that knows of no way home, and so asks for one. */
+  /**
+   * Whether it asks for a better way, and so is told to all. A liar's offer would otherwise end the
+   * search before anyone honest had heard of it.
+   */
   boolean seeks() {
-    return gateway != null;
+    return gateway != null || isDoubted;
+  }
+
+  Advert doubted() {
+    return equals(NONE) ? this : new Advert(gateway, cost, true);
+  }
+
+  boolean leadsHome() {
+    return gateway == null && cost < INFINITY;
   }
 
   Advert plus(int more) {
-    return cost + more < INFINITY ? new Advert(gateway, cost + more) : NONE;
+    return cost + more < INFINITY ? new Advert(gateway, cost + more, isDoubted) : NONE;
   }
 
   boolean beats(Advert other) {
@@ -48,20 +65,18 @@ record Advert(@Nullable DeviceId gateway, int cost) implements Comparable<Advert
   }
 
   byte[] encode() {
-    WireWriter out = new WireWriter().u8(cost).bool(gateway != null);
+    WireWriter out = new WireWriter().u8(cost).bool(isDoubted).bool(gateway != null);
     if (gateway != null) gateway.write(out);
     return out.toBytes();
   }
 
-  /**
-   * Null if it is malformed. Further bytes are skipped: they are room for that server's signed word
-   * on when it was alive.
-   */
+  /** Null if it is malformed. */
   static @Nullable Advert decode(byte[] datagram) {
     try {
       WireReader in = new WireReader(datagram);
       int cost = in.u8();
-      return new Advert(in.bool() ? DeviceId.read(in) : null, 0).plus(cost);
+      boolean isDoubted = in.bool();
+      return new Advert(in.bool() ? DeviceId.read(in) : null, 0, isDoubted).plus(cost);
     } catch (Malformed nonsense) {
       return null;
     }

@@ -10,6 +10,7 @@ import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.Collection;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The adverts that have been heard on one lane, and when this node owes its own there. It speaks to
@@ -33,7 +34,7 @@ final class RouteLane {
   private static final long ANSWER_SPREAD_MAX_MILLIS = 4_000;
 
   /** A liar can draw a route to itself, so each failure doubles what its way is taken to cost. */
-  private static final int FIRST_PENALTY = 4;
+  static final int FIRST_PENALTY = 4;
 
   private static final int OWNED_UP_PENALTY = 8;
 
@@ -42,14 +43,16 @@ final class RouteLane {
 
   private static final long PENALTY_MAX_MILLIS = 40_000;
   private static final long STRIKE_MEMORY_MILLIS = 300_000;
+  private static final long PROOF_MILLIS = 15_000;
 
   /** What one neighbour has last said. */
   final class Heard {
-    final Neighbour from;
+    Neighbour from;
     Advert advert = Advert.NONE;
     private long atMillis;
     private int penalty;
     private long struckAt = Timers.LONG_AGO;
+    private long provedAt = Timers.LONG_AGO;
 
     private Heard(Neighbour from) {
       this.from = from;
@@ -57,7 +60,35 @@ final class RouteLane {
 
     /** What this node's route would be by way of it. */
     Advert offer() {
-      return advert.plus(cost() + (context.timers.now() < pardonedAt() ? penalty : 0));
+      Advert plain = advert.plus(cost());
+      return context.timers.now() < pardonedAt() ? plain.plus(penalty).doubted() : plain;
+    }
+
+    /** Once pardoned, it is within reach again, but is still taken only as a last resort. */
+    Advert weight() {
+      Advert offer = offer();
+      if (!isSuspect() || context.timers.now() < pardonedAt() || offer.equals(Advert.NONE))
+        return offer;
+      return offer.plus(Math.min(penalty, Advert.INFINITY - 1 - offer.cost()));
+    }
+
+    boolean isSuspect() {
+      return penalty > 0 && context.timers.since(struckAt) < STRIKE_MEMORY_MILLIS;
+    }
+
+    boolean isProved() {
+      return penalty == 0 && context.timers.since(provedAt) < PROOF_MILLIS;
+    }
+
+    void prove() {
+      penalty = 0;
+      provedAt = context.timers.now();
+      atMillis = provedAt;
+    }
+
+    void strike(int penaltyMax) {
+      penalty = Math.min(penaltyMax, isSuspect() ? 2 * penalty : FIRST_PENALTY);
+      struckAt = context.timers.now();
     }
 
     private long pardonedAt() {
@@ -88,7 +119,10 @@ final class RouteLane {
   }
 
   void hear(Advert advert, Neighbour from) {
-    Heard entry = heard.computeIfAbsent(from, Heard::new);
+    // A peer does not shed its penalty by taking another name.
+    Heard entry = lane.isBroadcast() || heard.isEmpty() ? null : heard.values().iterator().next();
+    if (entry == null) entry = heard.computeIfAbsent(from, Heard::new);
+    entry.from = from;
     entry.advert = advert;
     // It has owned up, as a phone does that wakes from a freeze, and may soon be the only way.
     if (advert.equals(Advert.NONE)) entry.penalty = Math.min(entry.penalty, OWNED_UP_PENALTY);
@@ -103,15 +137,9 @@ final class RouteLane {
     }
   }
 
-  /** A comparison by way of the neighbour has found a server, or has not. */
-  void judge(Neighbour side, boolean hasFoundServer) {
-    Heard entry = heard.get(side);
-    if (entry == null) return;
-    if (context.timers.since(entry.struckAt) > STRIKE_MEMORY_MILLIS) entry.penalty = 0;
-    entry.penalty =
-        hasFoundServer ? 0 : Math.min(Advert.INFINITY, Math.max(FIRST_PENALTY, 2 * entry.penalty));
-    entry.struckAt = context.timers.now();
-    if (hasFoundServer) entry.atMillis = context.timers.now();
+  @Nullable Heard of(Neighbour side) {
+    for (Heard each : heard.values()) if (each.from == side || !lane.isBroadcast()) return each;
+    return null;
   }
 
   Collection<Heard> heard() {

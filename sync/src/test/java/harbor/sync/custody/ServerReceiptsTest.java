@@ -99,6 +99,9 @@ class ServerReceiptsTest {
     Tap down = wifiOf(relay);
     Tap up = streamOf(relay);
     relay.hear(up, HOME, A_SERVERS_SUMMARY);
+    // Frames to a peer that never answers wait for seconds, to gather company.
+    relay.pass(10);
+    relay.hear(down, ANA, new Item.Pong(null, down.sent(Item.Ping.class).get(0).serial()));
     relay.hear(down, ANA, question(true, note));
     relay.pass(2_000);
     relay.hear(up, HOME, receipt(HOME, note));

@@ -16,6 +16,7 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Link;
+import harbor.sync.route.BeatRequest.Verdict;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -160,7 +161,7 @@ class ServerRouteTest {
 
     for (Node each : lying) {
       Neighbour next = each.route.next();
-      if (next != null) each.route.judge(next, false);
+      if (next != null) each.route.judge(next, Verdict.SILENT, true);
     }
     pass(10_000);
 
@@ -201,7 +202,8 @@ class ServerRouteTest {
     List<Neighbour> hops = row.subList(0, 6).stream().map(each -> each.route.next()).toList();
 
     for (int failures = 0; failures < 3; failures++)
-      for (int i = 0; i < hops.size(); i++) row.get(i).route.judge(hops.get(i), false);
+      for (int i = 0; i < hops.size(); i++)
+        row.get(i).route.judge(hops.get(i), Verdict.SILENT, true);
     pass(50_000);
 
     assertThat(pathFrom(row.get(0))).isEqualTo(row);
@@ -222,9 +224,61 @@ class ServerRouteTest {
     assertThat(pathFrom(row.get(0))).isEqualTo(row);
   }
 
+  @Test
+  void phonesTakeTurnsByBytes() {
+    Node gateway = new Node(Role.GATEWAY);
+    List<Node> phones = new ArrayList<>();
+    for (int i = 0; i < 4; i++) phones.add(rowFrom(gateway, 1).get(1));
+    phones.forEach(each -> each.setOnline(true));
+    pass(10_000);
+
+    for (int second = 0; second < 4_000; second++) {
+      Node bridge = pathFrom(gateway).get(1);
+      gateway.route.judge(requireNonNull(gateway.route.next()), Verdict.CARRIES, true);
+      bridge.context.mobileData.spend(908);
+      bridge.setOnline(true);
+      pass(1_000);
+    }
+
+    for (Node each : phones)
+      assertThat(each.context.mobileData.spentBytes()).isBetween(800_000L, 1_600_000L);
+  }
+
+  @Test
+  void aWayThatWorksIsNotLeftForAMereOffer() {
+    Node gateway = new Node(Role.GATEWAY);
+    List<Node> honest = rowFrom(gateway, 3);
+    honest.get(3).setOnline(true);
+    pass(10_000);
+    gateway.route.judge(requireNonNull(gateway.route.next()), Verdict.CARRIES, true);
+
+    rowFrom(gateway, 1).get(1).setOnline(true);
+    pass(10_000);
+
+    assertThat(pathFrom(gateway)).isEqualTo(honest);
+  }
+
+  @Test
+  void aLiarWhoAnswersBeforeTheSearchDoesNotPreventIt() {
+    Node gateway = new Node(Role.GATEWAY);
+    List<Node> honest = rowFrom(gateway, 3);
+    honest.get(3).setOnline(true);
+    Node liar = new Node(Role.ATTENDEE);
+    new Cell(Link.Mode.UNICAST, List.of(gateway, liar))
+        .hear(0, liar, List.of(new Item.Extension(ServerRoute.KIND, Advert.home(0).encode())));
+    liar.lanes.clear();
+    pass(10_000);
+
+    gateway.route.judge(requireNonNull(gateway.route.next()), Verdict.SILENT, true);
+    gateway.route.judge(requireNonNull(gateway.route.next()), Verdict.SILENT, true);
+    pass(8_000);
+
+    assertThat(pathFrom(gateway)).isEqualTo(honest);
+  }
+
   private void strike(Node node, int times) {
     for (int i = 0; i < times; i++) {
-      node.route.judge(requireNonNull(node.route.next()), false);
+      node.route.judge(requireNonNull(node.route.next()), Verdict.SILENT, true);
       pass(5_000);
     }
     pass(15_000);

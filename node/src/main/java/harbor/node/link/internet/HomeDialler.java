@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class HomeDialler extends InternetLink {
   private static final long HEAD_START_MILLIS = 250;
 
-  /** A server that is well is never silent for over 2.5 s. */
+  /** A server that is well is never silent for over 2.5 s, unless the stream rests. */
   private static final long SILENCE_MILLIS = 2_600;
 
   /** The others' head start on a server that was left on purpose: a handshake on a slow line. */
@@ -40,6 +40,7 @@ public final class HomeDialler extends InternetLink {
   private final List<HomeAddress> addresses = new ArrayList<>();
   private @Nullable Current current;
   private @Nullable HomeAddress shunned;
+  private boolean isResting;
 
   /** To go back to any other would part this gateway from the present server's people. */
   private Set<Integer> otherHomes = Set.of();
@@ -109,6 +110,11 @@ public final class HomeDialler extends InternetLink {
     loop.execute(() -> otherHomes = badges);
   }
 
+  @Override
+  public void setResting(long peer, boolean resting) {
+    loop.execute(() -> isResting = resting);
+  }
+
   /** A server that is hung up on while it speaks is full or revoked, so the others come first. */
   @Override
   void hangingUp() {
@@ -154,7 +160,13 @@ public final class HomeDialler extends InternetLink {
     if (current != null) Stream.cut(current.channel());
 
     long patienceMillis = SILENCE_MILLIS + 4 * address.roundTripMillis();
-    IdleTimeout idleTimeout = new IdleTimeout(patienceMillis, () -> attemptAllBut(address));
+    IdleTimeout idleTimeout =
+        new IdleTimeout(
+            patienceMillis,
+            () -> {
+              if (!isResting) attemptAllBut(address);
+            });
+    isResting = false;
     channel.pipeline().addFirst(idleTimeout);
     shunned = null;
     otherHomes = Set.of();

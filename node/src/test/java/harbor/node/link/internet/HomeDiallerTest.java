@@ -166,6 +166,27 @@ class HomeDiallerTest {
   }
 
   @Test
+  void aStreamThatRestsIsNotLeftForItsSilence() throws Exception {
+    Recorder atSecond = new Recorder();
+    HomeListener first =
+        new HomeListener(network, new Recorder(), home, new InetSocketAddress(HERE, 0));
+    first.start();
+    InetSocketAddress second = new InetSocketAddress(UNSHARED, first.port());
+    List<InetSocketAddress> homes = List.of(new InetSocketAddress(HERE, first.port()), second);
+    HomeDialler dialler = new HomeDialler(network, atGateway, gateway, homes, 600_000);
+    dialler.dial();
+    assertThat(atGateway.next()).isEqualTo("0 came");
+    dialler.setResting(0, true);
+    new HomeListener(network, atSecond, organiser.device(Role.HOME), second).start();
+
+    Thread.sleep(4_000);
+    assertThat(atSecond.unread()).isEmpty();
+
+    dialler.setResting(0, false);
+    assertThat(atSecond.next()).isEqualTo("0 came");
+  }
+
+  @Test
   void aGatewayGoesBackToItsOwnHomeServerOnceThatHasReturned() throws Exception {
     Recorder atOwn = new Recorder();
     Recorder atOther = new Recorder();

@@ -1,0 +1,63 @@
+# One trunk, checked by signed beats
+
+**The problem.** With [a route](a-route-to-a-server.md) the two halves of an outage caught up, but the phones paid 21.6 MB of mobile data in `uplink`, where the floor is 1.5 MB. Of 100 phones, 72 each paid for more than all the talk.
+Every pair of neighbours from the two networks could become a crossing, and a crossing carries everything. And nothing was signed, so a liar who claimed a stream and denied every difference kept the route.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| A bit in each `Stand` that marks the trunk | The first prototype. Anyone could set it, and nothing checks the far end |
+| Servers sign a beat, and every node follows fresh beats all the time | Not built. By estimate, 120 bytes on each of 1,000 connections every 10 s is 12 kB/s, which doubles the idle air of this floor. A liar beside any honest node can also relay fresh beats and carry nothing |
+| The server pushes beats down a trunk, and each hop times its next | Not built. Freshness then rests on clocks, and each hop needs a timer that suits the rest of the way |
+| **The gateway signs a request, and the server signs the answer** | Chosen. The request opens the trunk, its serial makes the beat fresh, and only the gateway has timers. A venue whose lines work pays nothing |
+
+**A beat has a digest.** A bare beat shows only that something answers. The range stays fixed while the two stores differ, so any change of either digest is progress, and ten seconds of none is a way that withholds.
+
+**Gateways share a trunk** by deferring to the lowest badge on their Wi-Fi. To make a working trunk cheaper in the metric would let two gateways prefer each other. A gateway with no line answers only higher badges, so a liar cannot have two vouch for each other.
+
+**Which crossings go.** The Wi-Fi's side must know that its network has a gateway. A `Stand` has no spare bit, so the network's name is odd in that case. Only a partial phone in a dense crowd declines, since its gateway has then surely met one, and builds a trunk.
+
+## What each step gained
+
+This is `uplink` on seed 1, simulated, with one run for each line. The limit is 2.99 MB.
+
+| Step | All phones |
+| --- | --- |
+| The route alone | 21.64 MB |
+| The trunk in place of the crossings; partial phones subscribe at once; streams rest | 4.19 MB |
+| No hastened sweeps on a stream; its summaries once a minute, and no burst of eight at its start; a toll on wells that pay; the first fault below mended | 3.07 MB |
+| Rooms compared every three minutes on a stream | 2.93 MB |
+
+The changes within a line were not measured apart. Of the 4.19 MB, 1.75 was talk, 0.83 sweeps, about 0.6 each summaries and pings, and 0.24 handshakes. The handshake was not touched.
+In the quiet after the talk a phone's stream costs about 21 bytes a second, where it cost 105.
+
+These are runs of the finished step, one for each line. Each kept every promise.
+
+| | Seed | Caught up after 100 s, for 30 | All phones | Twice the floor | Busiest phone |
+| --- | --- | --- | --- | --- | --- |
+| `uplink` | 13 | 3.1 s | 2.84 MB | 2.99 MB | 130 kB |
+| `uplink-far` | 15 | 4.7 s | 2.73 MB | 2.91 MB | 140 kB |
+| `uplink-pooled` | 14 | 1.2 s | 2.77 MB | 3.01 MB | |
+
+## What went wrong on the way
+
+| What was seen | Cause | Mend |
+| --- | --- | --- |
+| A gateway blamed a way every 50 ms | `since(NEVER)` overflows where the steady clock is negative | The times are compared directly |
+| A message took 96 s to reach the trunk's own phone | The phone had relayed it for the gateway's sweep without keeping it, and the server then took it to hold it. Frequent sweeps had hidden that | A hop keeps what is of its subtree's rooms |
+| A message that was sent as its phone changed networks took 51 s | It went into the dead Wi-Fi, and the first sweep on the stream took it for talk on its way | A new stream is named the last 30 s of talk |
+| Two gateways on one Wi-Fi each had a trunk for five minutes | Most likely one had not heard a summary of the other's, by which it knew a server | It goes by the enrolment |
+| A liar kept the route for 33 s | The guess was that it had drawn all the neighbours' routes, so all equal ways are now blamed together. That was not the cause, and its gain was not measured. The liar had answered before the gateway searched, so nobody honest had been asked | A route that has failed spreads as a search does |
+| It still kept it for 20 s | Each blame worsened the route, and began the hold-down anew | A hold-down always ends |
+| It took the route back at each pardon | Its offer was the best again | It stays a last resort |
+
+With those, a liar on the gateways' own Wi-Fi is left after 8 to 9 s, on two seeds.
+
+## What is left
+
+- The guesses at who leads to a server (`reachesNetwork`, `leadsToServer`, `isInServersTree`, `slowWayToServer`) all remain, and so do N122, KB7 and KB11. They are asked at every phone in every venue, so only standing beats could replace them.
+- Crossings to the internet remain on a Wi-Fi with multicast, and among fewer than 16 radios. Phones there pay as before, up to their cap.
+- A liar who passes beats and lets an event through every ten seconds is not blamed. One who is on a trunk can pass a fresh blame on to honest hops. On a broadcast link a liar sheds its penalty with a new name.
+- A phone cannot tell mobile data from a free line, so the cap holds on both.
+- A resting stream notices a stall after up to 20 s, where it took 6.5. That is also how long its phone may take to move to another home server.
