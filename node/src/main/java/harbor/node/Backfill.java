@@ -176,9 +176,11 @@ public final class Backfill implements Paging, BackgroundWriter {
     Page page = storage.history().page(query);
     if (page == null) return null;
     int later = talkAfter(query);
+    GapFill gapFill = query instanceof PageQuery.Newest ? fillings.get(query.room()) : null;
+    PageEnd end = gapFill == null ? page.end() : gapFill.namingTheGap(page.end());
     return new Page(
         page.events(),
-        page.end().asTold(later, standingIn(query.room(), page.end().start())),
+        end.asTold(later, standingIn(query.room(), end.start())),
         page.reads() + later);
   }
 
@@ -289,7 +291,7 @@ public final class Backfill implements Paging, BackgroundWriter {
     boolean isBelieved = byKeeper || end.holder() == PageEnd.Holder.MEMBER;
     if (isBelieved && talkAfter(query) >= end.laterTalk() - IN_FLIGHT_MAX) gapFill.vouch(end);
     if (widens) gapFill.reachFor(end.start());
-    else gapFill.open();
+    else gapFill.open(end);
   }
 
   /** No honest holder could go on from a made-up place. */

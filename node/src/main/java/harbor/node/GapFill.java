@@ -43,6 +43,9 @@ final class GapFill {
   /** A holder had nothing more to give, and nothing has spoken against that since. */
   private boolean isClaimed;
 
+  /** Of the page that opened the gap, if that was in this run. */
+  private @Nullable PageEnd opening;
+
   private @Nullable PageEnd vouched;
   private long vouchedAt = Timers.LONG_AGO;
   private @Nullable EventId obstacle;
@@ -62,7 +65,8 @@ final class GapFill {
   }
 
   /** Opens the gap, or moves its end forward. */
-  void open() {
+  void open(PageEnd page) {
+    opening = page;
     OrderKey start = goal;
     move(start);
     for (int i = 0; i < RETREATS_MAX; i++) {
@@ -71,6 +75,11 @@ final class GapFill {
       start = proved;
       move(start);
     }
+  }
+
+  /** A page that ends at the gap names what lies in it, so that its asker can open one too. */
+  PageEnd namingTheGap(PageEnd own) {
+    return opening == null ? own : own.followedBy(opening);
   }
 
   /** This node has all that a keeper had a moment ago, from the page on. */

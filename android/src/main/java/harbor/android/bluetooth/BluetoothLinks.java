@@ -30,7 +30,7 @@ public final class BluetoothLinks implements AutoCloseable {
         new Bluetooth(
             radio,
             assembly.inbox(),
-            assembly.device().venue(),
+            assembly.device(),
             handler::post,
             Clock.SYSTEM,
             new SecureRandom());

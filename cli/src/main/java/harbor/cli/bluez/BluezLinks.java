@@ -33,7 +33,7 @@ public final class BluezLinks implements AutoCloseable {
         new Bluetooth(
             radio,
             assembly.inbox(),
-            assembly.device().venue(),
+            assembly.device(),
             this::run,
             Clock.SYSTEM,
             new SecureRandom());

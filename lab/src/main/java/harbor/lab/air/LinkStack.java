@@ -78,7 +78,7 @@ public final class LinkStack implements Receiver, Executor, Clock {
   }
 
   private void startBluetooth(PhoneRadio radio) {
-    Bluetooth started = new Bluetooth(radio, node, device.venue(), this, this, random);
+    Bluetooth started = new Bluetooth(radio, node, device, this, this, random);
     bluetooth = started;
     links.addAll(started.links());
     started.setPower(EmulatedLinks.powerOf(device, station.isScreenOn()));

@@ -60,7 +60,7 @@ final class Phone implements Receiver, Clock {
     this.agenda = agenda;
     radio = requireNonNull(station.bluetooth());
     replica = new Replica(device, disk, censoring(notary), this, random);
-    bluetooth = new Bluetooth(used, this, device.venue(), it -> agenda.after(0, it), this, random);
+    bluetooth = new Bluetooth(used, this, device, it -> agenda.after(0, it), this, random);
     tell(each -> bluetooth.links().forEach(each::attach));
     agenda.after(random.nextLong(Bluetooth.TICK_MILLIS * Micros.MILLISECOND), this::tick);
   }

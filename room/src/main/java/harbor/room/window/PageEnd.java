@@ -4,7 +4,9 @@ import harbor.room.event.EventId;
 import harbor.room.graph.OrderKey;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * How far back a {@link Page} goes.
@@ -42,6 +44,17 @@ public record PageEnd(
 
   public PageEnd asTold(int count, Holder by) {
     return new PageEnd(start, beyond, beyondTime, waiting, count, by);
+  }
+
+  /** With as many as fit of the messages that lie beyond a page which starts no later. */
+  public PageEnd followedBy(PageEnd earlier) {
+    if (beyond.size() == BEYOND_MAX
+        || earlier.beyond.isEmpty()
+        || earlier.start.compareTo(start) > 0) return this;
+    Set<Integer> both = new LinkedHashSet<>(beyond);
+    both.addAll(earlier.beyond);
+    List<Integer> first = List.copyOf(both).subList(0, Math.min(both.size(), BEYOND_MAX));
+    return new PageEnd(start, first, earlier.beyondTime, waiting, laterTalk, holder);
   }
 
   /** For a page that is stale, or whose holder is behind, or gives its word as a keeper. */

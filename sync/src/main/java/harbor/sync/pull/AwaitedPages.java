@@ -80,6 +80,11 @@ final class AwaitedPages {
     if (running.containsKey(page) || rested < RETRY_MILLIS << Math.min(before / 2, DOUBLINGS_MAX))
       return;
     int tries = failures + before;
+    int room = page.room().hint();
+    boolean isOpening = page instanceof PageQuery.Newest && !endedAt.containsKey(page);
+    Neighbour holder = isOpening ? means.holders().of(room) : null;
+    if (holder != null) fetch(means, page, holder, Round.SOURCE_ONLY);
+    if (holder != null || (isOpening && means.holders().isWorthWaitingFor(room))) return;
     Neighbour source = means.sourceForTry(tries);
     boolean floods =
         tries % TRIES_PER_FLOOD == TRIES_PER_FLOOD - 1 && !means.routes().fewPeers().isEmpty();

@@ -68,6 +68,11 @@ final class FetchJob {
     if (!nearby.isEmpty()) transfers.divert(hint, nearby.get(Math.floorMod(turn++, nearby.size())));
   }
 
+  /** Has a nearer peer give all that has yet to come. */
+  void redirectTo(Neighbour peer) {
+    for (int hint : awaited) transfers.redirect(hint, peer);
+  }
+
   /** Takes back what has yet to be asked for. */
   void cancel() {
     awaited.forEach(transfers::withdraw);

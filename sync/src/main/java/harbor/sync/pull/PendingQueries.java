@@ -94,15 +94,16 @@ final class PendingQueries implements CrowdQueries.Listener {
   }
 
   void ask(Neighbour to, Question question, boolean urgent, int reach, Listener listener) {
-    start(to, new Item.Query(to.address(), newTag(to), 0, urgent, reach, question), listener);
+    int hops = reach == Round.SOURCE_ONLY ? Item.Query.HOPS_MAX : 0;
+    start(
+        to,
+        new Item.Query(to.address(), newTag(to), hops, urgent, Math.max(0, reach), question),
+        listener);
   }
 
   /** Asks for what the neighbour itself holds. */
   void askOnly(Neighbour to, Question question, Listener listener) {
-    start(
-        to,
-        new Item.Query(to.address(), newTag(to), Item.Query.HOPS_MAX, false, 0, question),
-        listener);
+    ask(to, question, false, Round.SOURCE_ONLY, listener);
   }
 
   int newTag() {

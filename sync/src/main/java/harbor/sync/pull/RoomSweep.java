@@ -33,7 +33,6 @@ final class RoomSweep extends Sweep {
   static final int LISTED_ON_A_NETWORK = 1_000;
 
   private final Means means;
-  private final SourceDiscovery sourceDiscovery;
   private final @Nullable EventId room;
   private final boolean pressing;
   private final Set<Integer> named = new HashSet<>();
@@ -55,7 +54,6 @@ final class RoomSweep extends Sweep {
       boolean pressing) {
     super(means, source, reach, topic, new Stretch(Range.ALL, 0, 0));
     this.means = means;
-    this.sourceDiscovery = new SourceDiscovery(means, topic);
     this.room = room;
     this.pressing = pressing;
   }
@@ -67,12 +65,11 @@ final class RoomSweep extends Sweep {
 
   @Override
   boolean advance() {
-    if (room != null && !source.lane.isHurried())
-      sourceDiscovery.advance(missingCount(), page == null ? fetchJob : page.fetchJob);
     if (page != null) {
       if (!page.advance()) return false;
       // A source that has no page to give may still have the events.
-      if ((pressing && page.fetchJob.missed() > 0) || !source.lane.isOpen()) fail();
+      if ((pressing && (page.fetchJob.missed() > 0 || !page.wasAnswered()))
+          || !source.lane.isOpen()) fail();
       noteCount(page.sourceCount());
       expectAsCounted();
       page = null;
@@ -81,6 +78,12 @@ final class RoomSweep extends Sweep {
         fetchJob.add(topic, source, true, false);
     }
     fetchJob.review();
+    leftHistory = !hasFailed() && !isAsking() && isBackfilling() && hasBetterSource();
+    if (leftHistory) {
+      fetchJob.cancel();
+      return true;
+    }
+    if (room != null && !isBackfilling()) turnToHolderOf(topic);
     widenWindow();
     boolean isOver = super.advance();
     if (isOver) checkWhatCame();
@@ -106,17 +109,34 @@ final class RoomSweep extends Sweep {
 
   @Override
   boolean putsOff(Stretch next, @Nullable RoomHints mine) {
-    boolean isFresh = mine == null || (pressing && mine.size() < FRESH_BELOW);
+    boolean isFresh = mine == null || isForPage || (pressing && mine.size() < FRESH_BELOW);
     boolean isFarBehind = next.lead() > PAGED_FROM;
     if (room == null || paged || !(isFresh || isFarBehind))
-      return mine != null
-          && (isLeftToReconciliation() || (paged && isFarBehind && means.pages().takePrecedence()));
+      return mine != null && (isLeftToReconciliation() || (paged && mustWait(isFarBehind)));
     paged = true;
     page =
         means
             .pages()
             .fetch(means, PageQuery.newest(room, PageQuery.OPENING_MESSAGES), source, reach);
     return true;
+  }
+
+  /** Without a gap, a page shows nothing until all that comes before it is here. */
+  private boolean isBackfilling() {
+    return paged && room != null && context.holdings.paging().hasGap(room);
+  }
+
+  private boolean hasBetterSource() {
+    if (isOfHolder()) return isForPage;
+    return missingCount() >= HolderSteps.MISSING_FROM
+        && !source.saysServer()
+        && (means.holders().of(topic) != null || means.holders().isWorthWaitingFor(topic));
+  }
+
+  /** Backfill gives way to the pages of this node, and of those around it. */
+  private boolean mustWait(boolean isFarBehind) {
+    return (isFarBehind && means.pages().takePrecedence())
+        || (isBackfilling() && !means.holders().hasTurn());
   }
 
   /** Ranges go by clocks, so only a page can show that a stretch of the room's order is whole. */
@@ -160,7 +180,7 @@ final class RoomSweep extends Sweep {
   @Override
   boolean isUrgent(Stretch stretch) {
     return pressing
-        && !paged
+        && !isBackfilling()
         && (!hasOpened() || (room != null && stretch.differences() <= PAGED_FROM));
   }
 

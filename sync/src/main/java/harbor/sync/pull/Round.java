@@ -25,7 +25,8 @@ abstract class Round {
       Routes routes,
       PendingQueries queries,
       Transfers transfers,
-      AwaitedPages pages) {
+      AwaitedPages pages,
+      Holders holders) {
     /** Upstream, but for every second try, which goes to another peer. */
     @Nullable Neighbour sourceForTry(int tries) {
       Neighbour up = routes.upstream();
@@ -35,6 +36,12 @@ abstract class Round {
           : up;
     }
   }
+
+  /** A reach: the source is to answer from what it holds, and pass nothing on. */
+  static final int SOURCE_ONLY = -1;
+
+  /** A page crosses a quiet tree in less. */
+  private static final long SLOW_MILLIS = 3_000;
 
   final SyncContext context;
   final Neighbour source;
@@ -52,7 +59,15 @@ abstract class Round {
   /** Likewise, what has been offered in vain is offered again with its signers' enrolments. */
   boolean followsOffer;
 
+  /** Only the newest page is to be had from the source, and its count need not be asked first. */
+  boolean isForPage;
+
+  /** It has ended early, since a holder is to give the room's earlier history. */
+  boolean leftHistory;
+
   private final PendingQueries pendingQueries;
+  private final Holders holders;
+  private Neighbour giver;
   private boolean hasOffered;
   private int unanswered;
   private int sourceCount;
@@ -66,6 +81,8 @@ abstract class Round {
   Round(Means means, Neighbour source, int reach) {
     this.context = means.local;
     this.pendingQueries = means.queries;
+    this.holders = means.holders;
+    this.giver = source;
     this.source = source;
     this.reach = reach;
     this.answeredAt = context.timers.now();
@@ -78,6 +95,20 @@ abstract class Round {
   /** About how many events the source has yet to give. */
   int missingCount() {
     return fetchJob.awaitedCount();
+  }
+
+  /** Whether its source was dialled for an advertisement, so that its word proves nothing. */
+  final boolean isOfHolder() {
+    return reach == SOURCE_ONLY;
+  }
+
+  /** Has the room's holder give what is slow to come from elsewhere. */
+  final void turnToHolderOf(int room) {
+    if (context.timers.since(answeredAt) < SLOW_MILLIS || !hasOrdered()) return;
+    Neighbour holder = holders.of(room);
+    if (holder == null || holder == giver) return;
+    giver = holder;
+    fetchJob.redirectTo(holder);
   }
 
   final boolean hasFailed() {

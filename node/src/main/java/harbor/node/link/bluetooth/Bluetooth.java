@@ -2,9 +2,11 @@ package harbor.node.link.bluetooth;
 
 import harbor.node.link.LinkListener;
 import harbor.node.time.Clock;
-import harbor.room.identity.Venue;
+import harbor.room.event.Device;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;
+import harbor.sync.link.Rooms;
+import harbor.sync.link.Surroundings;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -29,7 +31,7 @@ public final class Bluetooth {
 
   private final Radio radio;
   private final LinkListener inbox;
-  private final int tag;
+  private final PresenceCodec codec;
   private final Executor radioThread;
   private final Clock clock;
   private final Random random;
@@ -40,8 +42,14 @@ public final class Bluetooth {
   private Power power = Power.SCREEN_ON;
   private OptionalInt partition = OptionalInt.empty();
   private OptionalInt depth = OptionalInt.empty();
+  private Rooms rooms = Rooms.NONE;
   private long peersNumbered;
+
+  /** Null while the radio is off. */
+  private volatile @Nullable Map<Integer, Long> holders;
+
   private volatile Link.Reliance reliance = Link.Reliance.USUAL;
+  private volatile Surroundings surroundings = Surroundings.CALM;
   private volatile int neighbours;
   private volatile int radiosInRange;
   private volatile int broadcastBytesPerSecond = Integer.MAX_VALUE;
@@ -49,13 +57,13 @@ public final class Bluetooth {
   public Bluetooth(
       Radio radio,
       LinkListener inbox,
-      Venue venue,
+      Device device,
       Executor radioThread,
       Clock clock,
       Random random) {
     this.radio = radio;
     this.inbox = inbox;
-    this.tag = Presence.tagOf(venue);
+    this.codec = new PresenceCodec(device);
     this.radioThread = radioThread;
     this.clock = clock;
     this.random = random;
@@ -74,6 +82,8 @@ public final class Bluetooth {
   public void stop() {
     ifOn(it -> it.neighbourhood.end(now()));
     on = null;
+    holders = null;
+    surroundings = Surroundings.CALM;
   }
 
   /** Call this every {@link #TICK_MILLIS}. */
@@ -81,12 +91,15 @@ public final class Bluetooth {
     if (on == null) return;
     on.neighbourhood.setPartition(partition);
     on.neighbourhood.setDepth(depth);
+    on.neighbourhood.setOffersRooms(power != Power.BATTERY_LOW);
     on.neighbourhood.setReliesOnTree(
         reliance == Link.Reliance.TREE && !depth.isPresent() && !on.broadcasts);
     boolean listens = on.broadcasts && power.listens() && reliance != Link.Reliance.TREE_ONLY;
     on.neighbourhood.tick(listens && reliance != Link.Reliance.TREE, neighboursWanted(on), now());
     radiosInRange = on.neighbourhood.sightedLately();
-    on.duty.tick(on.neighbourhood, listens, power, now());
+    surroundings = on.neighbourhood.surroundings();
+    boolean looks = power.listens() && on.neighbourhood.needsToLook(now());
+    on.duty.tick(on.neighbourhood, listens || looks, power, now());
     on.broadcaster.tick(now());
     broadcastBytesPerSecond = on.broadcaster.bytesPerSecondMax();
   }
@@ -171,6 +184,31 @@ public final class Bluetooth {
     }
 
     @Override
+    public void setRooms(Rooms now) {
+      radioThread.execute(
+          () -> {
+            rooms = now;
+            ifOn(it -> it.neighbourhood.setRooms(rooms, now()));
+          });
+    }
+
+    @Override
+    public Surroundings surroundings() {
+      return surroundings;
+    }
+
+    @Override
+    public long holderOf(int room) {
+      Map<Integer, Long> found = holders;
+      return found == null ? NO_HOLDER : found.getOrDefault(room, HOLDER_EXPECTED);
+    }
+
+    @Override
+    public void rejectHolder(long peer, int room) {
+      radioThread.execute(() -> ifOn(it -> it.neighbourhood.rejectHolder(peer, room, now())));
+    }
+
+    @Override
     public boolean isLossless() {
       return mode == Mode.UNICAST;
     }
@@ -230,6 +268,11 @@ public final class Bluetooth {
       inbox.sightedOtherPartition(broadcast);
     }
 
+    @Override
+    public void foundHolders(Map<Integer, Long> byRoom) {
+      holders = byRoom;
+    }
+
     private void count() {
       ifOn(it -> neighbours = it.neighbourhood.size());
     }
@@ -240,7 +283,8 @@ public final class Bluetooth {
     public void switchedOn(boolean broadcasts) {
       switchedOff();
       Neighbourhood neighbourhood =
-          new Neighbourhood(radio, tag, new Reporter(), () -> peersNumbered++, random, now());
+          new Neighbourhood(radio, codec, new Reporter(), () -> peersNumbered++, random, now());
+      neighbourhood.setRooms(rooms, now());
       on = new On(neighbourhood, new ScanDuty(radio, now()), new Broadcaster(radio), broadcasts);
     }
 

@@ -1,6 +1,7 @@
 package harbor.node.link.bluetooth;
 
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One connection, from the dial to its end. Its other end is a neighbour once it has greeted. */
@@ -22,6 +23,11 @@ final class Channel {
   /** Ten of the rarest advertisements. */
   private static final long OUT_OF_SIGHT_MILLIS = 40_000;
 
+  /** In free air the largest write takes 80 ms. */
+  static final long JAM_MILLIS = 500;
+
+  private static final long WRITE_MEMORY_MILLIS = 3_000;
+
   final Radio.Connection connection;
   final long peer;
   final long beganAtMillis;
@@ -32,6 +38,9 @@ final class Channel {
 
   /** Whether talk takes this connection. */
   boolean inTree;
+
+  /** Whether this phone is catching up over it, or is about to. */
+  boolean leadsToHolder;
 
   private final Framer framer = new Framer();
   private @Nullable Greeting heard;
@@ -44,6 +53,8 @@ final class Channel {
   private long openedAtMillis;
   private boolean writing;
   private long wroteAtMillis;
+  private long writtenAtMillis = Long.MIN_VALUE / 2;
+  private long lastWriteMillis;
 
   Channel(Radio.Connection connection, long peer, @Nullable Presence dialled, long nowMillis) {
     this.connection = connection;
@@ -67,8 +78,18 @@ final class Channel {
     return Objects.requireNonNull(heard);
   }
 
+  /** Whether it has greeted, or was dialled. */
+  boolean isKnown() {
+    return heard != null || dialled != null;
+  }
+
   int phone() {
-    return greeting().presence().phone();
+    return heard == null && dialled != null ? dialled.phone() : greeting().presence().phone();
+  }
+
+  /** Whether neither talk nor anyone's catching up depends on this neighbour. */
+  boolean isSpare() {
+    return !inTree && !leadsToHolder && !greeting().fetches();
   }
 
   void greeted(Greeting greeting, long nowMillis) {
@@ -106,13 +127,13 @@ final class Channel {
   }
 
   /** Greets if there is news, or if the other end needs a sign of life. */
-  void greet(int tag, Greeting greeting, long nowMillis) {
+  void greet(PresenceCodec codec, Greeting greeting, long nowMillis) {
     if (!open) return;
     if (isInReserve() && greeting.asksTheSameAs(Objects.requireNonNull(told))) return;
     if (!isNews(greeting) && nowMillis - toldAtMillis < SIGN_OF_LIFE_MILLIS) return;
     told = greeting;
     toldAtMillis = nowMillis;
-    framer.greet(greeting.encode(tag));
+    framer.greet(codec.encode(greeting));
     write(nowMillis);
   }
 
@@ -134,7 +155,17 @@ final class Channel {
 
   void written(long nowMillis) {
     writing = false;
+    lastWriteMillis = nowMillis - wroteAtMillis;
+    writtenAtMillis = nowMillis;
     write(nowMillis);
+  }
+
+  /** How long the radio now needs to take a write, if there has lately been one to tell by. */
+  OptionalLong writeMillis(long nowMillis) {
+    long pending = writing ? nowMillis - wroteAtMillis : 0;
+    if (nowMillis - writtenAtMillis < WRITE_MEMORY_MILLIS)
+      return OptionalLong.of(Math.max(lastWriteMillis, pending));
+    return pending >= JAM_MILLIS ? OptionalLong.of(pending) : OptionalLong.empty();
   }
 
   boolean isOpen() {

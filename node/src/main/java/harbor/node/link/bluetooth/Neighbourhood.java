@@ -1,11 +1,14 @@
 package harbor.node.link.bluetooth;
 
+import harbor.sync.link.Rooms;
+import harbor.sync.link.Surroundings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,14 @@ final class Neighbourhood {
   /** A mere pair has so few connections to others that it can spare none. */
   private static final int COMPANY_MIN = 2;
 
+  /** A phone's address rotates about as often. The salt has 256 values, which last for 64 hours. */
+  static final long SALT_MILLIS = 900_000;
+
+  /** After so many dials for holders, the mesh gets one if it wants it. */
+  private static final int HOLDER_DIALS_IN_A_ROW_MAX = 6;
+
+  private static final int LATECOMERS_FROM = 10;
+
   interface Observer {
     void came(long peer);
 
@@ -35,16 +46,22 @@ final class Neighbourhood {
     void queued(long peer, int bytes);
 
     void sightedOtherPartition();
+
+    /** See {@link HolderSearch#review}. */
+    void foundHolders(Map<Integer, Long> byRoom);
   }
 
   private final Radio radio;
-  private final int tag;
+  private final PresenceCodec codec;
   private final Observer observer;
   private final LongSupplier peerNumbers;
   private final int self;
   private final MeshName name;
   private final Sightings sightings = new Sightings();
   private final PeerSelector peerSelector;
+  private final HolderSearch holders;
+  private final RoomOffer offer = new RoomOffer();
+  private final long switchedOnAtMillis;
   private final PartitionWatch partitions = new PartitionWatch();
   private final Map<Radio.Connection, Channel> channels = new LinkedHashMap<>();
 
@@ -53,7 +70,11 @@ final class Neighbourhood {
 
   private @Nullable Channel dialling;
   private boolean dialWasCutShort;
-  private @Nullable Presence advertised;
+  private Advert.State lack = Advert.State.LEVEL;
+  private Surroundings surroundings = Surroundings.CALM;
+  private int holderDialsInARow;
+  private boolean offersRooms = true;
+  private @Nullable Advert advertised;
   private int intervalMillis;
   private boolean listener;
   private int wanted;
@@ -63,19 +84,21 @@ final class Neighbourhood {
 
   Neighbourhood(
       Radio radio,
-      int tag,
+      PresenceCodec codec,
       Observer observer,
       LongSupplier peerNumbers,
       Random random,
       long nowMillis) {
     this.radio = radio;
-    this.tag = tag;
+    this.codec = codec;
     this.observer = observer;
     this.peerNumbers = peerNumbers;
     this.changedAtMillis = nowMillis;
-    this.self = random.nextInt();
+    this.self = Presence.drawNumber(random);
     this.name = new MeshName(self, nowMillis);
     this.peerSelector = new PeerSelector(sightings, random);
+    this.holders = new HolderSearch(sightings, random, nowMillis);
+    this.switchedOnAtMillis = nowMillis;
   }
 
   int size() {
@@ -122,10 +145,43 @@ final class Neighbourhood {
     name.tick(nowMillis);
     sightings.forgetOld(nowMillis);
     Presence presence = presence(nowMillis);
-    advertise(presence.asAdvertised(listener ? partitions.markAt(presence.beat()) : nearness));
+    reviewHolders(nowMillis);
+    boolean isJammed = areAllWritesSlow(nowMillis);
+    surroundings = sightings.surroundings(isJammed);
+    int mark = listener ? partitions.markAt(presence.beat()) : nearness;
+    advertise(presence.asAdvertised(mark), isJammed, nowMillis);
     for (Channel each : channels.values()) greet(each, nowMillis);
     if (peerSelector.isShort(presence, wanted, neighbours, nowMillis)) changedAtMillis = nowMillis;
-    if (dialling == null && channels.size() < CONNECTIONS_MAX) dial(presence, nowMillis);
+    peerSelector.setIsAmongLatecomers(surroundings.behind() >= LATECOMERS_FROM);
+    dialIfFree(nowMillis);
+  }
+
+  void setRooms(Rooms rooms, long nowMillis) {
+    if (!rooms.pagesSought().isEmpty()) lack = Advert.State.LACKS_PAGE;
+    else lack = rooms.isBehind() ? Advert.State.LACKS_HISTORY : Advert.State.LEVEL;
+    offer.set(rooms);
+    holders.seek(rooms, nowMillis);
+    reviewHolders(nowMillis);
+  }
+
+  void setOffersRooms(boolean offers) {
+    offersRooms = offers;
+  }
+
+  Surroundings surroundings() {
+    return surroundings;
+  }
+
+  void rejectHolder(long peer, int room, long nowMillis) {
+    for (Channel each : neighbours)
+      if (each.peer == peer) holders.reject(each.phone(), room, nowMillis);
+    reviewHolders(nowMillis);
+  }
+
+  /** Whether it wants a holder, or must know when its turn has come. */
+  boolean needsToLook(long nowMillis) {
+    return holders.isEager(nowMillis)
+        || (lack != Advert.State.LEVEL && !surroundings.equals(Surroundings.CALM));
   }
 
   void setReliesOnTree(boolean relies) {
@@ -144,6 +200,7 @@ final class Neighbourhood {
     for (Channel each : neighbours) {
       if (each.peer != peer) continue;
       each.send(frame, nowMillis);
+      offer.noteSent(frame.length, nowMillis);
       observer.queued(peer, each.queuedBytes());
     }
   }
@@ -161,9 +218,10 @@ final class Neighbourhood {
   }
 
   void sighted(Radio.Address address, byte[] bytes, int signalDbm, long nowMillis) {
-    Presence presence = Presence.decode(tag, bytes);
-    if (presence == null || presence.phone() == self) return;
-    sightings.add(new Sighting(address, presence, signalDbm, nowMillis));
+    Advert advert = codec.advertIn(bytes);
+    if (advert == null || advert.presence().phone() == self) return;
+    Presence presence = advert.presence();
+    sightings.add(new Sighting(address, advert, signalDbm, nowMillis));
     for (Channel each : neighbours) if (each.phone() == presence.phone()) each.sighted();
     if (!listener) return;
     if (presence.isListener() && partitions.sighted(presence, nowMillis))
@@ -191,7 +249,7 @@ final class Neighbourhood {
     boolean sound =
         channel.deframer.read(
             bytes,
-            greeting -> greeted(channel, Greeting.decode(tag, greeting), nowMillis),
+            greeting -> greeted(channel, codec.greetingIn(greeting), nowMillis),
             frame -> heard(channel, frame, nowMillis));
     if (!sound) close(channel, nowMillis);
   }
@@ -212,12 +270,35 @@ final class Neighbourhood {
     for (Channel each : new ArrayList<>(channels.values())) close(each, nowMillis);
   }
 
-  private void advertise(Presence presence) {
+  /** One slow connection may only be a faint one. */
+  private boolean areAllWritesSlow(long nowMillis) {
+    int slow = 0;
+    for (Channel each : neighbours) {
+      OptionalLong millis = each.writeMillis(nowMillis);
+      if (!millis.isPresent()) continue;
+      if (millis.getAsLong() < Channel.JAM_MILLIS) return false;
+      slow++;
+    }
+    return slow >= 2;
+  }
+
+  private void reviewHolders(long nowMillis) {
+    observer.foundHolders(
+        holders.review(channels.values(), !peerSelector.isWary(nowMillis), nowMillis));
+  }
+
+  private void advertise(Presence presence, boolean isJammed, long nowMillis) {
+    List<Integer> rooms =
+        offersRooms && !isJammed && (!isFull() || spareNeighbour() != null)
+            ? offer.turn(Advert.roomsMax(presence), nowMillis)
+            : List.of();
+    byte salt = (byte) ((nowMillis - switchedOnAtMillis) / SALT_MILLIS);
+    Advert advert = Advert.of(presence, salt, isJammed ? Advert.State.JAMMED : lack, rooms);
     int wantedMillis = intervalFor(presence);
-    if (presence.equals(advertised) && wantedMillis == intervalMillis) return;
-    advertised = presence;
+    if (advert.equals(advertised) && wantedMillis == intervalMillis) return;
+    advertised = advert;
     intervalMillis = wantedMillis;
-    radio.advertise(presence.encode(tag), intervalMillis);
+    radio.advertise(codec.encode(advert), intervalMillis);
   }
 
   /**
@@ -252,6 +333,7 @@ final class Neighbourhood {
   }
 
   private boolean isWanted(Channel channel, long nowMillis) {
+    if (channel.leadsToHolder) return true;
     if (channel.dialled != null && peerSelector.isWary(nowMillis)) return true;
     if (channel.peer == name.source() || hops() == Presence.FAR) return true;
     // The best are those nearest to a listener; among them the source, and then the oldest.
@@ -278,9 +360,38 @@ final class Neighbourhood {
     close(dialling, nowMillis);
   }
 
-  private void dial(Presence presence, long nowMillis) {
-    Sighting chosen = peerSelector.whomToDial(presence, wanted, neighbours, nowMillis);
+  private void dialIfFree(long nowMillis) {
+    if (dialling != null || channels.size() >= CONNECTIONS_MAX || holders.isGlancing(nowMillis))
+      return;
+    Sighting holder = holders.whomToDial(nowMillis);
+    Sighting chosen = null;
+    if (holder == null || holderDialsInARow >= HOLDER_DIALS_IN_A_ROW_MAX) {
+      chosen = peerSelector.whomToDial(presence(nowMillis), wanted, neighbours, nowMillis);
+      holderDialsInARow = 0;
+    }
+    if (chosen == null && holder != null && makeRoom(nowMillis)) {
+      chosen = holder;
+      holders.noteDial(holder.presence().phone(), nowMillis);
+      holderDialsInARow += neighbours.isEmpty() ? HOLDER_DIALS_IN_A_ROW_MAX / 2 : 1;
+    }
     if (chosen != null) dialling = add(radio.dial(chosen.address()), chosen.presence(), nowMillis);
+  }
+
+  private boolean isFull() {
+    return neighbours.size() >= PeerSelector.NEIGHBOURS_MAX;
+  }
+
+  /** The oldest that has nothing to do. */
+  private @Nullable Channel spareNeighbour() {
+    for (Channel each : neighbours.subList(PeerSelector.ELDERS, neighbours.size()))
+      if (each.isSpare()) return each;
+    return null;
+  }
+
+  private boolean makeRoom(long nowMillis) {
+    Channel spare = isFull() ? spareNeighbour() : null;
+    if (spare != null) close(spare, nowMillis);
+    return !isFull();
   }
 
   private Channel add(Radio.Connection connection, @Nullable Presence dialled, long nowMillis) {
@@ -321,8 +432,14 @@ final class Neighbourhood {
       close(replaces ? twin : channel, nowMillis);
       if (!replaces) return false;
     }
+    // Those who came first for a room are served first.
+    if (channel.greeting().fetches() && isFull() && spareNeighbour() == null) {
+      close(channel, nowMillis);
+      return false;
+    }
     neighbours.add(channel);
     changedAtMillis = nowMillis;
+    reviewHolders(nowMillis);
     observer.came(channel.peer);
     if (neighbours.size() > PeerSelector.NEIGHBOURS_MAX)
       close(peerSelector.whomToGiveUp(neighbours, name.source()), nowMillis);
@@ -338,6 +455,7 @@ final class Neighbourhood {
     channel.connection.close();
     if (channel.equals(dialling) && channel.dialled != null) {
       dialling = null;
+      holders.dialFailed(channel.dialled.phone());
       peerSelector.dialFailed(channel.dialled.phone(), neighbours.isEmpty(), nowMillis);
     }
     if (neighbours.remove(channel)) {
@@ -350,7 +468,10 @@ final class Neighbourhood {
   private void greet(Channel channel, long nowMillis) {
     boolean leans = channel.peer == name.source();
     channel.greet(
-        tag, new Greeting(presence(nowMillis), leans, isWanted(channel, nowMillis)), nowMillis);
+        codec,
+        new Greeting(
+            presence(nowMillis), leans, isWanted(channel, nowMillis), channel.leadsToHolder),
+        nowMillis);
   }
 
   private Presence presence(long nowMillis) {

@@ -25,6 +25,9 @@ final class PeerSelector {
   /** A phone that is far from any listener dials until it has so many. Others dial it too. */
   private static final int NEIGHBOURS_WANTED = 4;
 
+  /** The rest are left free for those who need a holder. */
+  private static final int NEIGHBOURS_AMONG_LATECOMERS = 2;
+
   /** One less than a radio holds, so that a newcomer can always connect. */
   static final int NEIGHBOURS_MAX = 6;
 
@@ -47,7 +50,7 @@ final class PeerSelector {
   private static final long SHORTCUT_MEAN_MILLIS = 10_000;
 
   /** The oldest neighbours are never given up, so callers cannot take over a phone. */
-  private static final int ELDERS = 2;
+  static final int ELDERS = 2;
 
   /** The callers of a wary phone come on top of these, and all must fit. */
   private static final int DIALLED_WHEN_WARY_MAX = 2;
@@ -59,6 +62,7 @@ final class PeerSelector {
   private long waryUntilMillis = Long.MIN_VALUE;
   private int failures;
   private boolean reliesOnTree;
+  private boolean isAmongLatecomers;
   private long pauseMillis;
   private long pausedUntilMillis = Long.MIN_VALUE;
 
@@ -69,6 +73,7 @@ final class PeerSelector {
 
   boolean isShort(Presence self, int wanted, List<Channel> neighbours, long nowMillis) {
     int count = Math.max(wanted, self.hops() == Presence.FAR ? NEIGHBOURS_WANTED : 0);
+    if (isAmongLatecomers) count = Math.min(count, NEIGHBOURS_AMONG_LATECOMERS);
     if (neighbours.size() < count) return true;
     if (!isWary(nowMillis)) return false;
     int dialled = 0;
@@ -91,6 +96,10 @@ final class PeerSelector {
   /** The only listeners are then newcomers about to join the tree, and all would dial them. */
   void setReliesOnTree(boolean relies) {
     reliesOnTree = relies;
+  }
+
+  void setIsAmongLatecomers(boolean is) {
+    isAmongLatecomers = is;
   }
 
   void dialSucceeded() {
@@ -152,6 +161,7 @@ final class PeerSelector {
     Collections.shuffle(candidates, random);
     Comparator<Channel> bySpareness =
         Comparator.<Channel, Boolean>comparing(each -> !each.inTree)
+            .thenComparing(Channel::isSpare)
             .thenComparing(each -> each.peer != source && !each.greeting().leansOnYou());
     return Collections.max(
         candidates,
@@ -163,14 +173,14 @@ final class PeerSelector {
   /** Two listeners come to share a name without a connection. */
   private static boolean isForeign(Presence other, Presence self) {
     if (other.isListener() && self.isListener()) return false;
-    return other.mesh() != self.mesh() && other.settled() && self.settled();
+    return !other.isOfTheMeshOf(self) && other.settled() && self.settled();
   }
 
   private @Nullable Sighting best(List<Sighting> candidates, long nowMillis) {
     candidates = preferring(candidates, each -> !isShunned(each, nowMillis));
     if (isWary(nowMillis))
       return candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
-    candidates = preferring(candidates, each -> each.signalDbm() > WEAK_DBM);
+    candidates = preferring(candidates, PeerSelector::isStrong);
     candidates = preferring(candidates, PeerSelector::hasRoom);
     candidates = preferring(candidates, each -> each.presence().hops() <= 1);
     candidates = preferring(candidates, each -> each.presence().isListener());
@@ -189,7 +199,11 @@ final class PeerSelector {
     return best;
   }
 
-  private static boolean hasRoom(Sighting sighting) {
+  static boolean isStrong(Sighting sighting) {
+    return sighting.signalDbm() > WEAK_DBM;
+  }
+
+  static boolean hasRoom(Sighting sighting) {
     return sighting.presence().neighbours() < NEIGHBOURS_MAX;
   }
 

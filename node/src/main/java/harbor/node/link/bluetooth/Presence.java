@@ -3,10 +3,12 @@ package harbor.node.link.bluetooth;
 import harbor.room.identity.Venue;
 import java.nio.ByteBuffer;
 import java.util.OptionalInt;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a phone advertises. A <em>listener</em> is a node that hears broadcasts all the time.
+ * What a phone says of itself, in its {@link Advert} and its {@link Greeting}. A <em>listener</em>
+ * is a node that hears broadcasts all the time.
  *
  * @param phone drawn whenever its radio comes on: addresses rotate, and cannot name it
  * @param mesh the phone that leads its mesh; see {@link MeshName}
@@ -27,7 +29,7 @@ record Presence(
   /** No listener is near enough to rely on. */
   static final int FAR = 3;
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final int SETTLED = 0x80;
   private static final int HOPS_SHIFT = 4;
   private static final int NEIGHBOURS_MASK = 0x07;
@@ -39,31 +41,39 @@ record Presence(
     return ByteBuffer.wrap(venue.key().bytes()).getInt() << 8 | VERSION;
   }
 
-  static @Nullable Presence decode(int tag, byte[] bytes) {
-    return bytes.length == BYTES ? read(tag, ByteBuffer.wrap(bytes)) : null;
+  /** Any number that an {@link Advert} has room for. */
+  static int drawNumber(Random random) {
+    return random.nextInt() >> Byte.SIZE;
   }
 
   static @Nullable Presence read(int tag, ByteBuffer in) {
-    if (in.getInt() != tag) return null;
-    int phone = in.getInt();
-    int mesh = in.getInt();
-    short beat = in.getShort();
-    int bits = in.get();
+    return in.getInt() == tag ? of(in.getInt(), in.getInt(), in.getShort(), in.get()) : null;
+  }
+
+  static Presence of(int phone, int mesh, short beat, byte flags) {
     return new Presence(
         phone,
         mesh,
         beat,
-        (bits & SETTLED) != 0,
-        (bits >> HOPS_SHIFT) & FAR,
-        bits & NEIGHBOURS_MASK,
-        ((bits & MARK_HIGH) == 0 ? 0 : 2) + ((bits & MARK_LOW) == 0 ? 0 : 1));
+        (flags & SETTLED) != 0,
+        (flags >> HOPS_SHIFT) & FAR,
+        flags & NEIGHBOURS_MASK,
+        ((flags & MARK_HIGH) == 0 ? 0 : 2) + ((flags & MARK_LOW) == 0 ? 0 : 1));
   }
 
   byte[] encode(int tag) {
-    int bits = (settled ? SETTLED : 0) | hops << HOPS_SHIFT | neighbours;
-    bits |= (mark / 2 == 0 ? 0 : MARK_HIGH) | (mark % 2 == 0 ? 0 : MARK_LOW);
     ByteBuffer out = ByteBuffer.allocate(BYTES).putInt(tag).putInt(phone).putInt(mesh);
-    return out.putShort(beat).put((byte) bits).array();
+    return out.putShort(beat).put(flags()).array();
+  }
+
+  byte flags() {
+    int bits = (settled ? SETTLED : 0) | hops << HOPS_SHIFT | neighbours;
+    return (byte) (bits | (mark / 2 == 0 ? 0 : MARK_HIGH) | (mark % 2 == 0 ? 0 : MARK_LOW));
+  }
+
+  /** Any but a listener advertises only the last 16 bits of its mesh's name. */
+  boolean isOfTheMeshOf(Presence other) {
+    return (short) mesh == (short) other.mesh;
   }
 
   /**

@@ -1,4 +1,8 @@
 package harbor.node.link.bluetooth;
 
 /** The last that was heard of an advertiser. */
-record Sighting(Radio.Address address, Presence presence, int signalDbm, long atMillis) {}
+record Sighting(Radio.Address address, Advert advert, int signalDbm, long atMillis) {
+  Presence presence() {
+    return advert.presence();
+  }
+}

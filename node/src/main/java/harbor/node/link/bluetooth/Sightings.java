@@ -1,5 +1,6 @@
 package harbor.node.link.bluetooth;
 
+import harbor.sync.link.Surroundings;
 import java.util.Arrays;
 import java.util.List;
 
@@ -54,6 +55,21 @@ final class Sightings {
 
   int countInSight() {
     return inSight;
+  }
+
+  /**
+   * @param isJammed whether this radio itself is
+   */
+  Surroundings surroundings(boolean isJammed) {
+    int lackingHistory = 0;
+    int lackingPages = 0;
+    for (int i = 0; i < inSight; i++) {
+      Advert.State state = latest[i].advert().state();
+      if (state == Advert.State.LACKS_HISTORY) lackingHistory++;
+      if (state == Advert.State.LACKS_PAGE) lackingPages++;
+      isJammed |= state == Advert.State.JAMMED;
+    }
+    return new Surroundings(lackingHistory + lackingPages, lackingPages, isJammed);
   }
 
   /** A view, which the next change spoils. */

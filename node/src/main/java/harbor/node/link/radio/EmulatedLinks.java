@@ -37,8 +37,7 @@ public final class EmulatedLinks {
     SecureRandom random = new SecureRandom();
     if (spec.connects()) {
       EmulatedBluetooth radio = new EmulatedBluetooth(network, spec, screen);
-      Bluetooth code =
-          new Bluetooth(radio, inbox, device.venue(), network.loop(), Clock.SYSTEM, random);
+      Bluetooth code = new Bluetooth(radio, inbox, device, network.loop(), Clock.SYSTEM, random);
       bluetooth = code;
       links = code.links();
       start =

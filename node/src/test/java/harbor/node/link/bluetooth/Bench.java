@@ -7,9 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harbor.node.link.Organiser;
 import harbor.node.link.Recorder;
 import harbor.node.time.Clock;
+import harbor.room.event.Device;
 import harbor.room.identity.Role;
-import harbor.room.identity.Venue;
 import harbor.sync.link.Link;
+import harbor.sync.link.Rooms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -17,22 +18,23 @@ import org.jspecify.annotations.Nullable;
 
 /** One phone, whose radio and all that is beyond it is played by a test. */
 final class Bench implements Radio, Clock {
-  private static final Venue VENUE = new Organiser(1).device(Role.ATTENDEE).venue();
-  static final int TAG = Presence.tagOf(VENUE);
+  static final Device DEVICE = new Organiser(1).device(Role.ATTENDEE);
+  static final PresenceCodec CODEC = new PresenceCodec(DEVICE);
 
   record At(int phone) implements Address {}
 
   final Recorder inbox = new Recorder();
-  final Bluetooth bluetooth = new Bluetooth(this, inbox, VENUE, Runnable::run, this, new Random(1));
+  final Bluetooth bluetooth =
+      new Bluetooth(this, inbox, DEVICE, Runnable::run, this, new Random(1));
   final Link broadcast = bluetooth.links().get(0);
   final Link unicast = bluetooth.links().get(1);
   final List<Pipe> pipes = new ArrayList<>();
   final List<Duty> duties = new ArrayList<>();
   final List<String> broadcasts = new ArrayList<>();
 
+  byte[] advertised = {};
   int advertisingMillis;
   private @Nullable Listener listener;
-  private @Nullable Presence presence;
   private long nowMillis;
 
   Bench(boolean extendedAdvertising) {
@@ -45,8 +47,15 @@ final class Bench implements Radio, Clock {
     return requireNonNull(listener);
   }
 
+  /** As it is advertised, but with the whole name of a mesh that this phone leads. */
   Presence presence() {
-    return requireNonNull(presence);
+    Presence told = advert().presence();
+    if (told.mesh() != (short) told.phone()) return told;
+    return Presence.of(told.phone(), told.phone(), told.beat(), told.flags());
+  }
+
+  Advert advert() {
+    return requireNonNull(CODEC.advertIn(advertised));
   }
 
   void pass(long millis) {
@@ -64,8 +73,21 @@ final class Bench implements Radio, Clock {
     }
   }
 
-  void sight(Presence other, int signalDbm) {
-    reports().sighted(new At(other.phone()), other.encode(TAG), signalDbm);
+  void sight(Presence other, int signalDbm, Integer... offered) {
+    sight(other, signalDbm, Advert.State.LEVEL, offered);
+  }
+
+  void sight(Presence other, int signalDbm, Advert.State state, Integer... offered) {
+    Advert advert = Advert.of(other, (byte) 0, state, List.of(offered));
+    reports().sighted(new At(other.phone()), CODEC.encode(advert), signalDbm);
+  }
+
+  void offer(List<Integer> rooms) {
+    unicast.setRooms(new Rooms(rooms, List.of(), List.of(), List.of(), false));
+  }
+
+  void seekPages(List<Integer> rooms) {
+    unicast.setRooms(new Rooms(List.of(), List.of(), rooms, List.of(), true));
   }
 
   /** Somebody connects, and has yet to say who it is. */
@@ -100,7 +122,7 @@ final class Bench implements Radio, Clock {
 
   static byte[] framed(Greeting greeting) {
     Framer framer = new Framer();
-    framer.greet(greeting.encode(TAG));
+    framer.greet(CODEC.encode(greeting));
     return framer.take(Integer.MAX_VALUE);
   }
 
@@ -112,7 +134,7 @@ final class Bench implements Radio, Clock {
   @Override
   public void advertise(byte[] bytes, int intervalMillis) {
     advertisingMillis = intervalMillis;
-    presence = Presence.decode(TAG, bytes);
+    advertised = bytes;
   }
 
   @Override

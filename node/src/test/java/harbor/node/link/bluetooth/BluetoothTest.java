@@ -7,8 +7,10 @@ import static harbor.node.link.bluetooth.Radio.Duty.OFF;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.link.Organiser;
 import harbor.node.link.bluetooth.Bench.At;
 import harbor.node.link.bluetooth.Bench.Pipe;
+import harbor.room.identity.Role;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;
 import java.util.List;
@@ -41,7 +43,9 @@ class BluetoothTest {
 
   @Test
   void phonesOfAnotherVenueAreNotDialled() {
-    bench.reports().sighted(new At(7), bench.mate(7, 0).encode(Bench.TAG + 256), -50);
+    PresenceCodec foreign = new PresenceCodec(new Organiser(2).device(Role.ATTENDEE));
+    Advert advert = new Advert(bench.mate(7, 0), (byte) 0, Advert.State.LEVEL, 0);
+    bench.reports().sighted(new At(7), foreign.encode(advert), -50);
     bench.pass(5_000);
     assertThat(bench.dials()).isEmpty();
   }
@@ -278,15 +282,16 @@ class BluetoothTest {
     Bench able = new Bench(true);
     able.bluetooth.setPower(Power.MAINS);
     int aloneMillis = able.advertisingMillis;
+    int lowest = -1 << 23;
 
     for (short second = 0; second < 120; second++) {
       for (int phone = 0; phone < 40; phone++)
-        able.sight(new Presence(phone, Integer.MIN_VALUE, second, true, 0, 0), -60);
+        able.sight(new Presence(phone, lowest, second, true, 0, 0), -60);
       able.pass(1_000);
     }
 
     assertThat(able.dials()).isEmpty();
-    assertThat(able.presence().mesh()).isEqualTo(Integer.MIN_VALUE);
+    assertThat(able.presence().mesh()).isEqualTo(lowest);
     assertThat(able.duties).containsExactly(FULL);
     assertThat(able.advertisingMillis).isGreaterThanOrEqualTo(4 * aloneMillis);
   }

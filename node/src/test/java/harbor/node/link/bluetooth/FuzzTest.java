@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.link.Damage;
 import harbor.node.link.bluetooth.Bench.Pipe;
+import harbor.sync.link.Rooms;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -57,24 +58,35 @@ class FuzzTest {
         receiveInTwo(reports, pipe, perhapsDamaged(Bench.framed(greeting)));
       }
       case 3, 4 -> receiveInTwo(reports, pipe, perhapsDamaged(framed()));
-      case 5 ->
-          reports.sighted(
-              new Bench.At(phone), perhapsDamaged(presence.encode(Bench.TAG)), random.nextInt());
+      case 5 -> {
+        byte[] advert =
+            Bench.CODEC.encode(Advert.of(presence, (byte) 0, Advert.State.LEVEL, someRooms(2)));
+        reports.sighted(new Bench.At(phone), perhapsDamaged(advert), random.nextInt());
+      }
       case 6 -> bench.unicast.send(random.nextInt(bench.pipes.size()), framed());
       case 7 -> bench.pass(random.nextInt(1_000));
       case 8 -> pipe.drain();
-      default -> mishap(reports, pipe);
+      default -> mishap(bench, pipe);
     }
   }
 
-  private void mishap(Radio.Listener reports, Pipe pipe) {
+  private void mishap(Bench bench, Pipe pipe) {
+    Radio.Listener reports = bench.reports();
     switch (random.nextInt(30)) {
       case 0 -> reports.switchedOn(true);
       case 1, 2, 3 -> reports.closed(pipe);
+      case 4, 5 ->
+          bench.unicast.setRooms(
+              new Rooms(someRooms(12), someRooms(2), someRooms(12), someRooms(12), true));
+      case 6 -> bench.unicast.rejectHolder(random.nextInt(bench.pipes.size()), random.nextInt(12));
       default -> {
         if (!pipe.closed) pipe.answer();
       }
     }
+  }
+
+  private List<Integer> someRooms(int countMax) {
+    return random.ints(random.nextInt(countMax + 1), 0, 12).boxed().toList();
   }
 
   private void receiveInTwo(Radio.Listener reports, Pipe pipe, byte[] bytes) {

@@ -28,7 +28,8 @@ class SightingsTest {
         lately.removeIf(each -> now - each.atMillis() >= Sightings.LATELY_MILLIS);
       } else {
         Presence presence = new Presence(random.nextInt(phones), 0, (short) 0, true, 0, 0);
-        Sighting sighting = new Sighting(ADDRESS, presence, -60, now);
+        Sighting sighting =
+            new Sighting(ADDRESS, new Advert(presence, (byte) 0, Advert.State.LEVEL, 0), -60, now);
         sightings.add(sighting);
         add(inSight, sighting, Sightings.IN_SIGHT_MAX);
         add(lately, sighting, Sightings.LATELY_MAX);

@@ -1,0 +1,47 @@
+package harbor.sync.pull;
+
+import harbor.sync.link.Surroundings;
+import harbor.sync.time.Timers;
+import java.util.Random;
+
+/**
+ * Has the phones of a crowd take turns at backfill, so that it holds up neither talk nor the pages
+ * of others. It is carrier sense with a random backoff: all stop while a radio in sight is jammed,
+ * and go on one by one. See journal/history-in-one-hop.md.
+ */
+final class BackfillTurn {
+  /** About what one phone's backfill takes of a channel. */
+  private static final int SLOT_MILLIS = 600;
+
+  /** Fewer cannot fill a channel, so they begin at once. */
+  private static final int BACKOFF_FROM = 10;
+
+  /** Talk alone may fill the air for good, and anyone with a badge can say that it is full. */
+  private static final long WAIT_MAX_MILLIS = 120_000;
+
+  /** One listing follows another, and one room the next. */
+  private static final long PAUSE_MILLIS = 3_000;
+
+  private final Timers timers;
+  private final Random random;
+  private long wantedAt = Timers.LONG_AGO;
+  private long hadTurnAt;
+  private long resumesAt;
+
+  BackfillTurn(Timers timers, Random random) {
+    this.timers = timers;
+    this.random = random;
+  }
+
+  /** To be asked again and again, for as long as there is backfill to fetch. */
+  boolean take(Surroundings around) {
+    long now = timers.now();
+    boolean begins = timers.since(wantedAt) > PAUSE_MILLIS;
+    wantedAt = now;
+    if (begins) hadTurnAt = now;
+    if (around.isJammed() || (begins && around.behind() >= BACKOFF_FROM))
+      resumesAt = now + 1 + random.nextInt(SLOT_MILLIS * (1 + around.behind()));
+    if (now >= resumesAt) hadTurnAt = now;
+    return now >= resumesAt || now - hadTurnAt >= WAIT_MAX_MILLIS;
+  }
+}
