@@ -27,6 +27,10 @@ final class HolderSteps {
   private final int room;
   private boolean wasSettled;
   private boolean hasPage;
+
+  /** The page came from a holder, which may be stale. */
+  private boolean doubtsPage;
+
   private int failures;
 
   /** The holder that has no more to give, until the room is settled. */
@@ -52,6 +56,11 @@ final class HolderSteps {
     boolean mayLackMuch = heardOut == null && (isUntried || (hasGap && (hasPage || !wasSettled)));
     if (missing < MISSING_FROM && !mayLackMuch) return null;
     return hasGap && hasPage ? Holders.Need.HISTORY : Holders.Need.PAGE;
+  }
+
+  /** If its history has to wait, the newest page is checked with the usual source meanwhile. */
+  boolean doubtsPage() {
+    return doubtsPage;
   }
 
   /** Whether the next round must wait for a second peer. */
@@ -80,6 +89,7 @@ final class HolderSteps {
     boolean wasSecondOpinion = owesSecondOpinion;
     owesSecondOpinion = false;
     hasPage |= last.leftHistory;
+    doubtsPage = last.isOfHolder() ? last.leftHistory : doubtsPage && last.hasFailed();
     if (last.leftHistory) return true;
     if (last.isOfHolder()) {
       if (last.hasFailed() || last.sourceCount() == 0 || missing >= MISSING_FROM) {

@@ -59,7 +59,7 @@ abstract class Round {
   /** Likewise, what has been offered in vain is offered again with its signers' enrolments. */
   boolean followsOffer;
 
-  /** Only the newest page is to be had from the source, and its count need not be asked first. */
+  /** It asks for the newest page at once, and leaves a gap to a later round if it can. */
   boolean isForPage;
 
   /** It has ended early, since a holder is to give the room's earlier history. */

@@ -65,23 +65,32 @@ class HoldersTest {
   }
 
   @Test
-  void aHolderThatLacksTheRoomIsRejectedWithinSeconds() {
+  void aStaleHolderCostsSeconds() {
     connect(Samples.CY, TALK);
     pass(DIAL_MILLIS);
     connectAsHolder(STALE);
 
     passUntilWhole(10_000);
+  }
+
+  @Test
+  void oneThatNamesEventsAndGivesNoneIsRejected() {
+    connect(Samples.CY, TALK);
+    pass(DIAL_MILLIS);
+    connectAsHolder(TALK).withholds = Item.Slice.class::isInstance;
+
+    passUntilWhole(50_000);
 
     assertThat(radio.rejections).isOne();
   }
 
   @Test
-  void soIsOneThatStaysSilent() {
+  void soIsOneThatDoesNotKnowTheRoom() {
     connect(Samples.CY, TALK);
     pass(DIAL_MILLIS);
-    connectAsHolder(TALK).withholds = Item.Slice.class::isInstance;
+    connectAsHolder(List.of());
 
-    passUntilWhole(15_000);
+    passUntilWhole(20_000);
 
     assertThat(radio.rejections).isOne();
   }

@@ -1,12 +1,10 @@
 package harbor.node.link.bluetooth;
 
 import static harbor.node.link.bluetooth.Bench.CODEC;
-import static harbor.node.link.bluetooth.Bench.DEVICE;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.link.bluetooth.Bench.At;
-import harbor.room.event.Device;
 import harbor.sync.link.Power;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -20,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** What an advertisement says, and to whom. */
 class AdvertTest {
   private static final PresenceCodec WITHOUT_BADGE =
-      new PresenceCodec(new Device(DEVICE.venue(), DEVICE.enrolment(), DEVICE.key()));
+      new PresenceCodec(Bench.KEYLESS);
   private static final List<Integer> TWELVE = IntStream.range(100, 112).boxed().toList();
 
   private final Random random = new Random(1);
@@ -122,8 +120,11 @@ class AdvertTest {
     bench.offer(List.of(1));
     Bench.Pipe faint = bench.call().greet(bench.mate(7, 1));
     Bench.Pipe other = bench.call().greet(bench.mate(8, 1));
+    for (int tick = 0; tick < 4; tick++) {
+      other.drain();
+      bench.pass(Bluetooth.TICK_MILLIS);
+    }
     other.drain();
-    bench.pass(1_000);
     assertThat(bench.advert().state()).as("one slow connection").isEqualTo(Advert.State.LEVEL);
 
     bench.unicast.send(1, new byte[100]);

@@ -8,6 +8,7 @@ import harbor.node.link.Organiser;
 import harbor.node.link.Recorder;
 import harbor.node.time.Clock;
 import harbor.room.event.Device;
+import harbor.room.identity.FrameKey;
 import harbor.room.identity.Role;
 import harbor.sync.link.Link;
 import harbor.sync.link.Rooms;
@@ -18,7 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One phone, whose radio and all that is beyond it is played by a test. */
 final class Bench implements Radio, Clock {
-  static final Device DEVICE = new Organiser(1).device(Role.ATTENDEE);
+  /** Of a venue that has no frame key. */
+  static final Device KEYLESS = new Organiser(1).device(Role.ATTENDEE);
+
+  static final Device DEVICE =
+      new Device(KEYLESS.venue(), KEYLESS.enrolment(), KEYLESS.key(), FrameKey.of(KEYLESS.key()));
   static final PresenceCodec CODEC = new PresenceCodec(DEVICE);
 
   record At(int phone) implements Address {}
