@@ -86,6 +86,21 @@ class BackfillTest {
   }
 
   @Test
+  void aPhoneThatHoldsOnlyAPageCanOpenAWindowOnAnother() {
+    List<Event> all = talk(ben, 100);
+    PageQuery query = PageQuery.newest(room, 10);
+    fetch(query);
+    Peer next = new Peer(conference, conference.organiser);
+
+    Page page = requireNonNull(backfill().page(query));
+    page.events().forEach(next::publish);
+    next.tell(replica -> replica.backfill().fetched(query, page.end(), false));
+
+    assertThat(next.timeline()).isEqualTo(all.subList(90, 100));
+    assertThat(requireNonNull(next.replica().backfill().gap(room)).end()).isEqualTo(page.end().start());
+  }
+
+  @Test
   void aShortGapIsLeftToFillInOrder() {
     talk(ben, 29);
     fetch(PageQuery.newest(room, 10));
