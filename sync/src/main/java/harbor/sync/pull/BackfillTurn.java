@@ -26,7 +26,7 @@ final class BackfillTurn {
   private final Random random;
   private long wantedAt = Timers.LONG_AGO;
   private long hadTurnAt;
-  private long resumesAt;
+  private long resumesAt = Timers.LONG_AGO;
 
   BackfillTurn(Timers timers, Random random) {
     this.timers = timers;

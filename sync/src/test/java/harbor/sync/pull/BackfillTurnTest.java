@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class BackfillTurnTest {
   private static final int CROWD = 50;
 
-  private final Timers timers = new Timers(0);
+  private final Timers timers = new Timers(-1_000_000);
   private final Random random = new Random(1);
   private final List<BackfillTurn> phones =
       Stream.generate(() -> new BackfillTurn(timers, random)).limit(CROWD).toList();
