@@ -7,7 +7,7 @@ import java.util.Random;
 /**
  * Has the phones of a crowd take turns at backfill, so that it holds up neither talk nor the pages
  * of others. It is carrier sense with a random backoff: all stop while a radio in sight is jammed,
- * and go on one by one. See journal/history-in-one-hop.md.
+ * or many lack pages, and go on one by one. See journal/history-in-one-hop.md.
  */
 final class BackfillTurn {
   /** About what one phone's backfill takes of a channel. */
@@ -15,6 +15,9 @@ final class BackfillTurn {
 
   /** Fewer cannot fill a channel, so they begin at once. */
   private static final int BACKOFF_FROM = 10;
+
+  /** So many are about to fill the air, and they come first. */
+  private static final int PAGES_OF_A_JAM = 6;
 
   /** Talk alone may fill the air for good, and anyone with a badge can say that it is full. */
   private static final long WAIT_MAX_MILLIS = 120_000;
@@ -39,7 +42,8 @@ final class BackfillTurn {
     boolean begins = timers.since(wantedAt) > PAUSE_MILLIS;
     wantedAt = now;
     if (begins) hadTurnAt = now;
-    if (around.isJammed() || (begins && around.behind() >= BACKOFF_FROM))
+    boolean isTaken = around.isJammed() || around.lackingPages() >= PAGES_OF_A_JAM;
+    if (isTaken || (begins && around.behind() >= BACKOFF_FROM))
       resumesAt = now + 1 + random.nextInt(SLOT_MILLIS * (1 + around.behind()));
     if (now >= resumesAt) hadTurnAt = now;
     return now >= resumesAt || now - hadTurnAt >= WAIT_MAX_MILLIS;

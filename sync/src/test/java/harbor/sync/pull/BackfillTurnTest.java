@@ -34,6 +34,11 @@ class BackfillTurnTest {
   }
 
   @Test
+  void aCrowdsPagesComeFirst() {
+    assertThat(fetchingAfter(60, new Surroundings(CROWD, 10, false))).isZero();
+  }
+
+  @Test
   void aJamThatNeverEndsHoldsBackfillUpForTwoMinutes() {
     Surroundings jammed = new Surroundings(0, 0, true);
     assertThat(fetchingAfter(119, jammed)).isZero();

@@ -22,19 +22,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class HolderSearch {
   /** By then a radio that has just come on has heard every advertiser in a crowd. */
-  static final long LOOK_MILLIS = 2_500;
+  private static final long LOOK_MILLIS = 2_500;
 
   /** A dial takes seconds, so the first is not wasted on whoever was heard first. */
-  static final long GLANCE_MILLIS = 750;
+  private static final long GLANCE_MILLIS = 750;
 
   /** For so long a search is worth scanning all the time. */
-  static final long EAGER_MILLIS = 30_000;
+  private static final long EAGER_MILLIS = 30_000;
 
   /** The others wait their turn, so that the mesh keeps some of the connections. */
   private static final int ROOMS_AT_ONCE = 4;
 
   /** Advertisements can be made up, so a room gets so many dials, and then two a minute. */
-  static final int DIALS_PER_ROOM = 6;
+  private static final int DIALS_PER_ROOM = 6;
 
   private static final double DIAL_GAP_MILLIS = 30_000;
   private static final long REJECTION_MILLIS = 120_000;
@@ -105,7 +105,9 @@ final class HolderSearch {
 
   /** Whether no dial should begin yet. */
   boolean isGlancing(long nowMillis) {
-    return !rooms.isEmpty() && nowMillis - switchedOnAtMillis < GLANCE_MILLIS;
+    return !rooms.isEmpty()
+        && nowMillis - switchedOnAtMillis < GLANCE_MILLIS
+        && sightings.inSight().stream().anyMatch(each -> each.advert().rooms() != 0);
   }
 
   boolean isEager(long nowMillis) {
