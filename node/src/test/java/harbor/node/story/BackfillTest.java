@@ -97,7 +97,8 @@ class BackfillTest {
     next.tell(replica -> replica.backfill().fetched(query, page.end(), false));
 
     assertThat(next.timeline()).isEqualTo(all.subList(90, 100));
-    assertThat(requireNonNull(next.replica().backfill().gap(room)).end()).isEqualTo(page.end().start());
+    assertThat(requireNonNull(next.replica().backfill().gap(room)).end())
+        .isEqualTo(page.end().start());
   }
 
   @Test

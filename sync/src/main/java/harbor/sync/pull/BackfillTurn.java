@@ -17,7 +17,7 @@ final class BackfillTurn {
   private static final int BACKOFF_FROM = 10;
 
   /** So many are about to fill the air, and they come first. */
-  private static final int PAGES_OF_A_JAM = 6;
+  private static final int PAGES_OF_A_JAM = 4;
 
   /** Talk alone may fill the air for good, and anyone with a badge can say that it is full. */
   private static final long WAIT_MAX_MILLIS = 120_000;

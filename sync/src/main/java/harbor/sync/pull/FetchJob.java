@@ -18,6 +18,11 @@ final class FetchJob {
   private static final long ORPHAN_PATIENCE_MILLIS = 10_000;
   private static final int ORPHANS_DROPPED_MAX = 2;
 
+  /** A thirtieth of what a Bluetooth connection carries. */
+  private static final int PACE_EVENTS = 16;
+
+  private static final long PACE_MILLIS = 8_000;
+
   private final SyncContext context;
   private final PullContext pullContext;
   private final Transfers transfers;
@@ -26,6 +31,8 @@ final class FetchJob {
   private List<Neighbour> nearby = List.of();
   private @Nullable Neighbour lastSource;
   private long stuckAt = Timers.NEVER;
+  private long keptPaceAt = Timers.NEVER;
+  private int gainedAtPace;
   private int turn;
   private int gained;
   private int missed;
@@ -71,6 +78,18 @@ final class FetchJob {
   /** Has a nearer peer give all that has yet to come. */
   void redirectTo(Neighbour peer) {
     for (int hint : awaited) transfers.redirect(hint, peer);
+  }
+
+  /** Gives up what a source owes that has brought only a trickle of it for some seconds. */
+  void abandonIfTrickling(Neighbour source) {
+    if (awaited.isEmpty() || gained - gainedAtPace >= PACE_EVENTS) {
+      gainedAtPace = gained;
+      keptPaceAt = Timers.NEVER;
+      return;
+    }
+    keptPaceAt = Math.min(keptPaceAt, context.timers.now());
+    if (context.timers.since(keptPaceAt) > PACE_MILLIS)
+      for (int hint : awaited) transfers.abandon(hint, source);
   }
 
   /** Takes back what has yet to be asked for. */

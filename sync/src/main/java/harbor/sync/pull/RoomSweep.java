@@ -83,6 +83,7 @@ final class RoomSweep extends Sweep {
       fetchJob.cancel();
       return true;
     }
+    if (isOfHolder()) fetchJob.abandonIfTrickling(source);
     if (room != null && !isBackfilling()) turnToHolderOf(topic);
     widenWindow();
     boolean isOver = super.advance();

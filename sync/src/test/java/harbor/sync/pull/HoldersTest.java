@@ -15,10 +15,12 @@ import harbor.sync.frame.Range;
 import harbor.sync.link.Link;
 import harbor.sync.link.Rooms;
 import harbor.sync.link.Surroundings;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -79,9 +81,27 @@ class HoldersTest {
     pass(DIAL_MILLIS);
     connectAsHolder(TALK).withholds = Item.Slice.class::isInstance;
 
-    passUntilWhole(50_000);
+    passUntilWhole(30_000);
 
     assertThat(radio.rejections).isOne();
+  }
+
+  @Test
+  void soIsOneThatGivesAnEventASecond() {
+    connect(Samples.CY, TALK);
+    pass(DIAL_MILLIS);
+    Peer holder = connectAsHolder(TALK);
+    Queue<Item> held = new ArrayDeque<>();
+    holder.withholds = item -> item instanceof Item.Slice && held.add(item);
+
+    for (int second = 0; second < 12; second++) {
+      pass(1_000);
+      if (!held.isEmpty()) holder.tell(held.remove());
+    }
+
+    assertThat(holder.eventsGiven).isGreaterThan(8);
+    assertThat(radio.rejections).isOne();
+    passUntilWhole(20_000);
   }
 
   @Test

@@ -17,8 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** What an advertisement says, and to whom. */
 class AdvertTest {
-  private static final PresenceCodec WITHOUT_BADGE =
-      new PresenceCodec(Bench.KEYLESS);
+  private static final PresenceCodec WITHOUT_BADGE = new PresenceCodec(Bench.KEYLESS);
   private static final List<Integer> TWELVE = IntStream.range(100, 112).boxed().toList();
 
   private final Random random = new Random(1);
