@@ -2,9 +2,9 @@
 
 - **Status:** partly fixed
 - **Found by:** a developer, while simulating the largest venue
-- **Test:** `AcceptanceTest` (`small-rooms`); expected to fail: `AcceptanceTest.latecomersAmongStrangersSoonShowTheNewestTalk`, `AcceptanceTest.soDoPhonesThatWereOffOvernight`
+- **Test:** `AcceptanceTest` (`small-rooms`, `late-arrival`, `overnight`, and `doors-open` with a known miss)
 - **Cost:** in a dense crowd with a server in reach, cargo waits for one more offer, 15 s or more, before a neighbour fetches it
-- **Known issue:** When many phones with only Bluetooth come late to a hall, they can wait two to five minutes for the newest talk, and longer for a whole room. A post can be refused meanwhile, and new talk can take a minute. Nothing is lost.
+- **Known issue:** When four phones a second come back to a hall with only Bluetooth, the slowest tenth wait about 50 s for the newest talk, and new talk can take half a minute meanwhile. Nothing is lost.
 
 **How it showed.** The newest talk took 80 to 222 s, posts were refused, and views differed at the end.
 
@@ -33,3 +33,5 @@ Both still miss: the newest talk had a p90 of 187 and 154 s, new talk of 85 and 
 
 A lead from reading the code, which no run has confirmed: stamps wrap round in 8.2 s, so `OneWayDelay` takes a frame that is 5.1 to 8.2 s late for an early one, and lowers its base.
 Prompt frames then seem up to 3 s late, for up to three minutes. That would hold a relay's rate down on an empty floor, and could make `LagDetector` avoid a peer that has recovered.
+
+Since then [history crosses one hop](../history-in-one-hop.md). What is left is `doors-open`, where the pages alone jam the middle of the hall.

@@ -3,7 +3,6 @@ package harbor.lab;
 import static harbor.lab.check.Promise.CAUGHT_UP;
 import static harbor.lab.check.Promise.IDLE;
 import static harbor.lab.check.Promise.LATENCY;
-import static harbor.lab.check.Promise.NO_REFUSAL_WITHOUT_CAUSE;
 import static harbor.lab.check.Promise.RECENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -76,19 +75,8 @@ class AcceptanceTest {
           List.of(
               new KnownMiss(CAUGHT_UP, "70.2 s, for 60"),
               new KnownMiss(LATENCY, "room first2:", "78% in time")),
-          "late-arrival",
-          List.of(
-              new KnownMiss(RECENT, "101.0 s, for 25"),
-              new KnownMiss(LATENCY, "15.9 s, for 10"),
-              new KnownMiss(NO_REFUSAL_WITHOUT_CAUSE, "step 20902", "a join waits for 120 s")),
-          "real-phones",
-          List.of(new KnownMiss(CAUGHT_UP, "239.4 s, for 90")),
-          "overnight",
-          List.of(
-              new KnownMiss(RECENT, "151.7 s, for 25"), new KnownMiss(LATENCY, "49.7 s, for 10")),
           "doors-open",
-          List.of(
-              new KnownMiss(RECENT, "163.7 s, for 45"), new KnownMiss(LATENCY, "27.3 s, for 10")),
+          List.of(new KnownMiss(RECENT, "46 to 58 s on other seeds, for 45")),
           "uplink",
           List.of(new KnownMiss(IDLE, "mobile-", "14 phones of 100, such as 852 B/s for 799")));
 

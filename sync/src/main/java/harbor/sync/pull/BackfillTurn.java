@@ -19,7 +19,10 @@ final class BackfillTurn {
   /** So many are about to fill the air, and they come first. */
   private static final int PAGES_OF_A_JAM = 4;
 
-  /** Talk alone may fill the air for good, and anyone with a badge can say that it is full. */
+  /** Other traffic may keep the air full for good, and then backfill takes its share. */
+  private static final long JAM_WAIT_MAX_MILLIS = 30_000;
+
+  /** Anyone with a badge can advertise a crowd. */
   private static final long WAIT_MAX_MILLIS = 120_000;
 
   /** One listing follows another, and one room the next. */
@@ -29,6 +32,7 @@ final class BackfillTurn {
   private final Random random;
   private long wantedAt = Timers.LONG_AGO;
   private long hadTurnAt;
+  private long yieldedToPagesAt = Timers.LONG_AGO;
   private long resumesAt = Timers.LONG_AGO;
 
   BackfillTurn(Timers timers, Random random) {
@@ -42,10 +46,13 @@ final class BackfillTurn {
     boolean begins = timers.since(wantedAt) > PAUSE_MILLIS;
     wantedAt = now;
     if (begins) hadTurnAt = now;
-    boolean isTaken = around.isJammed() || around.lackingPages() >= PAGES_OF_A_JAM;
-    if (isTaken || (begins && around.behind() >= BACKOFF_FROM))
+    boolean arePagesFirst = around.lackingPages() >= PAGES_OF_A_JAM;
+    if (arePagesFirst || around.isJammed() || (begins && around.behind() >= BACKOFF_FROM))
       resumesAt = now + 1 + random.nextInt(SLOT_MILLIS * (1 + around.behind()));
     if (now >= resumesAt) hadTurnAt = now;
-    return now >= resumesAt || now - hadTurnAt >= WAIT_MAX_MILLIS;
+    if (arePagesFirst) yieldedToPagesAt = now;
+    return now >= resumesAt
+        || timers.since(Math.max(hadTurnAt, yieldedToPagesAt)) >= JAM_WAIT_MAX_MILLIS
+        || timers.since(hadTurnAt) >= WAIT_MAX_MILLIS;
   }
 }

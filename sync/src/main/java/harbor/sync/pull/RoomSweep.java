@@ -67,9 +67,12 @@ final class RoomSweep extends Sweep {
   boolean advance() {
     if (page != null) {
       if (!page.advance()) return false;
-      // A source that has no page to give may still have the events.
-      if ((pressing && (page.fetchJob.missed() > 0 || !page.wasAnswered()))
-          || !source.lane.isOpen()) fail();
+      // A source that has no page to give may still have the events. But those that come without
+      // one keep a later page from opening a window, so where a server has a page it is asked
+      // again.
+      boolean lacksPage =
+          means.routes().leadsToServer() ? !page.hasBroughtPage() : !page.wasAnswered();
+      if ((pressing && (page.fetchJob.missed() > 0 || lacksPage)) || !source.lane.isOpen()) fail();
       noteCount(page.sourceCount());
       expectAsCounted();
       page = null;

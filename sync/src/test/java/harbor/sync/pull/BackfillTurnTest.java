@@ -34,14 +34,16 @@ class BackfillTurnTest {
   }
 
   @Test
-  void aCrowdsPagesComeFirst() {
-    assertThat(fetchingAfter(60, new Surroundings(CROWD, 10, false))).isZero();
+  void aCrowdsPagesComeFirstForTwoMinutes() {
+    Surroundings latecomers = new Surroundings(CROWD, 10, false);
+    assertThat(fetchingAfter(119, latecomers)).isZero();
+    assertThat(fetchingAfter(2, latecomers)).isEqualTo(CROWD);
   }
 
   @Test
-  void aJamThatNeverEndsHoldsBackfillUpForTwoMinutes() {
+  void aJamThatNeverEndsHoldsBackfillUpForHalfAMinute() {
     Surroundings jammed = new Surroundings(0, 0, true);
-    assertThat(fetchingAfter(119, jammed)).isZero();
+    assertThat(fetchingAfter(29, jammed)).isZero();
     assertThat(fetchingAfter(2, jammed)).isEqualTo(CROWD);
     assertThat(fetchingAfter(600, jammed)).isEqualTo(CROWD);
   }
