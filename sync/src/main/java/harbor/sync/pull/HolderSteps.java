@@ -33,6 +33,9 @@ final class HolderSteps {
 
   private int failures;
 
+  /** The holder that failed the last round. */
+  private @Nullable Neighbour rejected;
+
   /** The holder that has no more to give, until the room is settled. */
   private @Nullable Neighbour heardOut;
 
@@ -69,12 +72,15 @@ final class HolderSteps {
         && heardOut != null
         && heardOut.lane.link.radiosInRange() > 1
         && context.timers.since(heardOutAt) < SECOND_PEER_MILLIS
-        && otherPeers().isEmpty();
+        && peersBut(heardOut).isEmpty();
   }
 
   /** Whom to ask in place of the usual source, which may be the holder. */
   @Nullable Neighbour insteadOf(@Nullable Neighbour usual) {
-    List<Neighbour> others = owesSecondOpinion && usual == heardOut ? otherPeers() : List.of();
+    List<Neighbour> others =
+        usual != null && (usual == rejected || (owesSecondOpinion && usual == heardOut))
+            ? peersBut(usual)
+            : List.of();
     return others.isEmpty()
         ? usual
         : means.transfers().reputation.anyOfTheBest(others, context.random);
@@ -88,12 +94,14 @@ final class HolderSteps {
   boolean ended(Round last, int missing, boolean mayBelieve) {
     boolean wasSecondOpinion = owesSecondOpinion;
     owesSecondOpinion = false;
+    rejected = null;
     hasPage |= last.leftHistory;
     doubtsPage = last.isOfHolder() ? last.leftHistory : doubtsPage && last.hasFailed();
     if (last.leftHistory) return true;
     if (last.isOfHolder()) {
       if (last.hasFailed() || last.sourceCount() == 0 || missing >= MISSING_FROM) {
         means.holders().reject(room, last.source);
+        rejected = last.source;
         failures++;
         return true;
       }
@@ -121,9 +129,9 @@ final class HolderSteps {
     wasSettled = true;
   }
 
-  private List<Neighbour> otherPeers() {
+  private List<Neighbour> peersBut(Neighbour holder) {
     List<Neighbour> others = new ArrayList<>(means.routes().peers());
-    others.remove(heardOut);
+    others.remove(holder);
     return others;
   }
 }

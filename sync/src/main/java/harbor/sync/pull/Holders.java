@@ -7,6 +7,7 @@ import harbor.sync.link.Link;
 import harbor.sync.link.Rooms;
 import harbor.sync.link.Surroundings;
 import harbor.sync.time.BoundedMap;
+import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,6 +52,12 @@ final class Holders {
   private Rooms told = Rooms.NONE;
   private boolean hasTurn = true;
 
+  /**
+   * When an earlier page was last wanted, by a user or to tie a loose end. To wait for a turn then
+   * only has the history come page by page through the tree, which takes more air.
+   */
+  private long scrolledAt = Timers.LONG_AGO;
+
   Holders(SyncContext context, Routes routes) {
     this.context = context;
     this.routes = routes;
@@ -85,7 +92,12 @@ final class Holders {
       if (need == null && each.isWhole()) offered.add(each.topic);
       else if (need == Need.HISTORY && isAway) paged.add(each.topic);
     }
-    hasTurn = !backfills || turn.take(radio.surroundings());
+    if (wanted.stream().anyMatch(PageQuery.Before.class::isInstance))
+      scrolledAt = context.timers.now();
+    hasTurn =
+        !backfills
+            || turn.take(radio.surroundings())
+            || context.timers.since(scrolledAt) < PATIENCE_MILLIS;
     search(needs);
     Rooms now =
         new Rooms(offered, paged, sought(Need.PAGE), sought(Need.HISTORY), !needs.isEmpty());
@@ -151,8 +163,12 @@ final class Holders {
 
   /** A phone that waits for its turn leaves the holders' connections to others. */
   private List<Integer> sought(Need need) {
-    List<Integer> rooms = new ArrayList<>(searches.keySet());
-    rooms.removeIf(room -> searches.get(room).need != need || (need == Need.HISTORY && !hasTurn));
+    List<Integer> rooms = new ArrayList<>();
+    if (need == Need.HISTORY && !hasTurn) return rooms;
+    searches.forEach(
+        (room, search) -> {
+          if (search.need == need) rooms.add(room);
+        });
     return rooms;
   }
 }

@@ -117,6 +117,7 @@ class HoldersTest {
 
   @Test
   void aHoldersWordAloneDoesNotMakeTheRoomWhole() {
+    radio.surroundings = Surroundings.CALM;
     phone.shelf.gaps.add(ROOM);
     connectAsHolder(STALE);
     pass(10_000);
@@ -133,6 +134,7 @@ class HoldersTest {
 
   @Test
   void butItDoesIfNobodyElseKnowsTheRoom() {
+    radio.surroundings = Surroundings.CALM;
     phone.shelf.gaps.add(ROOM);
     connectAsHolder(TALK);
     connect(Samples.CY, List.of()).rig.shelf.joined.clear();
