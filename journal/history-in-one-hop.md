@@ -5,7 +5,22 @@
 A phone that was behind asked through the tree. Its pages and backfill came from the gateway's corner through the middle of the hall, 2.8 hops on average, and queues grew to 19 s.
 Yet a phone that holds the room is nearly always in range: for 381 of 420 wanted rooms in `overnight`. [The manual](../docs/holders.md) has the rules that came of this.
 
-RESULTS
+## What it gained
+
+Whole runs on seeds 7201 to 7203, with no rate control on connections. The baseline is [that of the honest lab](an-honest-lab.md#the-baseline), on other seeds and with the rate control.
+
+| Median (worst), in seconds | Before | With holders | Limit | Goal |
+| --- | --- | --- | --- | --- |
+| `overnight`, the newest talk's p90 | 156 (166) | 17.6 (18.9) | 25 | 12 |
+| `late-arrival`, the same | 84 (96) | 19.4 (21.1) | 25 | 15 |
+| `doors-open`, the same | 217 (232) | **58.9 (60.0)** | 45 | 30 |
+| `real-phones`, catch-up | 223 (235) | **100.7 (108.7)** | 90 | 45 |
+
+All twelve runs ended with equal views and no refusal. A build that waited two minutes for a jam gave 45.8, 58.4 and 41.0 s in `doors-open`.
+
+**`real-phones` owes nothing to holders.** With the rate control on it took 215 and 236 s with them, and without the rate control and without holders 45 s, on one seed each.
+Taking turns made it slower. New talk cites into the gaps, so while history waited, 372 earlier pages went through the tree to tie loose ends, and kept up the jam that history was waiting out.
+So a phone that wants an earlier page no longer takes turns. The table is from before that change.
 
 ## The floor
 
