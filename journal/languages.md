@@ -28,6 +28,8 @@ With one file for each language, the first download in Arabic came to 149.2 kB. 
 
 One script for each language would have needed no loader, and could not be half there. But the host would have to choose by a header and a cookie, and the build would compress the script eight times. It was not built.
 
+**What went wrong:** the app took a sign-in token from the address when it first drew, which was now after the page's `load`. The demo and the Android app lead a page on to a room at that moment, so the token was gone. `DemoPageIT` showed it, and the address is read at once again.
+
 ## Direction
 
 - Every value in a message is isolated, but only if the page or the value runs from the right. Isolating always would put invisible characters into each English label, where they break searching and matching for no gain.

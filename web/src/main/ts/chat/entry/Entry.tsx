@@ -21,6 +21,7 @@ import { Onboarding } from "./Onboarding";
 import { keepPendingBadge, pendingBadge } from "./pendingBadge";
 import { advice } from "./signIn";
 import { beginSignIn, lockAbsent } from "./signOut";
+import { isTooOld } from "./TooOld";
 
 export type { Login };
 
@@ -40,12 +41,17 @@ const RESTORE_PATIENCE_MILLIS = 5_000;
 const restored = Promise.race([restoreLogin().then(lockAbsent), pause(RESTORE_PATIENCE_MILLIS)]);
 
 async function stageInAddress(): Promise<Stage | undefined> {
-  // At once, since whoever opened the page may lead it on to a room as soon as it has loaded.
   const [token, code] = [takeFromAddress("token"), takeFromAddress("badge")];
   await restored;
   if (token) return { at: "token", token };
   return code && !isSignedInWith(code) ? { at: "onboarding", code } : undefined;
 }
+
+/**
+ * At once, and not when the words have come: whoever opened the page may lead it on to a room as soon
+ * as it has loaded. A browser that is too old keeps the link, for after its update.
+ */
+const askedAtStart = isTooOld ? undefined : stageInAddress();
 
 /** People open the app by their badge again and again. That must work with no host, too. */
 function isSignedInWith(code: string): boolean {
@@ -80,7 +86,9 @@ export function Entry({ children }: Props) {
   }
 
   useLayoutEffect(() => {
-    void stageInAddress().then((asked) => setStage(asked ?? keptStage()));
+    void stageInAddress().then(async (asked) =>
+      setStage(asked ?? (await askedAtStart) ?? keptStage()),
+    );
     // A link that is opened in a tab with the app in it does not load the page again.
     const follow = async () => {
       const asked = await stageInAddress();

@@ -89,6 +89,20 @@ class LanguagesIT extends BrowserTest {
   }
 
   @Test
+  void aPageThatIsLedOnToARoomBeforeItsWordsHaveComeStillSignsIn() throws Exception {
+    Host phone = start(SmallVenue.ANA);
+    phone.node().join(venue.room);
+    Tab tab = browsers.open("about:blank");
+    tab.page().route("**/words-*", route -> route.abort());
+    tab.page().navigate(phone.localAddress() + "/#token=" + phone.node().password());
+
+    tab.page().evaluate("id => { location.hash = `#/room/!${id}:harbor` }", venue.room);
+    tab.page().unroute("**/words-*");
+
+    assertThat(new Chat(tab).composer()).isVisible();
+  }
+
+  @Test
   void aRefusalOfTheNodeIsShownByItsCode() throws Exception {
     Host gateway = start(SmallVenue.GATEWAY);
     Host organiser = start(venue.addOrganiser("Olga"));
