@@ -84,7 +84,12 @@ Five seeds that had not been looked at, each for all 150 s. Nothing was lost, an
 
 **The air misses its limit on three seeds of five.** Those five were also lucky in their last phones. One change earlier, seeds 7105 to 7108 took 23, **94**, 34 and **100** s, at 3.3 to 5.3×.
 In the two slow ones the gateway stood at one side, and the far side had no hub until just before the rush. So its roster came after the rush, at 600 kB.
-On 7108 the last phone had asked only a far author for an enrolment, and given up. The last change has it ask its parent too.
+On 7108 the last phone had asked only a far author for an enrolment, and given up. The last change has it ask its parent too, and that seed then took 24 s, at 4.0×. Seed 7106 was not run again.
+
+On seed 7111, `keynote` took 7.6 s and 1.9×, and `keynote-narrow` 28 s and 2.2×.
+
+**As processes, it was shown only with smaller thresholds.** A roster needs 48 strangers, and two runs of 60 phones broke off: on the shared machine the processes stalled for over 5 s.
+With a crowd counted from 10 and many strangers from 6, 18 phones and a gateway on the emulated radio all got the roster's one block. They caught up in 12 s, and every promise held. That shows that it works, and not what it gains.
 
 ## What is left
 
