@@ -18,6 +18,7 @@ import picocli.CommandLine.Option;
       BenchClientsCommand.class,
       BenchVenueCommand.class,
       BenchStormCommand.class,
+      BenchLineCommand.class,
       BenchIngestCommand.class,
       BenchDaysCommand.class,
       BenchNewcomerCommand.class,

@@ -1,13 +1,13 @@
 package harbor.cli.lab;
 
 import harbor.cli.Failure;
+import harbor.lab.bench.clients.Launch;
 import harbor.lab.bench.clients.Storm;
 import harbor.lab.bench.clients.StormBenchmark;
 import harbor.room.Refused;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -77,16 +77,9 @@ final class BenchStormCommand implements Callable<Integer> {
     if (Files.exists(folder)) throw new Failure(folder + " exists already");
 
     Files.createDirectories(folder);
-    List<String> lab =
-        List.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-Xmx2g",
-            "-XX:+UseSerialGC",
-            "-jar",
-            Path.of(System.getProperty("java.class.path")).toAbsolutePath().toString());
     Storm storm = new Storm(seed, phones, wifiKbit, loss, atHome, atGateways, joins, rate, seconds);
-    StormBenchmark.Launch launch = new StormBenchmark.Launch(harbor, lab);
-    boolean met = new StormBenchmark(storm, launch, folder, spec.commandLine().getOut()).run();
+    boolean met =
+        new StormBenchmark(storm, Launch.of(harbor), folder, spec.commandLine().getOut()).run();
     return met ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 }

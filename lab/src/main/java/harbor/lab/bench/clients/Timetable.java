@@ -61,7 +61,9 @@ final class Timetable {
       for (long at = 0; at < length; at += ANNOUNCEMENT_GAP_NANOS)
         steps.add(
             new Step(from + at, stage, organiser, premises.announcements, ChatText.next(random)));
-      for (long at = 0; at < length; at += (long) (random.nextExponential() * 1e9 / plan.rate())) {
+      int rate =
+          plan.stages().get(stage).rate() > 0 ? plan.stages().get(stage).rate() : plan.rate();
+      for (long at = 0; at < length; at += (long) (random.nextExponential() * 1e9 / rate)) {
         Person who = talkers.get((int) (talkers.size() * Math.pow(random.nextDouble(), 1.5)));
         String room = who.rooms.get(random.nextInt(1, who.rooms.size()));
         steps.add(new Step(from + at, stage, who, room, ChatText.next(random)));

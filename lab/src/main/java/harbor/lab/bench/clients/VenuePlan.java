@@ -49,8 +49,12 @@ record VenuePlan(
    */
   record Share(Place at, int people, int firstPort, @Nullable String from) {}
 
-  /** Meanwhile so many more browsers join the keynote. */
-  record Stage(String name, int seconds, int joins) {}
+  /**
+   * Meanwhile so many more browsers join the keynote.
+   *
+   * @param rate in place of the plan's, unless it is 0
+   */
+  record Stage(String name, int seconds, int joins, int rate) {}
 
   static VenuePlan read(Path file) throws IOException {
     Fields fields = new Fields(new ObjectMapper().readTree(file.toFile()), file + ": ");
@@ -104,7 +108,8 @@ record VenuePlan(
     return new Stage(
         fields.text("name"),
         fields.whole("seconds", 1, COUNT_MAX),
-        fields.has("joins") ? fields.count("joins") : 0);
+        fields.has("joins") ? fields.count("joins") : 0,
+        fields.has("rate") ? fields.whole("rate", 1, COUNT_MAX) : 0);
   }
 
   /** The nodes that a share's people call. Their names are looked up now. */
