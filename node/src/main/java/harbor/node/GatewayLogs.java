@@ -1,6 +1,7 @@
 package harbor.node;
 
 import harbor.node.replication.LogExchange;
+import harbor.node.replication.LogExchange.Standby;
 import harbor.node.replication.LogReader;
 import harbor.node.replication.Mark;
 import harbor.node.replication.ShortId;
@@ -123,6 +124,7 @@ final class GatewayLogs {
             clock.steadyMillis());
     Peer peer = new Peer(other, logs, clock.steadyMillis());
     peers.put(other.device, peer);
+    other.standing().isOnTheLine = other.lane.isStream();
     if (!storage.isHome && other.lane.isStream()) dialled = peer;
     return peer;
   }
@@ -152,7 +154,7 @@ final class GatewayLogs {
     for (Placed each : group.placed) {
       long arrival = log.arrivals().arrivalOf(each.id());
       for (Peer peer : peers.values())
-        peer.logs().source.notePlaced(ShortId.of(each.id()), arrival);
+        peer.logs().source.notePlaced(ShortId.of(each.id()), arrival, clock.steadyMillis());
     }
   }
 
@@ -162,12 +164,14 @@ final class GatewayLogs {
     long now = clock.steadyMillis();
     peers.values().removeIf(each -> isGone(each.neighbour()));
     long dueAt = searchIfDue(now);
+    boolean isFed = now - fedAt < BACKLOG_GAP_MILLIS;
     for (Peer each : peers.values()) {
+      each.logs().setStandby(standbyOf(each.neighbour(), isFed));
       Mark before = each.reader().mark();
       boolean wasLevel = each.reader().wasLevel();
       dueAt = Math.min(dueAt, each.logs().advance(now));
       if (!wasLevel && each.reader().wasLevel()) forgetEarlierWord(each);
-      if (each.neighbour().lane.isStream()) vouchIfLevel(each, now);
+      if (each.neighbour().lane.isStream()) vouchIfLevel(each, isFed, now);
       if (!before.equals(each.reader().mark()))
         unsaved.put(keyOf(each.device()), each.reader().mark());
     }
@@ -175,18 +179,24 @@ final class GatewayLogs {
     return dueAt;
   }
 
+  private static @Nullable Standby standbyOf(Neighbour other, boolean isFed) {
+    return other.isStandby()
+        ? new Standby(other.leastRoundTripMillis(), isFed || other.isBehindAQueue())
+        : null;
+  }
+
   private static boolean isGone(Neighbour other) {
     return !other.lane.isOpen() || (other.lane.isBroadcast() && other.silentMillis() > GONE_MILLIS);
   }
 
   /** Under steady talk no moment is quiet, so sync by itself may never find the two level. */
-  private void vouchIfLevel(Peer peer, long now) {
+  private void vouchIfLevel(Peer peer, boolean isFed, long now) {
     Neighbour other = peer.neighbour();
     boolean isLevel =
         peer.reader().wasLevel()
             && !peer.reader().isBehind(now)
             && !homeLag.isHomeBehind()
-            && now - fedAt >= BACKLOG_GAP_MILLIS;
+            && !isFed;
     other.standing().isLevelByLog = isLevel;
     long heardAt = now - other.silentMillis();
     if (isLevel)
@@ -246,6 +256,11 @@ final class GatewayLogs {
     unsaved.clear();
   }
 
+  /** At a gateway, the other end of its stream. */
+  @Nullable Neighbour home() {
+    return dialled != null && dialled.neighbour().lane.isOpen() ? dialled.neighbour() : null;
+  }
+
   Collection<Peer> peers() {
     return peers.values();
   }
@@ -253,8 +268,20 @@ final class GatewayLogs {
   /** Whether a server has named an event that this one lacks, or has ids that it has not read. */
   boolean isBehind() {
     long now = clock.steadyMillis();
-    for (Peer each : peers.values()) if (isAhead(each, now)) return true;
+    for (Peer each : peers.values()) {
+      // The carrier's log stands for the venue, and one that stands by may be long in the reading.
+      boolean counts =
+          !storage.isHome || !each.neighbour().isStandby() || each.reader().lacksNamedEvents();
+      if (counts && isAhead(each, now)) return true;
+    }
     return dialled != null && dialled.reader().lacksNamedEvents() && dialled.reader().isBehind(now);
+  }
+
+  /** For how long an event that this server has named has been lacking, with no backlog coming. */
+  long stalledMillis(DeviceId other) {
+    Peer peer = peers.get(other);
+    if (peer == null || !peer.reader().lacksNamedEvents()) return 0;
+    return clock.steadyMillis() - Math.max(fedAt, peer.reader().stalledSince());
   }
 
   boolean isLevelWith(DeviceId other) {

@@ -55,6 +55,8 @@ final class HomeStanding {
   private long reviewAt = Timers.LONG_AGO;
   private Notice heard = Notice.WELL;
   private @Nullable Lane heardOn;
+  private Set<Integer> otherHomes = Set.of();
+  private @Nullable Lane otherHomesOn;
   private long movedAt = Timers.LONG_AGO;
 
   HomeStanding(SideChannel side, HomeLag homeLag, boolean atHome) {
@@ -71,6 +73,11 @@ final class HomeStanding {
 
   Continuity continuity() {
     return current().continuity();
+  }
+
+  /** Whether the home server at the stream's end has said that it is in touch with this one. */
+  boolean isInTouchWith(int home) {
+    return otherHomesOn != null && otherHomesOn.isOpen() && otherHomes.contains(home);
   }
 
   private Notice current() {
@@ -121,7 +128,11 @@ final class HomeStanding {
 
   private void heard(byte[] datagram, Neighbour from) {
     int number = datagram.length == 0 ? -1 : datagram[0];
-    if (number == OTHER_HOMES) from.lane.link.setOtherHomes(otherHomesIn(datagram));
+    if (number == OTHER_HOMES && from.lane.isStream()) {
+      otherHomes = otherHomesIn(datagram);
+      otherHomesOn = from.lane;
+      from.lane.link.setOtherHomes(otherHomes);
+    }
     if (!from.lane.isStream() || number < 0 || number >= Word.values().length) return;
     if (datagram.length < 2) return;
     Word word = Word.values()[number];

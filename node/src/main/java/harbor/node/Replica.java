@@ -70,6 +70,8 @@ public final class Replica {
   private final Siblings siblings;
   private final GatewayLogs logs;
   private final StreamProbe probe;
+  private final TalkNeeds talkNeeds;
+  private final LineSharing lineSharing;
   private final Standing standing;
   private final TipChannel servers;
   private final ClockInquiry inquiry;
@@ -128,6 +130,9 @@ public final class Replica {
             new SiblingsHost(storage, log, sync, state, loss, disk, chores::add),
             clock::steadyMillis);
     standing = new Standing(storage, state, siblings, home, loss, disk, clock);
+    lineSharing =
+        new LineSharing(storage, device, sync.sideChannel(), sync.progress(), logs, standing, disk);
+    talkNeeds = new TalkNeeds(storage, holdings, device, sync.sideChannel(), standing, lineSharing);
     servers = new TipChannel(storage, device, sync.sideChannel());
     readiness = guards(random);
     requests = new RequestQueue(readiness, clock);
@@ -284,6 +289,7 @@ public final class Replica {
     sync().peerCame(link, peer);
     standing.home.streamOpened();
     probe.streamOpened();
+    if (link.medium() == Link.Medium.INTERNET) lineSharing.streamOpened();
   }
 
   public void sightedOtherPartition(Link link) {
@@ -311,6 +317,7 @@ public final class Replica {
   /** A device's requests are answered in the order given, within 10 s: see {@link RequestQueue}. */
   public void submit(Request request, Answer answer) {
     storage.backfill.anticipate(request);
+    talkNeeds.guestRooms.wantRoom(request.room());
     requests.add(request, new Submission(request, answer, storage, readiness, clock));
   }
 
@@ -326,11 +333,17 @@ public final class Replica {
 
   /** As {@link #submit}, for a device that signs elsewhere: see {@link Drafting}. */
   public void draft(Request request, DraftTerms terms, CompletableFuture<Placed> draft) {
+    talkNeeds.guestRooms.wantRoom(request.room());
     if (canStore())
       requests.add(request, new Drafting(request, terms, draft, storage, readiness, clock));
     else
       draft.completeExceptionally(
           new Refused(Refused.Reason.STORAGE_FULL, "this device cannot store"));
+  }
+
+  /** The user has a client here. A gateway that is far behind fetches her rooms first. */
+  public void expectGuest(UserId user) {
+    talkNeeds.guestRooms.wantGuest(user);
   }
 
   /** Those that are given in one turn of the node are stored in one commit. */
@@ -534,6 +547,8 @@ public final class Replica {
     logs.note(group);
     inquiry.note(group);
     readiness.note(group);
+    talkNeeds.note(group);
+    lineSharing.note(group);
     readers.run(beforeAnswers);
     group.answers.forEach(readers::run);
     readers.announce(group, tookMillis);

@@ -26,7 +26,13 @@ public final class SideChannel {
     /** A gateway and a home server read each other's logs. */
     LOGS(67, Priority.CONTROL),
     /** Whether a stream takes full packets. */
-    PROBE(68, Priority.LIVE);
+    PROBE(68, Priority.LIVE),
+    /** Which gateway's stream carries the venue's events. */
+    CARRIER(69, Priority.CONTROL),
+    /** Whether this gateway's does. */
+    STANDBY(72, Priority.CONTROL),
+    /** A server asks another for what new talk rests on. */
+    NEEDS(71, Priority.CONTROL);
 
     private final int kind;
     private final Priority priority;

@@ -210,7 +210,7 @@ final class AccountNote {
     return item.room().equals(AccountData.GLOBAL) && item.type().equals(Choices.TYPE);
   }
 
-  private static boolean isMarker(String type) {
+  static boolean isMarker(String type) {
     return MARKERS.stream().anyMatch(each -> each.types().contains(type));
   }
 }

@@ -47,6 +47,12 @@ record AccountRecords(AccountData data, Replica replica) implements Records {
   }
 
   @Override
+  public boolean hasOnlyMarks(byte[] fragment) {
+    return new AccountNote(new String(fragment, UTF_8))
+        .items().stream().allMatch(each -> AccountNote.isMarker(each.type()));
+  }
+
+  @Override
   public CompletableFuture<Boolean> merge(UserId user, byte[] fragment) {
     return data.merge(user, new String(fragment, UTF_8));
   }

@@ -18,6 +18,8 @@ final class Connection {
   private static final byte[] NOTHING = new byte[0];
 
   private final long own;
+  private final BatchCodec outward = new BatchCodec();
+  private final BatchCodec inward = new BatchCodec();
   private long theirs;
   private int sent;
   private int received;
@@ -53,8 +55,9 @@ final class Connection {
     return batchFrom < batch.length;
   }
 
-  void begin(byte[] next) {
-    batch = next;
+  /** It is not empty. */
+  void begin(byte[] next, boolean deflates) {
+    batch = outward.encode(next, deflates);
     batchFrom = 0;
   }
 
@@ -65,7 +68,10 @@ final class Connection {
       sent++;
       batchFrom += inFlightBytes;
       inFlightBytes = 0;
-      if (!isWithinABatch()) begin(NOTHING);
+      if (!isWithinABatch()) {
+        batch = NOTHING;
+        batchFrom = 0;
+      }
     }
     byte[] payload = segment.payload();
     if (payload.length == 0 || segment.sequence() != received) return null;
@@ -75,7 +81,7 @@ final class Connection {
     if (!segment.endsBatch()) return null;
     byte[] whole = arriving.toByteArray();
     arriving = new ByteArrayOutputStream(0);
-    return whole;
+    return inward.decode(whole, BATCH_BYTES_MAX);
   }
 
   /** Whether the payload that is under way could be sent again on a lane with so much room. */

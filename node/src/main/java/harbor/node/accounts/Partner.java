@@ -38,12 +38,20 @@ final class Partner {
   /** Between batches, so that changes share a frame. A broadcast lane waits between all parts. */
   private static final long GAP_MILLIS = 200;
 
+  /** The same on the line while changes keep coming, since a frame costs as much as three. */
+  private static final long GATHER_MILLIS = 1_000;
+
+  private static final int GATHERS_FROM_BYTES = 500;
+
+  /** So much more of them fits into a payload once it is deflated. */
+  private static final int DEFLATED_FACTOR = 3;
+
   /** Talk waits behind each frame, also on a stream that would take larger ones. */
   private static final int PAYLOAD_BYTES_MAX = 4_000;
 
   final Enrolment key;
   final Connection connection;
-  final Backlog backlog = new Backlog();
+  final Backlog backlog;
 
   /** Whose changes it wants to be told. */
   final Set<UserId> subscriptions = new HashSet<>();
@@ -56,6 +64,8 @@ final class Partner {
   private final Timers timers;
   private final Timers.Alarm alarm;
   private final long keepAliveMillis;
+  private final boolean isOfServers;
+  private boolean isGathering;
   private Lane lane;
   private boolean isChosen;
   private boolean takesAll;
@@ -84,6 +94,8 @@ final class Partner {
     this.timers = timers;
     this.alarm = timers.alarm(this::sendWhatIsDue);
     this.keepAliveMillis = isOfServers ? SERVERS_KEEP_ALIVE_MILLIS : PHONES_KEEP_ALIVE_MILLIS;
+    this.isOfServers = isOfServers;
+    this.backlog = new Backlog(isOfServers);
     this.keptOpenAt = timers.now();
   }
 
@@ -185,24 +197,34 @@ final class Partner {
     if (!connection.isOpen()) return false;
     if (connection.isWithinABatch()) return true;
     WireWriter batch = new WireWriter();
-    while (batch.size() < payloadBytesMax()) {
+    while (batch.size() < (isOnTheLine() ? DEFLATED_FACTOR : 1) * payloadBytesMax() - 1) {
       Message next = owner.nextFor(this);
       if (next == null) break;
       next.write(batch);
     }
     if (batch.size() == 0 && isChosen && timers.since(payloadSentAt) >= keepAliveMillis)
       new Message.Ping(key.author()).write(batch);
-    connection.begin(batch.toBytes());
+    if (batch.size() > 0) connection.begin(batch.toBytes(), isOnTheLine());
+    isGathering = isOnTheLine() && batch.size() > GATHERS_FROM_BYTES && backlog.isEmpty();
     return connection.isWithinABatch();
   }
 
   private long payloadGapMillis() {
     if (connection.awaitsAcknowledgement()) return retryMillis();
-    return connection.isWithinABatch() && !lane.isBroadcast() ? 0 : GAP_MILLIS;
+    if (connection.isWithinABatch() && !lane.isBroadcast()) return 0;
+    return isGathering ? GATHER_MILLIS : GAP_MILLIS;
+  }
+
+  /** Between two servers, over the internet. Many people's changes share it there. */
+  private boolean isOnTheLine() {
+    return isOfServers && lane.isStream();
   }
 
   private long retryMillis() {
-    long first = Math.max(RETRY_MILLIS_MIN, 2L * lane.bulkRoundTripMillis());
+    // A stream loses nothing, and on a full line a payload waits long for its turn.
+    long least =
+        isOnTheLine() && connection.isOpen() ? SERVERS_KEEP_ALIVE_MILLIS : RETRY_MILLIS_MIN;
+    long first = Math.max(least, 2L * lane.bulkRoundTripMillis());
     return Math.min(RETRY_MILLIS_MAX, first << Math.min(Math.max(0, tries - 1), 5));
   }
 

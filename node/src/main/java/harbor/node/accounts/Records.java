@@ -19,6 +19,9 @@ public interface Records {
   /** Fragments with all the items that have none of these digests. */
   List<byte[]> fragmentsBesides(UserId user, Set<Integer> digests);
 
+  /** Whether a fragment says only what its user has read, and so can wait for any other. */
+  boolean hasOnlyMarks(byte[] fragment);
+
   /** Gives whether the record has changed, once that is durable. Fails if it cannot be stored. */
   CompletableFuture<Boolean> merge(UserId user, byte[] fragment);
 }

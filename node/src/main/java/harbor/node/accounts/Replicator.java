@@ -73,7 +73,9 @@ public final class Replicator implements Listener {
 
   /** The user has a client at this node, so her record is wanted here from now on. */
   public void noteGuest(UserId user) {
-    if (guests.add(user)) subscribeTo(user);
+    if (!guests.add(user)) return;
+    replica.expectGuest(user);
+    subscribeTo(user);
   }
 
   /** A client's write is durable. */
@@ -116,7 +118,7 @@ public final class Replicator implements Listener {
     for (Partner each : partners.all()) {
       if (each.equals(source) || !isTold(user, each)) continue;
       if (isAwaited(user, each)) {
-        each.backlog.addChange(change);
+        each.backlog.addChange(change, records.hasOnlyMarks(change.bytes()));
         each.wake();
       } else {
         each.backlog.deferred.add(user);
@@ -272,6 +274,8 @@ public final class Replicator implements Listener {
         if (next != null) return next;
         if (!backlog.toUnsubscribe.isEmpty())
           return new Unsubscribe(Backlog.takeFirst(backlog.toUnsubscribe));
+        if (backlog.toAnswer.isEmpty() && backlog.toAsk.isEmpty()) next = backlog.takeMarks();
+        if (next != null) return next;
         if (!mayRead()) return null;
         if (!backlog.toAnswer.isEmpty())
           answer(Backlog.takeFirst(backlog.toAnswer.values()), backlog);

@@ -44,7 +44,8 @@ public record Past(EventStore events, Supplier<History> history) {
     return past;
   }
 
-  @Nullable Placed previousOf(Placed placed) {
+  /** The event before it in its device's chain. */
+  public @Nullable Placed previousOf(Placed placed) {
     if (placed.previous() != null) return events.placed(placed.previous());
     return placed.event().isTalk()
         ? Links.follow(events, placed.roomEvent(), placed.time(), placed.room()::equals)

@@ -1,6 +1,7 @@
 package harbor.node.replication;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Two servers read each other's logs, and so know whether they are behind. It needs only some way
@@ -26,13 +27,28 @@ public final class LogExchange {
     }
   }
 
+  /**
+   * The events take another way, and many such exchanges share one line. So a page is asked for
+   * seldom, and skips all but its last ids: see {@link LogTail#completes}.
+   *
+   * @param isPressed a backlog is coming or the line is full, so that to name all the events would
+   *     only hold them up
+   */
+  public record Standby(long roundTripMillis, boolean isPressed) {}
+
   public final LogReader reader;
   public final LogSource source;
 
   public LogExchange(Log log, Mark mark, Pace pace, Consumer<byte[]> out, long now) {
     Consumer<LogMessage> send = message -> out.accept(message.encode());
-    reader = new LogReader(log, mark, pace, send, now);
-    source = new LogSource(log, pace, send);
+    LogTail tail = new LogTail();
+    reader = new LogReader(log, tail, mark, pace, send, now);
+    source = new LogSource(log, tail, pace, send);
+  }
+
+  public void setStandby(@Nullable Standby standby) {
+    reader.standby = standby;
+    source.standby = standby;
   }
 
   /**

@@ -19,13 +19,16 @@ interface LogMessage {
    *     other may skip to it
    * @param isFirst the asker knows nothing of the present, so the answer must not wait
    * @param isUntried see {@link Log#isUntried}
+   * @param maySkip the page may skip
    */
-  record Ask(int serial, Mark mark, long latest, boolean isFirst, boolean isUntried)
+  record Ask(
+      int serial, Mark mark, long latest, boolean isFirst, boolean isUntried, boolean maySkip)
       implements LogMessage {
     @Override
     public byte[] encode() {
       WireWriter out = start(1, serial, mark);
-      return out.fixed(Long.BYTES, latest).bool(isFirst).bool(isUntried).toBytes();
+      int flags = (isFirst ? 1 : 0) | (isUntried ? 2 : 0) | (maySkip ? 4 : 0);
+      return out.fixed(Long.BYTES, latest).u8(flags).toBytes();
     }
   }
 
@@ -33,11 +36,14 @@ interface LogMessage {
    * The {@link ShortId}s that lead to a mark, but for those that the asker is known to hold.
    *
    * @param hasMore the sender has had later events for some time
+   * @param skips these are only the last ids before the mark, which is their checksum and the
+   *     rest's
    */
-  record Page(int serial, Mark through, boolean hasMore, List<Long> ids) implements LogMessage {
+  record Page(int serial, Mark through, boolean hasMore, boolean skips, List<Long> ids)
+      implements LogMessage {
     @Override
     public byte[] encode() {
-      WireWriter out = start(2, serial, through).bool(hasMore);
+      WireWriter out = start(2, serial, through).bool(hasMore).bool(skips);
       return out.list(ids, (id, each) -> each.fixed(Long.BYTES, id)).toBytes();
     }
   }
@@ -63,8 +69,11 @@ interface LogMessage {
     if (kind != 1 && kind != 2) return null;
     int serial = (int) in.fixed(Integer.BYTES);
     Mark mark = new Mark(in.varint(), in.fixed(Long.BYTES));
-    return kind == 1
-        ? new Ask(serial, mark, in.fixed(Long.BYTES), in.bool(), in.bool())
-        : new Page(serial, mark, in.bool(), in.list(IDS_MAX, each -> each.fixed(Long.BYTES)));
+    if (kind == 2)
+      return new Page(
+          serial, mark, in.bool(), in.bool(), in.list(IDS_MAX, each -> each.fixed(Long.BYTES)));
+    long latest = in.fixed(Long.BYTES);
+    int flags = in.u8();
+    return new Ask(serial, mark, latest, (flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0);
   }
 }

@@ -17,7 +17,18 @@ public final class LogReader {
   /** The other does not answer until it has news, so silence mostly means that there is none. */
   private static final long RETRY_MILLIS_MAX = 30_000;
 
+  /** On a stream that stands by, after a page that has shown it to be level. */
+  private static final long PAUSE_MILLIS = 6_000;
+
+  /** The same, after a page that skipped more than is held. */
+  private static final long SKIP_GAP_MILLIS = 2_000;
+
+  private static final long PRESSED_GAP_MILLIS = 20_000;
+
+  LogExchange.@Nullable Standby standby;
+
   private final Log log;
+  private final LogTail tail;
   private final LogExchange.Pace pace;
   private final Consumer<LogMessage> out;
   private Mark mark;
@@ -36,12 +47,16 @@ public final class LogReader {
   private long progressAt;
   private long lackedAt = Timers.LONG_AGO;
   private long pageCameAt;
+  private long askedAt;
+  private long skippedInVainAt = Timers.LONG_AGO;
 
   /** When the last page came that had the end of the log, and has been read. */
   private long endCameAt = Timers.LONG_AGO;
 
-  LogReader(Log log, Mark mark, LogExchange.Pace pace, Consumer<LogMessage> out, long now) {
+  LogReader(
+      Log log, LogTail tail, Mark mark, LogExchange.Pace pace, Consumer<LogMessage> out, long now) {
     this.log = log;
+    this.tail = tail;
     this.pace = pace;
     this.mark = mark;
     this.out = out;
@@ -61,6 +76,7 @@ public final class LogReader {
   private void askNext(long now, long firstRetryMillis) {
     serial++;
     askAt = now;
+    askedAt = now;
     retryMillis = firstRetryMillis;
   }
 
@@ -72,6 +88,10 @@ public final class LogReader {
   /** Returns whether it answers the open question. */
   boolean take(LogMessage.Page next, long now) {
     if (next.serial() != serial || page != null) return false;
+    if (next.skips() && !tail.completes(next.ids(), next.through().arrival(), log)) {
+      askAgain(now);
+      return true;
+    }
     page = next;
     pageCameAt = now;
     placedOfPage = 0;
@@ -81,15 +101,28 @@ public final class LogReader {
     return true;
   }
 
+  /**
+   * Something before the page's ids is lacking here, or the two orders differ by more than those.
+   */
+  private void askAgain(long now) {
+    boolean mustWait = now - skippedInVainAt < SKIP_GAP_MILLIS;
+    skippedInVainAt = now;
+    isAnswered = true;
+    owedSince = Math.min(owedSince, now);
+    askNext(mustWait ? now + SKIP_GAP_MILLIS : now, LAG_MILLIS_MAX);
+  }
+
   long advance(long now) {
     review(now);
+    long pressedUntil = skippedInVainAt + PRESSED_GAP_MILLIS;
+    if (standby != null && standby.isPressed() && now < pressedUntil) return pressedUntil;
     if (page == null && (now >= askAt || saidUntried != log.isUntried())) {
       askAt = now + retryMillis;
       retryMillis = Math.min(2 * retryMillis, RETRY_MILLIS_MAX);
       saidUntried = log.isUntried();
-      out.accept(
-          new LogMessage.Ask(
-              serial, mark, log.arrivals().latestArrival(), !isAnswered, saidUntried));
+      boolean maySkip = standby != null && now - skippedInVainAt >= SKIP_GAP_MILLIS;
+      long latest = log.arrivals().latestArrival();
+      out.accept(new LogMessage.Ask(serial, mark, latest, !isAnswered, saidUntried, maySkip));
     }
     return askAt;
   }
@@ -108,8 +141,11 @@ public final class LogReader {
     page = null;
     mark = open.through();
     progressAt = now;
-    askNext(now, open.hasMore() ? LAG_MILLIS_MAX : RETRY_MILLIS_MAX);
-    if (open.hasMore()) return;
+    if (open.hasMore()) {
+      askNext(now, LAG_MILLIS_MAX);
+      return;
+    }
+    askNext(standby == null ? now : now + PAUSE_MILLIS, RETRY_MILLIS_MAX);
     wasLevel = true;
     endCameAt = pageCameAt;
     owedSince = Timers.NEVER;
@@ -143,7 +179,7 @@ public final class LogReader {
   public long levelAsOf(long heardAt, long roundTripMillis) {
     // News may have just missed one hold, and then waits for the next.
     long flightMillis = 2 * pace.holdMillis() + roundTripMillis;
-    boolean isQuiet = isLevel() && heardAt - progressAt > flightMillis;
+    boolean isQuiet = isLevel() && heardAt - askedAt > flightMillis;
     return (isQuiet ? heardAt : endCameAt) - flightMillis;
   }
 
@@ -153,6 +189,11 @@ public final class LogReader {
 
   public long progressAt() {
     return progressAt;
+  }
+
+  /** Since when it has waited for the open page's next event. */
+  public long stalledSince() {
+    return Math.max(progressAt, pageCameAt);
   }
 
   /** When a named event was last found to be lacking. */

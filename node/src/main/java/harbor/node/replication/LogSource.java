@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class LogSource {
   private static final int REMEMBERED_MAX = 4_096;
 
+  /** A page that skips names the events of so long, and of one and a half round trips. */
+  private static final long SPAN_MILLIS = 300;
+
   private final Log log;
   private final LogExchange.Pace pace;
   private final Consumer<LogMessage> out;
@@ -29,7 +32,8 @@ public final class LogSource {
   /** What the other has sent or named, and is not placed here yet. */
   private final Map<Long, Boolean> theirs = new BoundedMap<>(REMEMBERED_MAX);
 
-  private final LogTail tail = new LogTail();
+  private final LogTail tail;
+  LogExchange.@Nullable Standby standby;
   private LogMessage.@Nullable Ask last;
   private long newsFrom;
   private LogMessage.@Nullable Ask held;
@@ -43,8 +47,9 @@ public final class LogSource {
   private long ripening;
   private long ripensAt = Timers.NEVER;
 
-  LogSource(Log log, LogExchange.Pace pace, Consumer<LogMessage> out) {
+  LogSource(Log log, LogTail tail, LogExchange.Pace pace, Consumer<LogMessage> out) {
     this.log = log;
+    this.tail = tail;
     this.pace = pace;
     this.out = out;
     forgetNews();
@@ -85,9 +90,9 @@ public final class LogSource {
   }
 
   /** If its pace leaves any out, it must be told of every event, in order of arrival. */
-  public void notePlaced(long shortId, long arrival) {
+  public void notePlaced(long shortId, long arrival, long now) {
     boolean isTheirs = theirs.remove(shortId) != null;
-    tail.add(shortId, arrival, isTheirs);
+    tail.add(shortId, arrival, isTheirs, now);
     if (isTheirs || arrival <= newsFrom) return;
     news.put(shortId, arrival);
     if (news.size() <= REMEMBERED_MAX) return;
@@ -101,6 +106,7 @@ public final class LogSource {
     if (ask == null) return Timers.NEVER;
     long latest = log.arrivals().latestArrival();
     if (!mayWait) ripe = latest;
+    if (maySkip(ask)) ripe = Math.max(ripe, tail.arrivalAt(now - pace.holdMillis()));
     if (now >= ripensAt) {
       ripe = Math.max(ripe, ripening);
       ripensAt = Timers.NEVER;
@@ -122,8 +128,21 @@ public final class LogSource {
     long through = Math.max(ripe, acknowledged);
     if (acknowledged < ripe)
       through = acknowledged >= newsFrom ? listNews(ids) : listFromStore(ids);
-    return new LogMessage.Page(
-        ask.serial(), new Mark(log.generation(), through), through < ripe, ids);
+    if (maySkip(ask)) {
+      long spanMillis = SPAN_MILLIS + (standby == null ? 0 : 3 * standby.roundTripMillis() / 2);
+      List<Long> lastIds = tail.lastBefore(ripe, spanMillis, pace.idsMax());
+      if (through < ripe || lastIds.size() < ids.size())
+        return new LogMessage.Page(ask.serial(), markAt(ripe), false, true, lastIds);
+    }
+    return new LogMessage.Page(ask.serial(), markAt(through), through < ripe, false, ids);
+  }
+
+  private boolean maySkip(LogMessage.Ask ask) {
+    return ask.maySkip() || (standby != null && standby.isPressed());
+  }
+
+  private Mark markAt(long arrival) {
+    return new Mark(log.generation(), arrival);
   }
 
   /** Returns the arrival number that they lead to. */

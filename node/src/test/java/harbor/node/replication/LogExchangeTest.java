@@ -47,7 +47,7 @@ class LogExchangeTest {
     @Override
     public void place(EventId id) {
       super.place(id);
-      logs.source.notePlaced(ShortId.of(id), arrivalOf(id));
+      logs.source.notePlaced(ShortId.of(id), arrivalOf(id), now);
     }
 
     void takeFromTheOther(EventId id) {
@@ -154,6 +154,36 @@ class LogExchangeTest {
       tasks.add(new Task(now + 65, () -> home.takeFromTheOther(two.get(1))));
       pass(10);
     }
+  }
+
+  /** Each end gets the other's events by another way, and so in an order of its own. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void onStandbyAMarkSkipsOnlyWhatIsHeldAndCostsLittle(long seed) {
+    random.setSeed(seed);
+    for (End each : List.of(home, hall)) each.logs.setStandby(new LogExchange.Standby(300, false));
+    List<EventId> all = events(6_000);
+    EventId withheld = all.get(4_000 + random.nextInt(500));
+
+    for (EventId id : all) {
+      End first = id.equals(withheld) || random.nextBoolean() ? home : hall;
+      End second = first == home ? hall : home;
+      first.place(id);
+      if (id.equals(withheld)) {
+        assertThat(hall.logs.reader.isBehind(now)).isFalse();
+        assertThat(home.bytesSent).isLessThan(2 * 4_000);
+      } else {
+        tasks.add(new Task(now + 100 + random.nextInt(100), () -> second.place(id)));
+      }
+      pass(20);
+    }
+
+    assertThat(hall.logs.reader.isBehind(now)).isTrue();
+    assertThat(hall.logs.reader.mark().arrival()).isLessThan(home.arrivalOf(withheld));
+    hall.place(withheld);
+    pass(20_000);
+    assertThat(hall.logs.reader.mark().arrival()).isEqualTo(home.latestArrival());
+    assertThat(home.logs.reader.mark().arrival()).isEqualTo(hall.latestArrival());
   }
 
   @Test

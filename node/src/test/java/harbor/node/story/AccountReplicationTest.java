@@ -16,6 +16,7 @@ import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import harbor.sync.frame.Item;
 import harbor.sync.link.Link;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -107,6 +109,11 @@ class AccountReplicationTest {
     }
 
     @Override
+    public boolean hasOnlyMarks(byte[] fragment) {
+      return fragment[0] == '{';
+    }
+
+    @Override
     public CompletableFuture<Boolean> merge(UserId user, byte[] fragment) {
       if (isFull) return CompletableFuture.failedFuture(new IllegalStateException("full"));
       return CompletableFuture.completedFuture(wordsOf(user).add(new String(fragment, ISO_8859_1)));
@@ -150,6 +157,48 @@ class AccountReplicationTest {
             () -> each.owner.peer.tell(replica -> replica.heard(each, EVERYONE, frame)));
       }
     }
+  }
+
+  @Test
+  void manyReadersMarksCrossInAFractionOfTheirSizeAndABlockOvertakesThem() {
+    Host home = new Host(Role.HOME);
+    Host gateway = new Host(Role.GATEWAY);
+    SharedLine line = new SharedLine(conference, home.peer, 1_000_000, 600);
+    line.connect(gateway.peer);
+    List<UserId> readers = Stream.generate(() -> userWith(2, home)).limit(100).toList();
+    readers.forEach(gateway::serve);
+    conference.pass(60_000);
+    long before = line.up.bytes;
+
+    int written = read(gateway, readers, 30);
+
+    assertThat(line.up.bytes - before).isLessThan(written / 3);
+    line.bitsPerSecond = 16_000;
+    read(gateway, readers, 30);
+    gateway.write(readers.get(0), "block");
+    conference.within(8_000, () -> home.wordsOf(readers.get(0)).contains("block"));
+    BooleanSupplier areLevel =
+        () -> readers.stream().allMatch(each -> home.wordsOf(each).equals(gateway.wordsOf(each)));
+    assertThat(areLevel.getAsBoolean()).isFalse();
+    conference.within(300_000, areLevel);
+  }
+
+  /** Each sends her marks of one of five rooms every two seconds. Returns their bytes. */
+  private int read(Host at, List<UserId> readers, int seconds) {
+    String form =
+        "{\"!%1$s:harbor\":{\"chat.harbor.read\":{\"upTo\":\"%2$016x%3$s\",\"seen\":\"%2$016x%4$03x\"}},"
+            + "\"written\":{\"!%1$s:harbor chat.harbor.read\":%2$d}}";
+    int bytes = 0;
+    for (int turn = 0; turn < seconds / 2 * readers.size(); turn++) {
+      long now = conference.wallMillis();
+      String room = new BigInteger(160, new Random(turn % 5)).toString(16);
+      String last = new BigInteger(160, new Random(turn % 5 + now / 1_000)).toString(16);
+      String marks = form.formatted(room, now, last, conference.random.nextInt(4_096));
+      at.write(readers.get(turn % readers.size()), marks);
+      bytes += marks.length();
+      conference.pass(2_000 / readers.size());
+    }
+    return bytes;
   }
 
   @Test

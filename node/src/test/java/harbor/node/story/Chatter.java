@@ -91,12 +91,15 @@ final class Chatter {
             });
   }
 
-  /** How long each message since then took to each of the readers, or has waited. In order. */
-  List<Long> waitsSince(long millis, List<Peer> readers, Predicate<EventId> counts) {
+  /** How long each message of that time took to each of the readers, or has waited. In order. */
+  List<Long> waits(long fromMillis, long toMillis, List<Peer> readers, Predicate<EventId> counts) {
     List<Long> waits = new ArrayList<>();
     for (Said each : said)
       for (Peer reader : readers)
-        if (each.atMillis >= millis && reader != each.host && counts.test(each.id))
+        if (each.atMillis >= fromMillis
+            && each.atMillis < toMillis
+            && reader != each.host
+            && counts.test(each.id))
           waits.add(
               requireNonNull(placedAt.get(reader)).getOrDefault(each.id, venue.steadyMillis())
                   - each.atMillis);
@@ -105,7 +108,7 @@ final class Chatter {
   }
 
   long p99Since(long millis, List<Peer> readers) {
-    List<Long> waits = waitsSince(millis, readers, id -> true);
+    List<Long> waits = waits(millis, Long.MAX_VALUE, readers, id -> true);
     return waits.get(waits.size() * 99 / 100);
   }
 }

@@ -9,7 +9,9 @@ import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.Notary;
 import harbor.room.event.RoomEvent;
+import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
+import harbor.room.identity.SigningKey;
 import harbor.room.identity.Venue;
 import harbor.room.identity.VerifyingKey;
 import java.math.BigInteger;
@@ -38,6 +40,28 @@ class NewGatewayTest {
     assertThat(venue.steadyMillis() - startMillis).isLessThan(20_000);
     venue.within(30_000, () -> home.holds(offline));
     venue.awaitAgreement(gateway, home);
+  }
+
+  @Test
+  void aGuestWhoJoinedLastSpeaksAndReadsWhileTheCopyHasHardlyBegun() {
+    fillHome();
+    PrintedBadge badge = venue.print("guest", Role.ATTENDEE);
+    Device atHome = Device.enrol(badge, SigningKey.generate(venue.random));
+    home.publish(atHome.enrolment());
+    home.askAs(atHome, new Action.Join()).event();
+    Event earlier = home.askAs(atHome, new Action.Post("Said at the other host", null)).event();
+    Peer gateway = venue.gateway("gateway");
+    venue.internet.throttle(gateway, 1_000_000);
+    venue.internet.connect(gateway);
+
+    Device guest = Device.enrol(badge, SigningKey.generate(venue.random));
+    gateway.tell(replica -> replica.host(guest.enrolment(), refusal -> {}));
+    gateway.tell(replica -> replica.expectGuest(guest.user()));
+
+    venue.within(10_000, () -> gateway.shows(earlier));
+    Event said = gateway.askAs(guest, new Action.Post("Said here", null)).event();
+    venue.within(2_000, () -> home.disk.events().placed(said.id()) != null);
+    assertThat(gateway.replica().status().eventsMissing()).isGreaterThan(PEOPLE * EVENTS_EACH / 2);
   }
 
   @Test

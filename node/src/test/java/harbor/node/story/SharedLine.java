@@ -1,5 +1,7 @@
 package harbor.node.story;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.link.Link;
@@ -9,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A venue's one line to its home server, on which all gateways' streams share a queue each way, and
@@ -38,6 +41,9 @@ final class SharedLine {
   /** A larger frame is dropped without a word, and holds up the rest of its stream. */
   int frameBytesMax = Integer.MAX_VALUE;
 
+  /** As a gateway would that beats and passes nothing on. */
+  boolean dropsLocalEvents;
+
   private record Stream(End gateway, Set<End> stuck) {}
 
   private final Conference venue;
@@ -46,6 +52,7 @@ final class SharedLine {
   private final List<Local> locals = new ArrayList<>();
   private final Set<Peer> withoutLine = new HashSet<>();
   private final Set<Peer> withoutNetwork = new HashSet<>();
+  private @Nullable Peer carrier;
   private long opened;
   private boolean isCut;
 
@@ -89,6 +96,11 @@ final class SharedLine {
     withoutNetwork.add(gateway);
   }
 
+  /** The gateway that was last sent an event. */
+  Peer carrier() {
+    return requireNonNull(carrier);
+  }
+
   private long carry(Way way, int bytes) {
     way.bytes += bytes;
     way.idleAt = Math.max((double) venue.steadyMillis(), way.idleAt) + 8e3 * bytes / bitsPerSecond;
@@ -124,8 +136,10 @@ final class SharedLine {
       if (frame.length > frameBytesMax) stream.stuck.add(this);
       if (stream.stuck.contains(this)) return;
       Way way = this == home ? down : up;
-      way.events +=
+      long events =
           Frame.decode(frame).items().stream().filter(Item.Slice.class::isInstance).count();
+      way.events += events;
+      if (events > 0 && this == home) carrier = stream.gateway.owner;
       int payload = frame.length + TLS_AND_LENGTH_BYTES;
       int segments = 1 + payload / SEGMENT_BYTES;
       End other = this == home ? stream.gateway : home;
@@ -180,10 +194,17 @@ final class SharedLine {
     }
 
     @Override
-    public void send(long peer, byte[] frame) {
+    public void send(long peer, byte[] sent) {
       Local other = locals.get((int) peer);
       if (withoutNetwork.contains(owner) || withoutNetwork.contains(other.owner)) return;
+      byte[] frame = dropsLocalEvents ? withoutEvents(sent) : sent;
       venue.after(1, () -> other.owner.tell(replica -> replica.heard(other, number, frame)));
+    }
+
+    private byte[] withoutEvents(byte[] bytes) {
+      Frame frame = Frame.decode(bytes);
+      frame.items().removeIf(each -> each instanceof Item.Slice || each instanceof Item.Share);
+      return frame.encode();
     }
   }
 }

@@ -1,10 +1,20 @@
 package harbor.sync.lane;
 
+import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.held.SyncContext;
+import harbor.sync.time.Timers;
 
-/** Sends on a stream over the internet, where catch-up keeps to a {@link StreamWindow}. */
+/**
+ * Sends on a stream over the internet. Talk and catch-up each keep to a {@link StreamWindow}, so
+ * that what is more urgent finds only a short queue in front of it.
+ */
 final class StreamSender extends Sender {
+  /** Where a round trip is longer, talk waits a little for company: a frame costs 130 bytes. */
+  private static final int GATHERS_FROM_MILLIS = 400;
+
+  private static final int GATHER_MILLIS = 100;
+
   private final StreamWindow window;
 
   StreamSender(Lane lane, SyncContext context) {
@@ -14,38 +24,59 @@ final class StreamSender extends Sender {
 
   @Override
   long sendNext() {
-    if (catchUpBytes() > 0) {
-      if (window.wantsPing()) lane.ping();
-      if (!window.isOpen()) flush.within(StreamWindow.PING_AGAIN_MILLIS);
-    }
-    Priority least = window.isOpen() ? Priority.BULK : Priority.LIVE;
-    long wait = waitMillis(itemQueue.dueAt(lane.room(), least));
-    if (wait > 0) return wait;
-    probeCapacity();
-    int before = catchUpBytes();
-    ItemQueue.Payload payload = new ItemQueue.Payload(lane.room());
-    itemQueue.pack(payload, timers.now(), least);
+    boolean hasTalk = itemQueue.queuedBytes(Priority.LIVE) > 0;
+    boolean hasCatchUp =
+        itemQueue.queuedBytes(Priority.RECONCILIATION) + itemQueue.queuedBytes(Priority.BULK) > 0;
+    if (hasTalk) watch(window.talk);
+    if (hasCatchUp) watch(window.catchUp);
+    long dueAt = itemQueue.dueAt(lane.room(), Priority.URGENT);
+    if (hasTalk && window.talk.isOpen()) dueAt = Math.min(dueAt, sentAt + gatherMillis());
+    if (hasCatchUp && window.catchUp.isOpen()) dueAt = timers.now();
+    if (dueAt > timers.now()) return dueAt == Timers.NEVER ? dueAt : dueAt - timers.now();
+    ItemQueue.Payload payload = new WindowedPayload();
+    itemQueue.pack(payload, timers.now(), Priority.BULK);
     itemQueue.packRiders(payload);
-    window.sent(before - catchUpBytes());
-    pacer.setBacklog(hasBacklog() ? Long.MAX_VALUE : itemQueue.queuedBytes(Priority.LIVE));
-    emit(true, payload.bytes.toBytes());
+    // A pong shows that the other end has had the name.
+    emit(!lane.knowsRoundTrip(), payload.bytes.toBytes());
     return 0;
+  }
+
+  private void watch(StreamWindow.Flow flow) {
+    if (flow.wantsPing()) lane.ping();
+    if (!flow.isOpen()) flush.within(StreamWindow.PING_AGAIN_MILLIS);
+  }
+
+  private int gatherMillis() {
+    boolean fillsAFrame = itemQueue.queuedBytes(Priority.LIVE) >= lane.room();
+    return lane.roundTripMillis() < GATHERS_FROM_MILLIS || fillsAFrame ? 0 : GATHER_MILLIS;
   }
 
   @Override
   void sendTimed(Item item) {
     if (item instanceof Item.Ping ping) window.pinged(ping.serial());
-    super.sendTimed(item);
+    add(Priority.CONTROL, new ItemQueue.Entry(Frame.encode(item)));
   }
 
   @Override
   void pong(int serial, Neighbour from) {
+    pacer.ageOf(serial).ifPresent(from::noteRoundTrip);
     super.pong(serial, from);
-    window.pong(serial, from.isBacklogged());
+    window.pong(serial, from.isBacklogged(), from.isStandby());
     flush.within(0);
   }
 
-  private int catchUpBytes() {
-    return itemQueue.queuedBytes(Priority.RECONCILIATION) + itemQueue.queuedBytes(Priority.BULK);
+  private final class WindowedPayload extends ItemQueue.Payload {
+    WindowedPayload() {
+      super(lane.room());
+    }
+
+    @Override
+    boolean add(ItemQueue.Entry entry, Priority priority) {
+      StreamWindow.Flow flow = priority.isCatchUp() ? window.catchUp : window.talk;
+      boolean waits = !priority.isAtLeast(Priority.URGENT) && !flow.isOpen();
+      if (waits || !super.add(entry, priority)) return false;
+      if (priority != Priority.CONTROL) flow.sent(entry.bytes().length);
+      return true;
+    }
   }
 }

@@ -1,6 +1,7 @@
 package harbor.sync.mesh;
 
 import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
 import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.Iterator;
@@ -25,6 +26,9 @@ final class NoveltyRate {
 
   /** Whether to push the event rather than name it. What the peer then says is learnt from. */
   boolean tryPushing(int hint, int sort, double firstGuess) {
+    // The gateways have chosen this stream, or say so little that copies do not matter.
+    Neighbour peer = lane.isStream() ? lane.neighbourTable.lastHeard() : null;
+    if (peer != null && peer.standing().isOnTheLine) return true;
     endTrials();
     boolean push = shares.computeIfAbsent(sort, each -> firstGuess) >= WORTH_PUSHING;
     trials.put(hint, new Trial(sort, push, timers.now() + 5L * lane.roundTripMillis()));

@@ -1,0 +1,167 @@
+package harbor.node.replication;
+
+import harbor.node.carry.Past;
+import harbor.node.replication.NeedsMessage.Need;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.Placed;
+import harbor.sync.frame.Item;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Priority;
+import harbor.sync.time.BoundedMap;
+import harbor.sync.time.Timers;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * Answers the {@link NeedsFetcher}s on one lane. The shortest answers go first, so on a thin line
+ * only those wait long who have said much during a split.
+ */
+public final class NeedsServer {
+  /** Of one answer. The asker goes on from where it ends. */
+  private static final int EVENTS_MAX = 1_024;
+
+  private static final int QUEUED_EVENTS_MAX = 16_384;
+  private static final int READS_PER_TURN = 1_024;
+  private static final int SENT_MAX = 65_536;
+  private static final int OPEN_MAX = 8_192;
+
+  /** What is given to the lane can no longer be overtaken. */
+  private static final int LANE_BYTES_MAX = 16_000;
+
+  private static final long POLL_MILLIS = 2;
+  private static final long POLL_MILLIS_MAX = 50;
+
+  private record Order(Need need, boolean isUrgent) {}
+
+  /** The event that was asked for comes last. */
+  private record Answer(Order order, Deque<Event> events, int size) {}
+
+  private final Lane lane;
+  private final Past past;
+  private final Timers timers;
+  private final Timers.Alarm serve;
+  private final Deque<Order> orders = new ArrayDeque<>();
+
+  /** By hint, until the answer has left. This server may itself be waiting for the event. */
+  private final Map<Integer, Order> open = new BoundedMap<>(OPEN_MAX);
+
+  private final Queue<Answer> answers =
+      new PriorityQueue<>(
+          Comparator.comparing((Answer each) -> !each.order().isUrgent())
+              .thenComparingInt(Answer::size));
+  private final Map<Integer, Boolean> sent = new BoundedMap<>(SENT_MAX);
+  private int queuedEvents;
+  private long activeAt;
+
+  public NeedsServer(Lane lane, Past past, Timers timers) {
+    this.lane = lane;
+    this.past = past;
+    this.timers = timers;
+    this.serve = timers.alarm(this::serve);
+  }
+
+  public void take(NeedsMessage.Request request) {
+    activeAt = timers.now();
+    for (Need need : request.needs()) {
+      Order order = new Order(need, request.isUrgent());
+      if (orders.size() < OPEN_MAX && !order.equals(open.put(need.hint(), order))) queue(order);
+    }
+  }
+
+  public void placed(EventId id) {
+    Order order = open.get(id.hint());
+    if (order != null) queue(order);
+  }
+
+  /** For how long it has neither been asked nor sent anything. */
+  public long idleMillis() {
+    return timers.since(activeAt);
+  }
+
+  private void queue(Order order) {
+    if (order.isUrgent()) orders.addFirst(order);
+    else orders.addLast(order);
+    serve.within(0);
+  }
+
+  private void serve() {
+    if (!lane.isOpen()) return;
+    int end = Math.min(queuedEvents + READS_PER_TURN, QUEUED_EVENTS_MAX);
+    while (!orders.isEmpty() && (queuedEvents < end || orders.element().isUrgent())) {
+      Order order = orders.remove();
+      for (Placed each : past.events().placedWithHint(order.need().hint())) prepare(order, each);
+    }
+    while (!answers.isEmpty() && lane.queuedBytes(priorityOf(answers.element())) < LANE_BYTES_MAX)
+      sendNextOf(answers.element());
+    if (!answers.isEmpty() || !orders.isEmpty())
+      serve.after(Math.min(POLL_MILLIS_MAX, POLL_MILLIS + idleMillis() / 4));
+  }
+
+  private static Priority priorityOf(Answer answer) {
+    return answer.order().isUrgent() ? Priority.URGENT : Priority.RECONCILIATION;
+  }
+
+  private void sendNextOf(Answer answer) {
+    Event event = answer.events().remove();
+    queuedEvents--;
+    activeAt = timers.now();
+    boolean isLast = answer.events().isEmpty();
+    if (sent.put(event.id().hint(), true) == null || isLast)
+      lane.sendEvent(priorityOf(answer), event, true, false, Item.Slice.HOPS_MAX);
+    if (!isLast) return;
+    answers.remove();
+    open.remove(answer.order().need().hint());
+  }
+
+  private void prepare(Order order, Placed asked) {
+    List<Event> found = pastOf(asked, oldestLacking(asked, order.need().heldUntil()));
+    found.sort(Comparator.comparingLong(Event::clock));
+    found.add(asked.event());
+    answers.add(new Answer(order, new ArrayDeque<>(found), found.size()));
+    queuedEvents += found.size();
+  }
+
+  /** Whoever lacks an event of that time most likely lacks all later ones. */
+  private long oldestLacking(Placed asked, long heldUntil) {
+    Placed oldest = asked;
+    for (int step = 0; step < EVENTS_MAX; step++) {
+      Placed before = past.previousOf(oldest);
+      if (before == null || before.event().clock() <= heldUntil || wasSent(before.id())) break;
+      oldest = before;
+    }
+    return oldest.event().clock();
+  }
+
+  /** The newest of it, back to that clock. A join brings its device's enrolment. */
+  private List<Event> pastOf(Placed asked, long fromClock) {
+    List<Event> found = new ArrayList<>();
+    Set<EventId> seen = new HashSet<>();
+    Queue<Placed> next =
+        new PriorityQueue<>(Comparator.comparingLong((Placed each) -> -each.event().clock()));
+    for (Placed each = asked; each != null && found.size() < EVENTS_MAX; each = next.poll()) {
+      if (!each.equals(asked)) found.add(each.event());
+      if (each.kind() == Kind.JOIN && each.event() instanceof RoomEvent join)
+        found.addAll(past.history().get().keysOf(join.device()));
+      for (EventId id : past.of(each.id())) {
+        Placed need = seen.add(id) && !wasSent(id) ? past.events().placed(id) : null;
+        if (need != null && need.event().clock() >= fromClock) next.add(need);
+      }
+    }
+    return found;
+  }
+
+  private boolean wasSent(EventId id) {
+    return sent.containsKey(id.hint());
+  }
+}
