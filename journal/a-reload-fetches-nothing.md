@@ -27,6 +27,18 @@ A page that stays open now looks for a release every ten minutes ([KB13](bugs/kb
 
 They are compressed from 1 KiB. A stock client's sync keeps the old bound, since there it would cost the processor once for each reader of each message.
 
+## The history
+
+After a reload, a page loaded each room back over the last 500 messages that were read, only to find those that had come late while it was closed. That is about 110 bytes a message with gzip, in every room.
+
+| Option | Why not |
+| --- | --- |
+| Keep the timeline and the stream's token in the browser | A token holds at one host and in one run of it, and each erasure would have one more copy to reach |
+| The host compares with her marks | It may lack the page's last marks, and the rule would exist twice |
+| **The host gives the messages' names, as the marks have them** | Chosen: `GET /rooms/{room}/names`. The page loads only back to the first that it has not seen, and all if the host cannot say |
+
+What she has skipped, or has yet to read, is still loaded, since it is counted. Each room's last 50 events come with the first sync, though the browser has most of them.
+
 ## The directory
 
 To ask only once would leave a room that is made meanwhile out of sight, and a push of changes would need a new part of the stream for a screen that is seldom open. So each wait is as long as all before it, which is ten requests in the first hour. While the node is catching up, it is 5 s as before.

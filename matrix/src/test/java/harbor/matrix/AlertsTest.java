@@ -69,6 +69,27 @@ class AlertsTest {
   }
 
   @Test
+  void othersMessagesAreNamedAsInReadMarksUnlessThereAreTooMany() {
+    olga.tells(phone);
+    ana.post("/join/" + room, "");
+    ana.say(room, "Her own");
+    olga.does(room, new Action.Redact(Ids.parseEvent(olga.says(room, "Deleted"))));
+    String message = olga.says(room, "Named");
+    olga.tells(phone);
+    String order = ana.event(room, message).findPath("chat.harbor.order").asText();
+    String path = Client.HARBOR + "/rooms/" + room + "/names";
+
+    assertThat(ana.get(path).path("names"))
+        .extracting(JsonNode::asText)
+        .containsExactly(order.substring(0, 16) + "001");
+
+    for (int i = 0; i < 1_000; i++) olga.says(room, "Chatter");
+    olga.tells(phone);
+    assertThat(ana.get(path).has("names")).isFalse();
+    assertThat(ana.get(path + "?from=t" + order).required("names")).isEmpty();
+  }
+
+  @Test
   void mentionsAreFoundAcrossPagesWithoutTheRest() {
     olga.tells(phone);
     ana.post("/join/" + room, "");

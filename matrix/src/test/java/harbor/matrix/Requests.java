@@ -90,6 +90,7 @@ final class Requests {
       GET /_matrix/client/unstable/chat.harbor/rooms/ROOM/summary
       GET /_matrix/client/unstable/chat.harbor/rooms/ROOM/urgent
       GET /_matrix/client/unstable/chat.harbor/rooms/ROOM/mentions?from=t7FAR&to=t0FAR
+      GET /_matrix/client/unstable/chat.harbor/rooms/ROOM/names?from=t7FAR&to=t0FAR
       """;
 
   private Requests() {}

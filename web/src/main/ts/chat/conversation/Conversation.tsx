@@ -2,6 +2,7 @@ import type { ComponentChild } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { afterColon, t } from "../../common/i18n";
 import { keepTrying } from "../model/requests";
+import { lateFrom, seekLate } from "../model/lateSearch";
 import type { Room } from "../model/Room";
 import { MODERATOR } from "../model/RoomState";
 import { successorOf } from "../people/successor";
@@ -94,8 +95,9 @@ function useLoading(room: Room): { opened: boolean; hasGap: boolean } {
     const load = async () => {
       if (!opened) await timeline.loadEarlier(UNREAD_PAGE).finally(() => setOpened(true));
       await timeline.refresh();
-      if (reading.rememberedFrom && reachesMarker())
-        await timeline.loadFrom(reading.rememberedFrom);
+      await seekLate(room);
+      const from = lateFrom(room);
+      if (from && reachesMarker()) await timeline.loadFrom(from);
     };
     // One request can fail while the sync goes on, and then nothing else would ask again.
     return keepTrying(

@@ -114,11 +114,16 @@ export class Reading {
     return this.stored.peek();
   }
 
-  /** How far back to load, to have what was late, and to find what came late while the app was closed. */
-  get rememberedFrom(): string | undefined {
+  /**
+   * How far back to load, to have what was late, and to find what came late while the app was closed.
+   *
+   * @param seenUpTo a key before which nothing has
+   */
+  rememberedFrom(seenUpTo = ""): string | undefined {
     const { upTo, since } = this.stored.value;
     const late = [...this.latePrints.value].filter((print) => !this.idsByPrint.has(print));
-    return upTo ? [...late.map(timeOf), this.earlier?.since ?? since].sort()[0] : undefined;
+    const unknownFrom = seenUpTo > since ? seenUpTo : since;
+    return upTo ? [...late.map(timeOf), this.earlier?.since ?? unknownFrom].sort()[0] : undefined;
   }
 
   /** All up to this key has been read, but for what came late. */

@@ -1,5 +1,6 @@
 import { effect, signal, untracked } from "@preact/signals";
 import { numeral } from "../../common/i18n";
+import { lateFrom, seekLate } from "../model/lateSearch";
 import { pauseAfter } from "../model/requests";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
@@ -38,10 +39,15 @@ export function loadWhatCountsNeed(session: Session): () => void {
     const room = short ?? joined.find((each) => each.earlierMentions.isDue);
     if (!room) return;
     busy.value = true;
-    void untracked(() => (short ? room.timeline.loadEarlier(PAGE) : room.earlierMentions.seek()))
+    void untracked(() => (short ? loadMore(room) : room.earlierMentions.seek()))
       .catch((failure) => pauseAfter(failure, Infinity))
       .then(() => (busy.value = false));
   });
+}
+
+async function loadMore(room: Room) {
+  await seekLate(room);
+  if (untracked(() => needsMore(room))) await room.timeline.loadEarlier(PAGE);
 }
 
 function needsMore(room: Room): boolean {
@@ -50,6 +56,7 @@ function needsMore(room: Room): boolean {
   if (timeline.events.value.length >= LOADED_MAX) return false;
   // Messages leave in order, so if the earliest own one has left, all before it have.
   if (isStuck(room, ownIn(room)[0] ?? "")) return true;
-  if (reading.rememberedFrom && !timeline.covers(reading.rememberedFrom)) return true;
+  const from = lateFrom(room);
+  if (from && !timeline.covers(from)) return true;
   return !timeline.covers(reading.readThrough) && reading.unread.value <= UNREAD_SHOWN_MAX;
 }

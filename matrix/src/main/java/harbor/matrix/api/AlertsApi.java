@@ -39,6 +39,7 @@ final class AlertsApi {
   static void addTo(Api api) {
     api.addExtension("GET", "/rooms/:room/urgent", AlertsApi::urgent);
     api.addExtension("GET", "/rooms/:room/mentions", AlertsApi::mentions);
+    api.addExtension("GET", "/rooms/:room/names", AlertsApi::names);
     api.addExtension("GET", "/held/:event", AlertsApi::held);
   }
 
@@ -100,10 +101,38 @@ final class AlertsApi {
         .put("order", PageTokens.orderKey(event.key()));
   }
 
+  /** Of others' messages, as read marks name them. None unless one reading gives them all. */
+  private static CompletableFuture<JsonNode> names(Exchange exchange) {
+    Page.Query query = stretchAskedFor(exchange);
+    UserId user = exchange.session().user();
+    return exchange.readRoom(
+        view -> Page.readUpToGap(view, query),
+        page -> {
+          ObjectNode json = Json.object();
+          if (page.next() != null) return json;
+          ArrayNode names = json.putArray("names");
+          for (ClientEvent line : page.lines()) {
+            if (!isOthersMessage(line.entry(), user)) continue;
+            String order = PageTokens.orderKey(line.placed().key());
+            names.add(order.substring(0, 16) + order.substring(order.length() - 3));
+          }
+          return json;
+        });
+  }
+
+  private static boolean isOthersMessage(Entry entry, UserId reader) {
+    return entry.placed().kind() == Kind.MESSAGE
+        && entry.redaction() == null
+        && !entry.placed().roomEvent().sender().equals(reader);
+  }
+
+  private static Page.Query stretchAskedFor(Exchange exchange) {
+    return new Page.Query(
+        true, place(exchange, "from"), place(exchange, "to"), Page.LINES_MAX, Page.BYTES_MAX);
+  }
+
   private static CompletableFuture<JsonNode> mentions(Exchange exchange) {
-    Page.Query query =
-        new Page.Query(
-            true, place(exchange, "from"), place(exchange, "to"), Page.LINES_MAX, Page.BYTES_MAX);
+    Page.Query query = stretchAskedFor(exchange);
     return exchange.readRoom(
         view -> Page.read(view, query),
         page -> {
@@ -121,8 +150,7 @@ final class AlertsApi {
     Entry entry = line.entry();
     UserId user = reader.user();
     Placed placed = entry.placed();
-    if (placed.kind() != Kind.MESSAGE || entry.redaction() != null) return false;
-    return !placed.roomEvent().sender().equals(user)
+    return isOthersMessage(entry, user)
         && !entry.isUnwitnessed()
         && ((line.isSealed() && reader.keyInBrowser())
             || Mentions.areForUser(placed, user)
