@@ -32,17 +32,19 @@ Six a second for an hour are then 4.4 MB. The limit of 6 MB leaves 277 bytes for
 
 ## What it gains
 
-`harbor bench clients`, 5,000 readers in 333 rooms, texts of 100 bytes, one run each on four cores that other work shared. Every reader got every message once and in order.
+`harbor bench clients`, 5,000 readers in 333 rooms, texts of 100 bytes, on four cores that other work shared. Every reader got every message once and in order.
 
 | Wire bytes for a delivery | 300 a second | 1,000 a second |
 | --- | --- | --- |
 | Before | 1,194 | 749, with two fifths refused |
-| Rows, and writes gathered by load | 225 | 190 to 203 |
+| Rows, and writes gathered by load | 225, 244 | 190 to 207 |
 | NATS 2.9 | 236 | 197 |
 | The floor, which gathers nothing | 225 | 214 |
 
 A starved server gathers more, so these are a little low. The earlier 1,286 was taken on quieter cores.
 At 50 messages a second to 2,000 readers nearly every message is a write of its own, and the heartbeats count: a delivery then took 362 to 369 bytes.
+
+Chromium at a gateway, in a room of 300 with six messages a second, took 80 kB down and 25 kB up in 60 s, in IP bytes. That is **4.8 MB an hour** down, where it was 26 to 29. A whole hour was not run.
 
 ## What went wrong
 

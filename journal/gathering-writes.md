@@ -45,6 +45,22 @@ The other bound is the node's one thread, which drafts, stores and publishes eac
 | NATS 2.9, on three cores | 70,000 | |
 
 Every write dirties the same dozen cards of its connection's objects, which G1 cleaned again and again.
+`GCTimeRatio=99` was tried, in the hope of a larger young generation and so rarer pauses. The heap grew to 7.6 GB for 150 MB that were live, and the pauses came as often. It is left out.
+
+## Beside the limits
+
+With all of the above, 5,000 readers and four shared cores, of which the server got about two. The generator itself was up to 0.1 s late, so the waits are upper bounds.
+
+| Messages a second | Deliveries a core-second | Wire bytes | p50, p99, ms | Refused |
+| --- | --- | --- | --- | --- |
+| 300 | 42,000 | 244 | 55, 146 | None |
+| 1,000 | 102,000 | 207 | 100, 373 | None |
+| 2,000 | 175,000 | 193 | 273, 1,030 | None |
+| 4,000 | 217,000 | 190 | 3,333, 11,688 | None |
+| NATS at 1,000, in the minute before | 61,000 | 211 | 13, 66 | |
+
+That is 1.7 times NATS, where the aim was twice. Eight quiet cores with 15,000 readers have not been run.
+At 4,000 a second the waits are those of senders whose messages queue behind their own last, while each turn of the node stays too short for the `LoadShedder`.
 
 ## One core and 512 MiB
 

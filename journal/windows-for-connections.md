@@ -35,7 +35,7 @@ At the check, 10 s after the last talk, 7 to 13 of 16 phones still differed from
 
 One storm was run, to check answers: seed 311, with 2,300 browsers and 1,500 joins, on ten cores that simulations kept full. One phone was stopped for 15 s after the joins.
 Every reader got each of 5,991 messages once and in order, and all 18 nodes agreed, on members too. The p99 of talk to phones was **7.9 s** in calm, **1.09 s** in the joins, 0.57 s after them, and 2.8 s when the gateway died.
-In calm the load's own generators were 6 s late, and browsers waited as long as phones. So a slow calm stage needs no `BulkQueue`, and the guess above may be wrong.
+In calm the load's own generators were 6 s late, and browsers waited as long as phones. So a slow calm stage needs no `BulkQueue`, and the guess above may be wrong. It [was the benchmark's late arrival](gathering-writes.md#the-storms-calm-stage), and the product has since got [another such queue](bulk-before-talk.md).
 
 ## Windows or streams
 
