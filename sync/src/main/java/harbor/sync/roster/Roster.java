@@ -1,5 +1,7 @@
 package harbor.sync.roster;
 
+import static java.util.stream.Collectors.toList;
+
 import harbor.room.event.Event;
 import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Item;
@@ -100,7 +102,7 @@ public final class Roster {
         .filter(each -> !blocks.lists(each))
         .filter(
             each -> !lane.hintLog.wasParcelledWithin(RosterState.DEMAND_MILLIS, each.id().hint()))
-        .toList();
+        .collect(toList());
   }
 
   public void beforeOwnTalk() {
@@ -280,7 +282,7 @@ public final class Roster {
     if (timers.since(listedAt) < lane.roundTripMillis() / 2) return;
     listsOwed--;
     listedAt = timers.now();
-    List<Integer> labels = blocks.labels().stream().limit((lane.room() - 2) / 4).toList();
+    List<Integer> labels = blocks.labels().stream().limit((lane.room() - 2) / 4).collect(toList());
     lane.send(Priority.CONTROL, new Item.RosterList(labels, context.isServer));
   }
 }

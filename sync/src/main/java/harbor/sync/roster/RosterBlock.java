@@ -1,5 +1,7 @@
 package harbor.sync.roster;
 
+import static java.util.stream.Collectors.toList;
+
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
@@ -26,7 +28,7 @@ record RosterBlock(int label, List<EventId> ids, long atMillis) {
   private static final int SHARE_OVERHEAD_BYTES = 18;
 
   static RosterBlock of(int label, List<Event> events, long atMillis) {
-    return new RosterBlock(label, events.stream().map(Event::id).toList(), atMillis);
+    return new RosterBlock(label, events.stream().map(Event::id).collect(toList()), atMillis);
   }
 
   static boolean mayHold(Event event) {
@@ -49,7 +51,7 @@ record RosterBlock(int label, List<EventId> ids, long atMillis) {
   }
 
   static int labelOf(List<Event> events, FecBlock code) {
-    return labelOf(events.stream().map(Event::bytes).toList(), code.size());
+    return labelOf(events.stream().map(Event::bytes).collect(toList()), code.size());
   }
 
   /** Keys and signatures do not deflate, and two deflaters need not agree. */
