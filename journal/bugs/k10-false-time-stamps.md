@@ -29,4 +29,4 @@ A feigned queue of 400 ms can also be learnt as the path. The two liars then hid
 
 **Since [one queue](../one-queue.md).** The pings and records are gone. A peer that keeps denying the queue is simply exempt from the rate, which passes all these rhythms. It has still been shown only on a model of one channel.
 
-**Since [the rate has gone](../no-rate-for-bluetooth.md).** Stamps set no pace. The test is now `FlowControlTest.peersThatFeignAQueueSlowOnlyThemselves`.
+**Since [the rate has gone](../no-rate-for-bluetooth.md).** Stamps set no pace. `FalseStampsTest` holds with windows too.
