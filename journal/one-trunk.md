@@ -37,8 +37,15 @@ These are runs of the finished step, one for each line. Each kept every promise.
 | | Seed | Caught up after 100 s, for 30 | All phones | Twice the floor | Busiest phone |
 | --- | --- | --- | --- | --- | --- |
 | `uplink` | 13 | 3.1 s | 2.84 MB | 2.99 MB | 130 kB |
-| `uplink-far` | 15 | 4.7 s | 2.73 MB | 2.91 MB | 140 kB |
-| `uplink-pooled` | 14 | 1.2 s | 2.77 MB | 3.01 MB | |
+| `uplink-far` | 12 | 10.5 s | 2.91 MB | 3.11 MB | 135 kB |
+| | 14 | 1.5 s | 2.71 MB | 3.01 MB | 135 kB |
+| | 15 | 4.7 s | 2.73 MB | 2.91 MB | 140 kB |
+| `uplink-pooled` | 11 | 1.5 s | 3.01 MB | 3.26 MB | |
+| | 14 | 1.2 s | 2.77 MB | 3.01 MB | |
+| | 15 | 5.4 s | 2.75 MB | 2.91 MB | |
+
+On real processes, on a busy machine, three phones with mobile data were two and three hops from two gateways. One was frozen, and the other two were killed 5 s before it woke. No message then waited over 11.1 s. With a liar on the gateways' Wi-Fi, none waited over 4 s once a phone was online.
+So few radios keep their crossings, so those runs show the route, the beats and the sweeps. The saving in mobile data has been seen only in the simulator.
 
 ## What went wrong on the way
 
@@ -59,5 +66,8 @@ With those, a liar on the gateways' own Wi-Fi is left after 8 to 9 s, on two see
 - The guesses at who leads to a server (`reachesNetwork`, `leadsToServer`, `isInServersTree`, `slowWayToServer`) all remain, and so do N122, KB7 and KB11. They are asked at every phone in every venue, so only standing beats could replace them.
 - Crossings to the internet remain on a Wi-Fi with multicast, and among fewer than 16 radios. Phones there pay as before, up to their cap.
 - A liar who passes beats and lets an event through every ten seconds is not blamed. One who is on a trunk can pass a fresh blame on to honest hops. On a broadcast link a liar sheds its penalty with a new name.
+- An old request that is replayed opens a trunk to its replayer, as a child's subscription to everything does. The cap bounds both. A fresh one that is replayed first can make an honest way seem silent.
+- Two stores that stay apart for good are swept every 4 s. Those queries are not counted, though the beats beside them are.
+- A gateway whose stream passes only small packets builds no trunk.
 - A phone cannot tell mobile data from a free line, so the cap holds on both.
 - A resting stream notices a stall after up to 20 s, where it took 6.5. That is also how long its phone may take to move to another home server.
