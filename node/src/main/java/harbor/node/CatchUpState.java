@@ -268,6 +268,11 @@ final class CatchUpState {
         && clock.steadyMillis() - thawedAt >= SPLIT_MILLIS;
   }
 
+  /** Like a phone, a server that has lost nothing has all the joins that it has signed itself. */
+  boolean hasAllJoinsOf(DeviceId author) {
+    return author.equals(self) && !lostDisk;
+  }
+
   /** A phone that has lost nothing has its user's own joins, whatever else it lacks. */
   boolean lacksWhatHomeCounted() {
     return (isServer || lostDisk) && homeCount.isUnmet() && awaitsHome();
