@@ -65,6 +65,20 @@ class SpecialRoomsTest {
   }
 
   @Test
+  void neitherBecomesAnOrdinaryRoomByAnOpeningOrADeletedName() {
+    String direct =
+        create(
+            "{'is_direct': true, 'invite': ['@u4:harbor'], 'creation_content': {'chat.harbor.sealed': false}}");
+    String report = "/rooms/" + create("{'name': 'Report to the staff', 'invite': ['@u1:harbor']}");
+    String name = ana.get(report + "/state/m.room.name/?format=event").path("event_id").asText();
+    String opening = "{'join_rule': 'public'}";
+
+    assertThat(ana.call("PUT", "/rooms/" + direct + "/state/m.room.join_rules/", opening).error())
+        .isEqualTo(REFUSED);
+    assertThat(ana.call("PUT", report + "/redact/" + name + "/t", "{}").error()).isEqualTo(REFUSED);
+  }
+
+  @Test
   void aModeratorCannotEndAnAlarmButPinsAndDeletesAllElse() {
     String alarm = olga.says(news, "Fire");
     String plain = olga.says(news, "Lunch");

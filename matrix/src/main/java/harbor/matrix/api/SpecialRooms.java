@@ -23,6 +23,8 @@ final class SpecialRooms {
 
   static void requireFitting(Action action, Room room, Exchange exchange, Replica replica) {
     if (action instanceof Action.Configure change) requireSameKind(change, room);
+    if (action instanceof Action.SetJoinRule set && set.rule() == JoinRule.PUBLIC && isDirect(room))
+      throw MatrixError.forbidden("A direct conversation cannot be made public.");
     if (action instanceof Action.Invite invite) {
       requireParty(invite.user(), room);
       if (isReport(room) && !invite.user().equals(room.id().author()))
@@ -38,6 +40,11 @@ final class SpecialRooms {
     if (!ReportApi.staffOf(exchange, replica).containsAll(invitees))
       throw Exchange.missing(
           replica, MatrixError.forbidden("A report is only for its reporter and the organisers."));
+  }
+
+  private static boolean isDirect(Room room) {
+    String parties = room.setting(RoomView.DIRECT);
+    return parties != null && !parties.isEmpty() && room.joinRule() == JoinRule.INVITE;
   }
 
   private static boolean isReport(Room room) {
@@ -56,8 +63,8 @@ final class SpecialRooms {
   }
 
   private static void requireParty(UserId invitee, Room room) {
-    String parties = room.setting(RoomView.DIRECT);
-    if (parties == null || parties.isEmpty() || room.joinRule() != JoinRule.INVITE) return;
+    if (!isDirect(room)) return;
+    String parties = String.valueOf(room.setting(RoomView.DIRECT));
     if (!invitee.equals(room.id().author()) && !parties.contains(Ids.user(invitee)))
       throw MatrixError.forbidden(
           "Nobody else can be invited into a direct conversation. Make a new room for the group.");

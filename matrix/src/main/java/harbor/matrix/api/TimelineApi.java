@@ -106,8 +106,11 @@ final class TimelineApi {
         .<@Nullable Action>ask(
             replica -> {
               Room room = replica.room(exchange.roomId());
-              if (room != null) SpecialRooms.requireFitting(redaction, room, exchange, replica);
-              return emptying(redaction, exchange, replica);
+              if (room == null) return null;
+              SpecialRooms.requireFitting(redaction, room, exchange, replica);
+              Action empty = emptying(redaction, exchange, replica);
+              if (empty != null) SpecialRooms.requireFitting(empty, room, exchange, replica);
+              return empty;
             })
         .thenCompose(
             empty ->
