@@ -37,6 +37,7 @@ After a reload, a page loaded each room back over the last 500 messages that wer
 | The host compares with her marks | It may lack the page's last marks, and the rule would exist twice |
 | **The host gives the messages' names, as the marks have them** | Chosen: `GET /rooms/{room}/names`. The page loads only back to the first that it has not seen, and all if the host cannot say |
 
+That alone changed nothing in the measured reload. The open room still loaded a page of 250 ahead of any scrolling, since a first sync's 50 rows were within its margin of 60. The margin is now 10 until the reader scrolls back.
 What she has skipped, or has yet to read, is still loaded, since it is counted. Each room's last 50 events come with the first sync, though the browser has most of them.
 
 ## The directory

@@ -22,6 +22,8 @@ import { dayOf, sameDay } from "./words";
 import { MemberCard, ReportDialog, VenueBan } from "../later/later";
 
 const LOAD_WITHIN_ROWS = 60;
+/** For someone who has not scrolled back, and mostly will not. A first sync has 50 events. */
+const LOAD_AT_END_WITHIN_ROWS = 10;
 /** Fewer, since this takes the air from others. */
 const FETCH_WITHIN_ROWS = 25;
 
@@ -89,7 +91,8 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
     if (!live) return;
     if (room.membership.value === "join") {
       const isBeyond = timeline.showsBeyondHole.value;
-      if (isBeyond ? isWithin(LOAD_WITHIN_ROWS) : from < LOAD_WITHIN_ROWS)
+      const margin = atEnd ? LOAD_AT_END_WITHIN_ROWS : LOAD_WITHIN_ROWS;
+      if (isBeyond ? isWithin(LOAD_WITHIN_ROWS) : from < margin)
         timeline.loadEarlier(250).catch(later);
       if (isBeyond && from < Math.min(gap, LOAD_WITHIN_ROWS))
         timeline.loadBeyondHole().catch(later);
