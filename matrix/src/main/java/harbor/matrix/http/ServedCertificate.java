@@ -3,6 +3,7 @@ package harbor.matrix.http;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
@@ -48,10 +49,15 @@ public final class ServedCertificate implements Supplier<SslContext> {
     String complaint;
     try {
       if (!Arrays.equals(Files.readAllBytes(chainFile), loaded.chain())) {
-        loaded = load(chainFile, keyFile);
+        Loaded next = load(chainFile, keyFile);
+        if (next.notAfter().isBefore(now) && next.notAfter().isBefore(notAfter()))
+          throw new IOException(chainFile + " expired at " + next.notAfter());
+        loaded = next;
         LOG.info("now serving {}, which ends at {}", chainFile, notAfter());
       }
       complaint = Https.complaintAbout(chainFile, now);
+    } catch (NoSuchFileException e) {
+      complaint = "still serving the earlier certificate: " + e.getFile() + " is missing";
     } catch (IOException e) {
       complaint = "still serving the earlier certificate: " + e.getMessage();
     }

@@ -93,6 +93,25 @@ class HttpsTest {
   }
 
   @Test
+  void anExpiredCertificateDoesNotReplaceOneThatEndsLater() throws Exception {
+    KeyStore good = selfSigned("EC");
+    Path chain = pem("CERTIFICATE", good.getCertificate("mykey").getEncoded());
+    Path key = pem("PRIVATE KEY", good.getKey("mykey", PASSWORD.toCharArray()).getEncoded());
+    ServedCertificate served = new ServedCertificate(chain, key);
+    SslContext first = served.get();
+    Files.delete(folder.resolve("store"));
+    KeyStore old = selfSigned("EC -startdate -100d");
+
+    byte[] secret = old.getKey("mykey", PASSWORD.toCharArray()).getEncoded();
+    Files.write(key, Files.readAllBytes(pem("PRIVATE KEY", secret)));
+    Files.write(
+        chain, Files.readAllBytes(pem("CERTIFICATE", old.getCertificate("mykey").getEncoded())));
+    served.poll(Instant.now());
+
+    assertThat(served.get()).isSameAs(first);
+  }
+
+  @Test
   void aHandshakeIsNotWorkedOutOnTheThreadThatServesConnections() throws Exception {
     KeyStore made = selfSigned("EC");
     PrivateKey key = (PrivateKey) made.getKey("mykey", PASSWORD.toCharArray());
