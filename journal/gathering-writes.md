@@ -87,7 +87,7 @@ These were not timed apart.
 
 `bench storm` gave its 5,750 browsers 33 s to arrive, and the stages' talk was due from then on, whether or not they had. With only three phones beside them, they took 30 s, while none of the home server's own threads was near a full core.
 A share sends nothing until all its people are reading, so any overrun was counted as waits in the calm stage, for browsers and phones alike. In that run, which was in time, the calm p99 was 0.38 s.
-The stages now begin 2 s after the last first sync, on a server that is as cold as before, and the arrival's length is printed. `bench venue` keeps its timetable, since its shares cannot be told anything.
+The stages now begin 2 s after the last first sync, on a server that is as cold as before, and an arrival that takes longer than before is a miss of its own. So calm stages from before this change cannot be compared with later ones. `bench venue` keeps its timetable, since its shares cannot be told anything.
 
 ## What is left
 

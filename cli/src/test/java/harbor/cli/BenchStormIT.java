@@ -26,6 +26,7 @@ class BenchStormIT {
             storm(
                 "--phones 3 --at-home 30 --at-gateways 10 --joins 20 --rate 10 --seconds 3 --loss 0.05"))
         .containsPattern("after the joins: the Wi-Fi carried [1-9]\\d{0,2} kbit/s")
+        .containsPattern("the arrival: \\d+ s, limit 5: ")
         .containsPattern("joins: .* of 20\n")
         .contains("the histories of 5 nodes", "all nodes agree")
         .containsPattern("talk to phones, a gateway dies: p90 \\d+ ms of [1-9]");

@@ -34,7 +34,7 @@ final class BulkQueue {
   private static final int MORE_PER_ROUND = 8;
   static final long BEHIND_FROM_MILLIS = LoadShedder.RATIONED_FROM_MILLIS / 2;
 
-  /** Under the 15 s that the app gives a host to sign it in. */
+  /** Under the 15 s that the app gives a host to sign it in. It is heeded as each round ends. */
   static final long WAIT_MILLIS_MAX = 10_000;
 
   private record Waiter(CompletableFuture<@Nullable Void> turn, long refusedAtMillis) {}

@@ -23,7 +23,7 @@ final class NodeProcesses implements AutoCloseable {
   static final String SERVED =
       " --https-cert v/certificate.pem --https-key v/key.pem --import v/venue.events";
 
-  private static final int CUE_SECONDS = 2;
+  static final int CUE_SECONDS = 2;
 
   private final Launch launch;
   private final Path folder;

@@ -46,6 +46,7 @@ public final class StormBenchmark {
     new ObjectMapper().writeValue(folder.resolve("plan.json").toFile(), storm.plan());
     VenueBenchmark.make(folder.resolve("plan.json"), folder.resolve("v"));
     List<Path> records;
+    long arrivalSeconds;
     try (ShapedWifi wifi =
             new ShapedWifi(storm.wifiKbit(), storm.loss(), Storm.HOME_PORT, GATEWAY_PORTS);
         NodeProcesses processes = new NodeProcesses(launch, folder, wifi::inside)) {
@@ -54,14 +55,20 @@ public final class StormBenchmark {
       long now = Instant.now().getEpochSecond();
       // A machine that is slow to start the nodes will be slow to start the shares.
       long start = now + LEAD_SECONDS + (now - began);
-      playStages(wifi, processes, processes.startShares(SHARES, start, out));
+      Instant first = processes.startShares(SHARES, start, out);
+      arrivalSeconds = first.getEpochSecond() - NodeProcesses.CUE_SECONDS - start;
+      playStages(wifi, processes, first);
       records = processes.awaitShares(SHARES);
     }
 
     VenueVerdict verdict = new VenueBenchmark(folder.resolve("v")).judge(records, lost);
     verdict.print(out);
     boolean met = printLimits(verdict);
-    return met && verdict.faults.isEmpty();
+    boolean isInTime = arrivalSeconds <= storm.arrivalSeconds();
+    out.printf(
+        "the arrival: %d s, limit %d: %s%n",
+        arrivalSeconds, storm.arrivalSeconds(), isInTime ? "met" : "MISSED");
+    return met && isInTime && verdict.faults.isEmpty();
   }
 
   private void startNodes(NodeProcesses processes) throws IOException, InterruptedException {
