@@ -95,5 +95,6 @@ With a crowd counted from 10 and many strangers from 6, 18 phones and a gateway 
 
 - **The election.** A fresh hub yields to any rival that it has heard once, and that one yields to the next, so half of the hall can be without a hub for 20 s. Later hubs are placed nearly by chance, and four to six stay where three would do.
   Left to try: a sketch of each hub's neighbours in its beacon, from which a node could tell how near the hub is, and how many it would itself add.
+- **One forged share spoils its block** for all who hear it, since only the whole has a hash. A forger can so keep the roster from a crowd, which then asks by name.
 - **Partial phones** pay about 0.3× after a rush, for each one's first page and its question for its own memberships.
 - **It is more code than it replaces.** The roll call and the introductions were 242 lines.

@@ -19,7 +19,11 @@ final class Blocks {
   private final SyncContext context;
   private final Map<Integer, RosterBlock> held = new BoundedMap<>(COUNT_MAX);
   private final Map<Integer, Boolean> known = new BoundedMap<>(16 * COUNT_MAX);
-  private final Map<EventId, Boolean> entries = new BoundedMap<>(ENTRIES_MAX);
+
+  /**
+   * When each was first listed. They outlast a block that is pushed out, or it would be cut again.
+   */
+  private final Map<EventId, Long> entries = new BoundedMap<>(ENTRIES_MAX);
 
   Blocks(SyncContext context) {
     this.context = context;
@@ -29,7 +33,7 @@ final class Blocks {
   int add(RosterBlock block) {
     noteKnown(block.label());
     int news = 0;
-    for (EventId id : block.ids()) if (entries.put(id, true) == null) news++;
+    for (EventId id : block.ids()) if (entries.putIfAbsent(id, block.atMillis()) == null) news++;
     if (news > 0) held.put(block.label(), block);
     return news;
   }
@@ -53,15 +57,13 @@ final class Blocks {
 
   void remove(RosterBlock block) {
     held.remove(block.label());
+    block.ids().forEach(entries::remove);
   }
 
   /** Whoever was on an old block and is still there can then be listed again. */
   void dropOld() {
-    for (RosterBlock block : List.copyOf(held.values())) {
-      if (context.timers.since(block.atMillis()) < KEEP_MILLIS) return;
-      remove(block);
-      block.ids().forEach(entries::remove);
-    }
+    held.values().removeIf(block -> context.timers.since(block.atMillis()) >= KEEP_MILLIS);
+    entries.values().removeIf(atMillis -> context.timers.since(atMillis) >= KEEP_MILLIS);
   }
 
   List<Integer> labels() {
