@@ -32,6 +32,7 @@ final class BluetoothPort implements Radio.Listener {
   private @Nullable Channel process;
   private int calls;
   private boolean screenOn = true;
+  private boolean isBroadcasting;
 
   /**
    * @param onAir runs a task on the agenda's thread, once the station is on
@@ -70,6 +71,7 @@ final class BluetoothPort implements Radio.Listener {
 
   private void connected(Channel channel) {
     process = channel;
+    isBroadcasting = false;
     setScreenOn(screenOn);
     radio.start(this);
   }
@@ -80,7 +82,7 @@ final class BluetoothPort implements Radio.Listener {
       case ADVERTISE -> radio.advertise(call.bytes(), call.value());
       case SCAN -> radio.scan(Radio.Duty.values()[call.value()]);
       case DIAL -> hold(call.id(), radio.dial(advertisers.get(call.value())));
-      case BROADCAST -> radio.broadcast(call.bytes());
+      case BROADCAST -> broadcast(call.bytes());
       // Either may have crossed the report that the connection has ended.
       case WRITE -> {
         if (connection != null) connection.write(call.bytes());
@@ -90,6 +92,16 @@ final class BluetoothPort implements Radio.Listener {
       }
       default -> throw new IllegalStateException("a node sent " + call.kind());
     }
+  }
+
+  /**
+   * A process that has stalled gives up waiting for a report that is on its way, and is then one
+   * report ahead. Its next frame is lost, as on a real radio that is still busy.
+   */
+  private void broadcast(byte[] frame) {
+    if (isBroadcasting) return;
+    isBroadcasting = true;
+    radio.broadcast(frame);
   }
 
   private void hold(int id, Radio.Connection connection) {
@@ -125,6 +137,7 @@ final class BluetoothPort implements Radio.Listener {
 
   @Override
   public void broadcastDone() {
+    isBroadcasting = false;
     tell(RadioMessage.of(Kind.BROADCAST_DONE, 0, 0));
   }
 
