@@ -53,8 +53,8 @@ final class Holders {
   private boolean hasTurn = true;
 
   /**
-   * When an earlier page was last wanted, by a user or to tie a loose end. To wait for a turn then
-   * only has the history come page by page through the tree, which takes more air.
+   * When an earlier page was last wanted, by a user or to tie a loose end. To wait for a turn or a
+   * holder then only has the history come page by page through the tree, which takes more air.
    */
   private long scrolledAt = Timers.LONG_AGO;
 
@@ -94,10 +94,7 @@ final class Holders {
     }
     if (wanted.stream().anyMatch(PageQuery.Before.class::isInstance))
       scrolledAt = context.timers.now();
-    hasTurn =
-        !backfills
-            || turn.take(radio.surroundings())
-            || context.timers.since(scrolledAt) < PATIENCE_MILLIS;
+    hasTurn = !backfills || turn.take(radio.surroundings()) || wantsEarlierPages();
     search(needs);
     Rooms now =
         new Rooms(offered, paged, sought(Need.PAGE), sought(Need.HISTORY), !needs.isEmpty());
@@ -129,7 +126,7 @@ final class Holders {
     boolean isCrowded = around.isJammed() || around.lackingPages() >= CROWD_FROM;
     boolean isExpected = answerFor(room) != Link.NO_HOLDER;
     if (search.need == Need.PAGE) return isCrowded && (isExpected || waited < PATIENCE_MILLIS / 2);
-    return isExpected || !hasTurn || around.behind() >= CROWD_FROM;
+    return !wantsEarlierPages() && (isExpected || !hasTurn || around.behind() >= CROWD_FROM);
   }
 
   /** Whether the neighbour is, or has been, this room's holder. */
@@ -141,6 +138,10 @@ final class Holders {
   /** It has not given what it offered. */
   void reject(int room, Neighbour holder) {
     holder.lane.link.rejectHolder(holder.lane.peer, room);
+  }
+
+  private boolean wantsEarlierPages() {
+    return context.timers.since(scrolledAt) < PATIENCE_MILLIS;
   }
 
   private long answerFor(int room) {

@@ -137,9 +137,9 @@ final class RoomSweep extends Sweep {
         && (means.holders().of(topic) != null || means.holders().isWorthWaitingFor(topic));
   }
 
-  /** Backfill gives way to the pages of this node, and of those around it. */
+  /** Backfill gives way to the pages of those around, and to own ones that may share its way. */
   private boolean mustWait(boolean isFarBehind) {
-    return (isFarBehind && means.pages().takePrecedence())
+    return (isFarBehind && !isOfHolder() && means.pages().takePrecedence())
         || (isBackfilling() && !means.holders().hasTurn());
   }
 
