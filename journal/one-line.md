@@ -50,13 +50,25 @@ Ten gateways at 50 a second took 70 kbit/s each way, with a p99 of 0.44 s on 256
 
 ## On real processes
 
-The machine had two to four times as many busy threads as cores during all of these, and each is one run. So the bytes hold, and the times are upper bounds.
+`bench line` at `85f4c232` on a quiet machine, with seeds 401 to 403, lost nothing and **missed two limits**. The simulator shows neither, and their causes have not been traced.
+
+| Stage | p99 | Limit |
+| --- | --- | --- |
+| 256 kbit/s, talk from home to the gateways | 3.9, 4.9 and 4.2 s | 3 s, missed |
+| The same, from the gateways to home | 0.7 s | 3 s |
+| The carrier dies | 3.8 to 4.4 s | 6 s |
+| 100 kbit/s, announcements | 6.0, 5.1 and 2.4 s | 3 s, missed twice |
+
+Two guesses are worth testing first. When talk sets in, the home server pushes to all ten streams until they have told it to stand by, which takes a round trip more than the other direction does. And when the line shrinks, the window that suited 256 kbit/s is already on the line, in front of any announcement.
+
+The machine had two to four times as many busy threads as cores during the following, and each is one run.
 
 | Run | Result |
 | --- | --- |
 | `bench line`, the least disturbed run, before the mend of the first wrong turn below | 64 kbit/s up and 72 down. A median of 0.7 s and a p99 of 4.2 s, which misses the limit of 3. With the carrier killed, 3.9 s. On 100 kbit/s announcements took 1.7 s. Nothing was lost |
 | The same after it, while talk within the home server itself had a p99 of 2 s | 139 and 148 kbit/s, and a p99 of 12 s. Most likely the starved carrier's beats came late, and others carried too. Nothing was lost |
 | Four gateways 180,000 events behind, on 20 Mbit/s, with 0.4 of a core each | Talk from home had a p99 of 2.6 s, and to home 4.3 s. One copy crossed: 29 MB for the first 131,000 events |
+| `bench line --backlog 3000`, with two gateways on 2 Mbit/s and 50 ms | In the 15 s after the line's return, a p99 of 4.0 s from home and 2.8 s to home, which miss the limit of 2. The medians were about 0.1 s. The time to get the stream back is included. Nothing was lost |
 | An empty gateway and two million events, with half a core | No send was refused there. The p99 was 7 s in the first 20 s, and 1.9 s after |
 
 ## Wrong turns
