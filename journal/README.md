@@ -33,6 +33,9 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Small frames, and a wire that can grow](small-frames.md)
 - [Why a rush collapsed](why-a-rush-collapsed.md), with [`backfill-yields.patch`](backfill-yields.patch)
 - [Windows in place of a rate, and talk before a crowd's joins](windows-for-connections.md)
+- [No rate for Bluetooth](no-rate-for-bluetooth.md)
+- [A coded roster](a-coded-roster.md), with [`a-coded-roster-first-message.patch`](a-coded-roster-first-message.patch)
+- [An offered event passed a relay's other children by](offers-through-a-relay.md)
 
 ## Catching up
 
@@ -50,6 +53,8 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [The tail of `rejoin`](rejoin-tail.md), with [`rejoin-tail.patch`](rejoin-tail.patch)
 - [Joins that never arrived](lost-orphans.md)
 - [A route from a gateway with no line](a-route-to-a-server.md)
+- [One trunk, checked by signed beats](one-trunk.md)
+- [History in one hop](history-in-one-hop.md), with [`history-in-one-hop-diverted-orders.patch`](history-in-one-hop-diverted-orders.patch)
 - [Citing the other side of a split](citing-late-branches.md)
 
 ## Carrying for others
@@ -65,6 +70,8 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Bluetooth on Linux, and a test for it without a radio](bluez.md)
 - [Sealed frames](sealed-frames.md)
 - [Forty gateways without the internet](many-gateways.md)
+- [One line for the whole venue, and talk before any backlog](one-line.md)
+- [A line that drops large packets](small-packets.md)
 
 ## The store
 
@@ -89,6 +96,9 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Gateways and home servers read each other's logs](servers-compare-logs.md)
 - [Unloading the rooms that nobody has opened](unloading-rooms.md)
 - [Only a server that has had no break makes a loss good](who-can-make-a-loss-good.md)
+- [A compact stream that all readers share](compact-stream.md)
+- [Gathering writes, and the JVM's own share](gathering-writes.md)
+- [Bulk work yields before talk is refused](bulk-before-talk.md)
 
 ## Clients
 
@@ -102,6 +112,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Web Push](web-push.md)
 - [A guest's keys and her tokens are kept together](keys-and-tokens-together.md)
 - [A person's own state follows her](own-state.md)
+- [Why a person's own state is not sealed from the servers](sealing-own-state.md)
 
 ## The web app
 
@@ -115,6 +126,8 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Screens that said what was no longer so](screens-that-lagged.md)
 - [An urgent announcement is one register](urgent-register.md)
 - [One place decides whose words and names are shown](whose-words-are-shown.md)
+- [Languages](languages.md)
+- [A reload fetches nothing that the browser has](a-reload-fetches-nothing.md)
 
 ## Android
 
@@ -133,6 +146,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [The desk](desk.md)
 - [Reports](reports.md)
 - [A demo that makes its point in a minute](demo.md)
+- [One package, and a network that does not fail in silence](installing-and-the-venues-network.md)
 
 ## The lab and the tests
 

@@ -99,7 +99,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K7 (P6)](k7-p6-order-after-a-lost-disk.md) | After an old or empty disk, a node put its new messages before its earlier ones | fixed | `WrongClocksTest.aPhoneRestoredAloneFromBeforeTheRoomsClockJumpedKeepsItsOrder`, `aWipedPhoneDoesNotAddASlowClocksErrorToTheRoomsClock`, `aWholeDeviceFromABackupWaitsAMinuteForSomebodyToTellItWhatItMissed` | A new file, `keys/order`, and one more sync for a commit that signs, at most once a second for each room; a node from `harbor restore` that is alone refuses messages for a minute |
 | [K8](k8-neighbours-are-forgotten.md) | Without multicast, a phone that steps out while the gateway is down never finds its neighbours again | fixed | `NeighbourhoodTest.aPhoneThatStepsOutWhileTheGatewayIsDownFindsItsNeighboursAgain` and the three after it; `FuzzTest.whatOnceFailed` (`garbage-stalls-a-refusal`) | Protocol: two new packets, `PROBE` and `HERE`; while no gateway serves and no multicast is heard, a node sends about 8 bytes a second, and slowly scans the subnet that holds its gateway's address |
 | [K9](k9-fuzzer-extras.md) | The fuzzer's extras were in no test, and four known seeds failed with them | partly fixed | `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`, `LosslessConnectionTest`, `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`, `ExtrasTest.aFloorWithWalkersAndPocketsFallsQuiet`; expected to fail: `ExtrasTest.aCrowdOnAThinChannelGetsALargeBacklogWithinTenMinutes` | One unsynced write to `keys/order` for each commit that stores an event. An event that a busy peer had no room for is sent to it again after up to a minute, where it was 10 s |
-| [K10](k10-false-time-stamps.md) | A stranger's false time stamps could slow all of a radio's connections to a crawl | fixed | `RateControllerTest` | See [one queue](../one-queue.md) |
+| [K10](k10-false-time-stamps.md) | A stranger's false time stamps could slow all of a radio's connections to a crawl | fixed | `FalseStampsTest`, `FlowControlTest.peersThatFeignAQueueSlowOnlyThemselves` | See [one queue](../one-queue.md) |
 | [K10](k10-forged-beacons.md) | A stranger's trickle of forged frames could keep two groups of phones apart, or unseat a hub | fixed | `BlockadeTest`, `ForgedBeaconTest.soItDoesThoughAStrangerSaysInTheLeafsNameThatTheyAreOne`, `HubRecordTest.aForgedCountThatCreepsAheadDoesNotMakeAHubSeemBadlyHeard` | Up to five more beacons from a leaf through which old events have reached its hub, and a digest in the rare beacons of leaves that hear another hub's leaves; no change of format |
 | [K10](k10-other-admitted-limits.md) | The documents admitted faults that the code did not mend | fixed | those of the entries below | See the entries below |
 | [K10](k10-stolen-token-outlasts-a-logout.md) | A hosted device's stolen token outlasted a logout | fixed | `HostingTest.aLogoutEndsThePasswordThatItsTokenDrewAndTheSessionsOfThatPassword`, `HostingTest.aStockClientsTokenDrawsNoPasswordAndItsLogoutEndsNothingElse` | Signing out of an app whose key the host keeps also signs out the stock clients whose password it drew; the notes of sessions and passwords gain a field |
@@ -130,9 +130,9 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [KB8b](kb8b-hub-knows-no-member.md) | With no server, a hub that was a stranger to a room never brought two of its members together | fixed | `StrangerAsHubTest` | A node remembers one question for each of up to 1,024 rooms. A query that has found no keeper is passed on once more, if another asker is known to hold more |
 | [KB11](kb11-seeds-that-still-fail.md) | Some of the fuzzer's seeds still fail | partly fixed | `FuzzTest.whatOnceFailed` with `lone-phone-searches-too-slowly`, `NeighbourhoodTest`; expected to fail: `OpenSeedsTest` | About 120 bytes a second for six minutes, from a phone whose user writes with no neighbour, on a venue's Wi-Fi without multicast |
 | [KB12](kb12-two-copies-of-a-desk.md) | Two copies of a desk's folder print the same numbers | partly fixed | `TwoDesksTest.aCopyOfADeskStopsBeforeAnyBadgeOfTheOtherIsUsed`, `twoCopiesOfADeskThatNeverMeetCanIssueOneNumberAndStopOnceTheyDo` | That of tc4 |
-| [KB13](kb13-old-app-opens-after-an-upgrade.md) | After an upgrade, the old app opens once more and does not say why it cannot send | partly fixed | `worker.test.ts`: a page that was opened from an older release's copy reloads; expected to fail: a page that stays open learns of a new release | One reload after an upgrade |
-| [KB14](kb14-present-names-and-listed-levels.md) | A mention without an id goes by the present name, and an organiser shows at her listed level | open | `OwnDataTest.aMentionByNameOutlastsAChangeOfThatName`, which is expected to fail. The level has none | None |
-| [KB20](kb20-latecomers-among-strangers.md) | Among phones that hold only their own rooms, latecomers wait minutes for the newest talk | partly fixed | `AcceptanceTest` (`small-rooms`); expected to fail: `AcceptanceTest.latecomersAmongStrangersSoonShowTheNewestTalk`, `AcceptanceTest.soDoPhonesThatWereOffOvernight` | In a dense crowd with a server in reach, cargo waits for one more offer, 15 s or more, before a neighbour fetches it |
+| [KB13](kb13-old-app-opens-after-an-upgrade.md) | After an upgrade, the old app opens once more and does not say why it cannot send | partly fixed | `worker.test.ts` | One reload after an upgrade |
+| [KB14](kb14-present-names-and-listed-levels.md) | A mention without an id goes by the present name, and an organiser shows at her listed level | partly fixed | `OwnDataTest.aMentionByNameOutlastsAChangeOfThatName`, `NotifierTest.aMentionThatAnEditAddsIsPushed`. The level has none | None |
+| [KB20](kb20-latecomers-among-strangers.md) | Among phones that hold only their own rooms, latecomers wait minutes for the newest talk | partly fixed | `AcceptanceTest` (`overnight`, `late-arrival`, `small-rooms`); `doors-open` still misses | See [history in one hop](../history-in-one-hop.md) |
 | [KB21](kb21-gateway-pauses-in-its-catch-up.md) | A gateway stored nothing for half a minute, while it lacked events | partly fixed | `DroppedOrderTest` | A request is repeated on a stream that has brought no catch-up for about 7 s |
 | [KB22](kb22-talk-waits-behind-joins.md) | While thousands join their room, phones get its talk minutes late | open | none | None |
 | [KB23](kb23-a-rush-jams-several-hubs-on-a-narrow-channel.md) | A rush jams a channel of 250 kbit/s that has several hubs | open | `OpenRushesTest.aHallWithSeveralHubsOnANarrowChannelIsLevelWithinAMinute`, expected to fail | None so far |
@@ -140,7 +140,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [KB25](kb25-phone-keeps-rooms-it-is-out-of.md) | A phone went on fetching and keeping rooms that its user was out of | partly fixed | `EvictionTest.whatIsSaidInAFormerRoomIsEvictedAndWhatSheCouldReadStays`, `aRoomIsFetchedAgainIfTheKickIsWithdrawnHoursLater`, `PartialPhoneTest.aPhoneStopsFetchingARoomLongAfterItsUserWasKicked` | One more note in a phone's store. Someone whose kick or ban was withdrawn is told of up to 64 more events with her memberships |
 | [KB26](kb26-full-server-reads-its-indexes-again.md) | On a full disk, each refused write made a server read its indexes again | partly fixed | `RefusalsWhenFullTest` | While it rests, a full node also refuses a small write that might have fitted |
 | [KB27](kb27-gateways-never-go-back.md) | Gateways went back to a home server that had returned only when they next dialled | fixed | `HomeDiallerTest.aGatewayGoesBackToItsOwnHomeServerOnceThatHasReturned` | While a gateway is not at its own server, it calls each one that it prefers every 30 s. The move is one more change of stream |
-| [KB28](kb28-four-tests-no-longer-pass.md) | Backfill starves under jitter and does not yield to talk, and walkers split a concourse | open | expected to fail: `RateControllerTest.aDelayJustAboveTheAimDoesNotStarveBackfill`, `RateControllerTest.norDoesSuchJitter`, `RateControllerTest.whatNobodyWaitsForYieldsToWhatSomebodyDoes`, `CrowdTest.soItDoesWhereOnlyLongLinksCrossTheConcourse` | None so far |
+| [KB28](kb28-four-tests-no-longer-pass.md) | Backfill starves under jitter and does not yield to talk, and walkers split a concourse | partly fixed | `CrowdTest.soItDoesWhereOnlyLongLinksCrossTheConcourse`. The three tests of the rate went with it | See [no rate for Bluetooth](../no-rate-for-bluetooth.md) |
 | [KB30](kb30-a-leaver-invites-an-accomplice.md) | Someone who has left a private room can invite an accomplice | no fix exists | `LateKeysTest.aLeaversBackdatedGuestIsListedAndReadsNothingEarlierAndAKickEndsThat`, and for the notice `PrivateTalkIT.aMessageToSomeoneWhoHasNotSignedInIsOnlyInThisBrowserUntilSheHas` | None |
 | [KB31](kb31-an-organiser-enters-a-closed-room.md) | An organiser can enter any room that was ever public | no fix exists | `OfficialJoinTest.anOrganiserCanEnterARoomThatWasClosedLongAgo`, of the limit | None |
 | [KB32](kb32-a-signed-out-device-gets-keys.md) | A device that had signed out was still given every new key | fixed | `SignInKeysTest.aDeviceThatHasSignedOutIsGivenNoNewKey`, `PrivateTalkIT.aBrowserThatSignsOutWithNoHostLeavesTheReadersOnceItReachesOne` | A sign-out is an event of 106 bytes that weighs about 7 kB, so a badge has about 135 rounds of signing in and out, and not 160. Each of the user's sealed rooms makes a new epoch. An earlier release shows the event as the name U+FFFD, unless the user has chosen a name |
@@ -187,7 +187,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [M72](m72-key-updates-behind-finished.md) | Key updates in a handshake's last record were neither charged for nor refused | fixed | `HomeListenerTest.keyUpdatesInAHandshakesLastRecordAreNotWorkedOut` | A large frame that comes close behind a handshake is read only when that is over |
 | [M73](m73-clock-set-right-in-two-steps.md) | A clock that was set right in two steps after a reboot stayed wrong for the order | fixed | `RoamingOrderTest.soItDoesIfItIsSetRightInTwoSteps` | None measured |
 | [M74](m74-uplink-inside-the-halls-subnet.md) | `--lan` did not keep out an uplink whose subnet lay inside the hall's | fixed | `ScopeTest.anAddressOfTheHallsSubnetIsNotLocalIfANarrowerRouteLeadsToTheUplink` | With `--lan`, a route is looked up for addresses on the hall's own subnet too |
-| [M75](m75-thiefs-script-with-the-true-tag.md) | A thief's script that bore the true ETag outlived its server | fixed | `worker.test.ts`, `SiteTest.soIsOneThatBearsTheTrueOnesTag` | Under HTTPS each opening of the app fetches it once in the background, about 85 KB; other pages and the QR reader are fetched whole each time |
+| [M75](m75-thiefs-script-with-the-true-tag.md) | A thief's script that bore the true ETag outlived its server | fixed | `worker.test.ts`, `SiteTest.soIsOneThatBearsTheTrueOnesTag` | Under HTTPS the page is fetched at each start |
 | [M76](m76-thiefs-page-is-never-renewed.md) | A thief's page that the browser was told to keep is never renewed | **no fix exists** | expected to fail: `BrowserStorageIT.aPageThatAThiefToldTheBrowserToKeepGivesWayToTheTrueOne` | None |
 | [M80](m80-reading-empties-threads.md) | One late message emptied every thread in matrix-js-sdk, and a restart made it throw | fixed | `StockSyncTest.aReadingsTokensCanBeConvertedForThreads` | A forward reading from a token takes one more request, for an empty last page; a backward page from an expired sync token starts at the room's end, where it was refused |
 | [M82](m82-sdk-keeps-old-timelines.md) | With `timelineSupport`, matrix-js-sdk misplaces a late message, or never shows it | **partly fixed; the rest is the SDK's own fault** | `StockSyncTest.whatCameLateInAGapIsNotHiddenInTheEndOfTheRoom`; expected to fail: `SdkLimitsIT.withTimelinesALateMessageMovesToItsPlace` | After a gap that held a late message, or over 64 events of a room, any stock client shows those at the bottom for one sync, and is then told to read again |
@@ -361,12 +361,12 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [RG16](rg16-talk-stops-at-a-new-parent.md) | A walker's message stopped at her new parent | fixed | `NewChildTest`, `AcceptanceTest` (`small-rooms`) | One more name for such a message |
 | [RG17](rg17-one-hall-is-flooded-through-each-peer.md) | A phone flooded the same hall once through each of its peers | partly fixed | `ExtrasTest.venuesWithAllExtrasKeepEveryPromise`, seed 4 | If an answer from beyond such a peer comes too late by the longer way, it is missed until the next flood |
 | [RG18](rg18-a-parent-at-the-edge-of-range.md) | A phone kept a parent at the very edge of its range | fixed | `LaggingParentTest`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits` | A jam that lasts over 8 s can move a phone to a longer path for two minutes |
-| [rs1](rs1-jam-before-a-word.md) | 500 phones that did not know each other jammed the channel before anyone spoke | partly fixed | `AcceptanceTest` (`keynote`, `keynote-narrow`, `keynote-hall`), `CrowdOfStrangersTest`; expected to fail: `CrowdOfStrangersTest.thoseWhoArriveOneByOneLeaveHalfOfANarrowChannelFree` | A crowd of strangers is sent about 250 bytes for each of its members, again every two minutes while it grows, and each phone stores that. In a crowd of 500 a query can wait 12 s for its turn, more while many ask, and 45 s more in a heavy rush |
+| [rs1](rs1-jam-before-a-word.md) | 500 phones that did not know each other jammed the channel before anyone spoke | partly fixed | `AcceptanceTest` (`keynote`, `keynote-narrow`, `keynote-hall`), `CrowdOfStrangersTest` | See [the roster](../a-coded-roster.md) |
 | [rs2](rs2-everyone-asks-who-is.md) | Everyone in earshot asked for the same enrolment | fixed | `CrowdOfStrangersTest.thoseWhoOverhearAStrangerDoNotAllAskWhoItIs` | In a crowd of over 45, a leaf that lacks many enrolments waits up to about three round trips before it asks |
 | [rs3](rs3-parcel-closed-too-soon.md) | On a connection, a parcel was given up while its lost share was still queued | fixed | `QueuedShareTest` | A parcel that its sender has really dropped is given up after 50 s, and not after about 14 |
 | [rs4](rs4-wide-count-hides-a-gap.md) | A wider count replaced a narrower one that still showed a gap | fixed | `FuzzTest.whatOnceFailed`, with `wider-count-hides-a-gap` | None |
 | [rs5](rs5-a-trickle-sets-a-whole-crowd-sweeping.md) | A slow catch-up set a whole crowd sweeping at once, and a narrow channel never recovered | fixed | `TrickleTest.soDoesOneThatHasSinceFoundItselfAmongStrangers`, `RollCallTest`, `AcceptanceTest` (`keynote-narrow`) | In its first minute among strangers, a leaf lets a hub dole catch-up out slowly. A leaf that has lost a part of the roll call sends up to 2 kB of names, at most twice in two minutes |
-| [rs6](rs6-enrolments-spend-the-reserve-before-a-rush.md) | A crowd's enrolments spent the reserve for answers, so its rush ended without parcels | partly fixed | `RollCallTest.aHeavyRushRestoresASpentReserveButOnlyOnce` | Once an hour, after a heavy rush among strangers, a stranger can draw 128 KiB more, and 600 bytes for each of up to 1,024 neighbours |
+| [rs6](rs6-enrolments-spend-the-reserve-before-a-rush.md) | A crowd's enrolments spent the reserve for answers, so its rush ended without parcels | fixed | `RosterTest`, `CrowdOfStrangersTest` | See [the roster](../a-coded-roster.md) |
 | [rtl1](rtl1-a-name-turns-a-sentence-round.md) | An English sentence that began with an Arabic name ran from right to left | fixed | `text.test.ts` | None |
 | [ru1](ru1-venue-ban-from-a-phone.md) | A ban from the venue on a phone undid its subject's acts in the rooms that the phone lacked | fixed | `CutGuardTest.aPartialPhoneSendsToAServerWhatSpansRoomsThatItLacksEvenAfterARestart` | On a phone that holds only its own rooms, an act on the whole venue needs a server among its neighbours, and is refused if its subject has something to lose in other rooms |
 | [ru2](ru2-phone-moderates-while-fetching.md) | A phone banned in a room that it had yet to fetch, or made it private | fixed | `CutGuardTest.aPhoneThatHasJustJoinedFetchesTheRoomFirst`, `BackfillTest.aStrangersCopyUnlocksNoBan` | With no server near, a partial phone's ban waits for a keeper's answer |
@@ -593,7 +593,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [X14](x14-restore-takes-no-files.md) | `restore` into an existing folder took no files | fixed | `FileServingIT.backupsWorkWhileFilesAreHandedOverAndBringThemToARunningNode`, `FileCustodyTest.aRunningNodeTakesTheFilesOfABackup` | A server looks for that folder every 5 s, and a phone every minute |
 | [X15](x15-venue-make-refuses-postgres.md) | `venue make` refused the history of a home server on PostgreSQL | fixed | `PostgresIT.aReplacementGetsItsBansFromItsHistory` | The command copies that server's events to a temporary store |
 | [X20](x20-thin-wifi-collapses.md) | Thirty phones that shared 16 kbit/s of Wi-Fi without multicast filled it with upkeep, and messages never arrived | fixed | `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown`, `thoseThirtyPhonesSettleDownAfterTheirGatewayWasAway` | Where a round trip on Wi-Fi takes over 4 s, a small frame may wait for half of one, and a loss is repaired later; for ten minutes after a slow answer, a phone without a gateway keeps two peers instead of four, and finds them more slowly |
-| [X30](x30-small-delay-starves-carried-rooms.md) | A little jitter, or a slightly longer path, starved the rooms that phones only carry for ten minutes or more | **partly open again** | expected to fail: `RateControllerTest.aDelayJustAboveTheAimDoesNotStarveBackfill` | See [one queue](../one-queue.md) |
+| [X30](x30-small-delay-starves-carried-rooms.md) | A little jitter, or a slightly longer path, starved the rooms that phones only carry for ten minutes or more | fixed | `CrowdedFeedTest.aConnectionThatLosesNothingIsGivenWhatItTakesWhateverTheDelay` | See [no rate for Bluetooth](../no-rate-for-bluetooth.md) |
 | [X31](x31-old-pushes-are-sent-again.md) | Two phones that lost sight of each other on Wi-Fi sent each other events of long ago again | fixed | `MeshPeerTest.aPushOfLongAgoIsNotSentAgainToAPeerThatHasForgottenItsNumber` | None measured |
 | [X32](x32-slow-phones-all-become-hubs.md) | Phones that were short of processor time all became hubs, and kept each other too busy to recover | fixed | `OverrunTest`, `LinkQueueTest.itTellsOnceThatItHasDroppedFrames` | For 20 s after it has kept dropping broadcasts unread, a node takes no office, gives way to a hub of a greater name, and as a leaf may wait 20 s to send |
 | [X40](x40-made-up-crowd-outlasts-its-forger.md) | A made-up crowd keeps two rooms apart for minutes after its forger has stopped | fixed | `BlockadeTest.twoRoomsThatTouchThroughSilentLeavesAgreeSoonAfterACrowdWasMadeUp`, `soTheyDoIfOnlyThoseTwoLeavesHeardItsForger` | A leaf that forgets true names by mistake sends more beacons until it has heard them again; by reckoning, forged repeats can make a crowd of 300 send three or four times its budget of beacons; no change of format |
@@ -637,5 +637,5 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y100](y100-full-peer-waits-for-what-it-dropped.md) | After a moment with a full disk, a phone on a Bluetooth connection showed no new talk for over a minute | fixed | `LosslessConnectionTest.butNotIfThePeerHadNoRoomForIt` | None measured |
 | [Y101](y101-spare-connections-are-given-up.md) | Pocketed phones gave up connections that they could not make again | fixed | `FuzzTest.whatOnceFailed`, with `two-tables` | A connection between two pocketed phones at the very edge of their range again takes air while nobody talks (K9) |
 | [Y102](y102-wide-hall-costs-air.md) | A wide hall of 100 phones sends over three times the message bytes | **partly fixed** | `FuzzTest.whatOnceFailed`, with `wide-hall-taken-for-a-row`; expected to fail: `OpenBugsTest.aWideHallSendsAtMostThreeTimesTheMessageBytes` | Talk across six to nine Bluetooth cells in a row misses its 10 s again (K21) |
-| [Y107](y107-lossless-connections-overrun-the-channel.md) | On connections that lose nothing, a backlog can still outrun the rate of a congested channel | fixed | `CrowdedFeedTest.soItDoesOnConnectionsThatLoseNothing` | See [one queue](../one-queue.md) |
+| [Y107](y107-lossless-connections-overrun-the-channel.md) | On connections that lose nothing, a backlog can still outrun the rate of a congested channel | the rate is gone | None | See [no rate for Bluetooth](../no-rate-for-bluetooth.md) |
 | [Y108](y108-talk-is-late-after-a-burst.md) | After a burst on lossy Bluetooth connections, new talk misses its 10 s | fixed | `OpenBugsTest.talkIsInTimeSoonAfterABurstOnLossyConnections` | See [one queue](../one-queue.md) |
