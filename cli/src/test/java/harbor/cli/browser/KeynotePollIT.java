@@ -27,7 +27,7 @@ class KeynotePollIT extends CrowdTest {
             "id => { location.hash = `#/room/!${id}:harbor/projector` }", crowd.room.toString());
 
     assertThat(tab.find(AriaRole.DIALOG, "Projector"))
-        .containsText(Pattern.compile("Yes 1000No 500.*cake"));
+        .containsText(Pattern.compile("Yes 1,000No 500.*cake"));
   }
 
   @Test
