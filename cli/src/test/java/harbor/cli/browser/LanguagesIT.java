@@ -198,6 +198,17 @@ class LanguagesIT extends BrowserTest {
     ben.goTo(lobby);
     send(ben, "Hello?");
     ben.look("no-host", "Only in this browser. Still trying.");
+    gateway.toBrowsers().mend();
+    olga.goTo(lobby + "/members");
+    olga.tab.button("^Ben").click();
+    olga.press("Erase this person");
+    olga.press("Continue");
+    olga.find(TEXTBOX, "Type their badge number, {badge}").fill("u3");
+    olga.look("erase", "You cannot undo this.");
+    olga.press("Erase");
+    ben.look("farewell", "You were erased from this event");
+    ben.tab.page().navigate(gateway.publicAddress() + "/scan");
+    ben.look("android-scan", "Welcome to Harbor");
 
     for (Reader each : List.of(olga, ben)) each.assertNothingWasCutOff();
   }
