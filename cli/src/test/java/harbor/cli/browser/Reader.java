@@ -94,7 +94,8 @@ final class Reader {
   String say(String english) {
     return requireNonNull(translations.get(english), english)
         .replaceAll("[.?()]", "\\\\$0")
-        .replaceAll("\\{.*?}", ".+");
+        .replaceAll("\\{.*?}", ".+")
+        .replace("\u00a0", "\\s");
   }
 
   Locator find(AriaRole role, String english) {
