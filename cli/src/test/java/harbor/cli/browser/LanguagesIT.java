@@ -315,8 +315,8 @@ class LanguagesIT extends BrowserTest {
     olga.tab.find(LINK, "^" + olga.say("Announcements")).click();
     olga.press("Send an urgent announcement");
     olga.find(TEXTBOX, "Announcement").fill("Fire");
-    olga.find(COMBOBOX, "Add a language").selectOption("fr");
-    olga.tab.page().getByRole(DIALOG).getByRole(TEXTBOX).last().fill("Au feu");
+    olga.find(COMBOBOX, "Add a language").selectOption("en");
+    olga.tab.page().getByRole(DIALOG).getByRole(TEXTBOX).last().fill("Leave the hall");
     olga.look("urgent-form", "Send to everyone");
     olga.press("Send to everyone");
     assertThat(olga.tab.page().getByRole(DIALOG)).hasCount(0);
