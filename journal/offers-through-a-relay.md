@@ -24,3 +24,10 @@ So nothing told `p8`. Its next sweep was due 56 s after the last, and the run en
 ## The other reports of lost events
 
 [The whole change of windows](windows-for-connections.md#what-was-left-out) was said to lose events on five tests. Its patch was applied to `3424787c`, and `StrangersTest`, the pocketed phones of `StrainedConnectionsTest`, plain seed 39 and seed 1 with all extras were run again. **All passed**, so those failures were most likely of earlier forms of that change, and could not be traced.
+
+## A join that a sweep took to be on its way
+
+On seed 54 of `BusyVenueTest.soDoesACrowdOfTwentySix`, no server had `p9`'s join 28 s after it was made. It had been pushed into a tree that was still forming, and a neighbour had given its receipt.
+Three seconds later `p9`'s sweep showed that the gateway lacked it. But so young an event is taken to be on its way, so it was not offered, and the next sweep was 39 s off.
+
+Such an event now counts as an offer, if it is the user's own. So the next sweep comes in 8 s and offers it (`LostPushTest`). To count everyone's events would make busy rooms sweep more often, and was not tried. Why the push stopped was not traced.

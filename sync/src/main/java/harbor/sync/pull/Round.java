@@ -160,6 +160,11 @@ abstract class Round {
     return hasOffered;
   }
 
+  /** The source lacks what should be on its way, so the next round checks that as for an offer. */
+  final void awaitArrival() {
+    hasOffered = true;
+  }
+
   /** Names as many of the events as fit one question, and takes those off the queue. */
   final void offer(int topic, Queue<Integer> hints) {
     List<Integer> some = new ArrayList<>();

@@ -337,8 +337,17 @@ abstract class Sweep extends Round {
   private void noteSurplus(int count, List<Integer> hints) {
     if (count == 0) return;
     List<Integer> old = new ArrayList<>(hints);
-    old.removeAll(new HashSet<>(context.held.newsWithin(newsMillis())));
+    Set<Integer> news = new HashSet<>(context.held.newsWithin(newsMillis()));
+    old.removeAll(news);
+    // If an own event is not on its way after all, nobody else may know that it is missing.
+    if (topic != Question.STORE && hints.stream().filter(news::contains).anyMatch(this::isOwn))
+      awaitArrival();
     offerLater(count - hints.size() + old.size(), old);
+  }
+
+  private boolean isOwn(int hint) {
+    return context.withHint(hint).stream()
+        .anyMatch(it -> context.self().user().equals(it.author()));
   }
 
   long newsMillis() {
