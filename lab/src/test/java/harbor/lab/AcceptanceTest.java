@@ -1,8 +1,5 @@
 package harbor.lab;
 
-import static harbor.lab.check.Promise.CAUGHT_UP;
-import static harbor.lab.check.Promise.IDLE;
-import static harbor.lab.check.Promise.LATENCY;
 import static harbor.lab.check.Promise.RECENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -70,15 +67,7 @@ class AcceptanceTest {
 
   /** The limits that gates are known to miss, with the figures of the build's own seed. */
   private static final Map<String, List<KnownMiss>> MISSES =
-      Map.of(
-          "changeover",
-          List.of(
-              new KnownMiss(CAUGHT_UP, "70.2 s, for 60"),
-              new KnownMiss(LATENCY, "room first2:", "78% in time")),
-          "doors-open",
-          List.of(new KnownMiss(RECENT, "46 to 58 s on other seeds, for 45")),
-          "uplink",
-          List.of(new KnownMiss(IDLE, "mobile-", "14 phones of 100, such as 852 B/s for 799")));
+      Map.of("doors-open", List.of(new KnownMiss(RECENT, "50.0 s, for 45")));
 
   private static final Path OUT = Path.of("target/acceptance");
 
