@@ -14,13 +14,22 @@ Whole runs on seeds 7201 to 7203, with no rate control on connections. The basel
 | `overnight`, the newest talk's p90 | 156 (166) | 17.6 (18.9) | 25 | 12 |
 | `late-arrival`, the same | 84 (96) | 19.4 (21.1) | 25 | 15 |
 | `doors-open`, the same | 217 (232) | **58.9 (60.0)** | 45 | 30 |
-| `real-phones`, catch-up | 223 (235) | **100.7 (108.7)** | 90 | 45 |
+| `real-phones`, catch-up | 223 (235) | 67.2 (75.0) | 90 | 45 |
 
-All twelve runs ended with equal views and no refusal. A build that waited two minutes for a jam gave 45.8, 58.4 and 41.0 s in `doors-open`.
+The first three rows are from before the last two changes below. After them, one seed of each gave 16.8, 21.1 and 60.2 s, where it had given 16.8, 21.1 and 60.0. Every run ended with equal views and no refusal.
+On real processes, six phones that came back to a hall of 18 had the newest talk within 13 s. That was one run, on an overloaded machine, with nothing to compare it to.
+ A build that waited two minutes for a jam gave 45.8, 58.4 and 41.0 s in `doors-open`.
 
-**`real-phones` owes nothing to holders.** With the rate control on it took 215 and 236 s with them, and without the rate control and without holders 45 s, on one seed each.
-Taking turns made it slower. New talk cites into the gaps, so while history waited, 372 earlier pages went through the tree to tie loose ends, and kept up the jam that history was waiting out.
-So a phone that wants an earlier page no longer takes turns. The table is from before that change.
+**`real-phones` owes little to holders.** With the rate control on it took 215 and 236 s with them, on one seed. Without the rate control they at first made it slower.
+New talk cites into the gaps, so while history waited, 372 earlier pages went through the tree to tie loose ends, and kept up the jam that history was waiting out. These seeds were also used to choose the mend.
+
+| Catch-up, in seconds | 7201 | 7202 | 7203 |
+| --- | --- | --- | --- |
+| No holders and no turns | 68 | | 78 |
+| Holders and turns | 101 | 77 | 109 |
+| Holders, and no turns at all | 98 | | |
+| No turns for a phone that wants an earlier page | 87 | | 86 |
+| It waits for no holder either, and a holder's backfill does not wait for its pages | 75 | 67 | 54 |
 
 ## The floor
 
