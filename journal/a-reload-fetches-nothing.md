@@ -43,3 +43,16 @@ What she has skipped, or has yet to read, is still loaded, since it is counted. 
 ## The directory
 
 To ask only once would leave a room that is made meanwhile out of sight, and a push of changes would need a new part of the stream for a screen that is seldom open. So each wait is as long as all before it, which is ten requests in the first hour. While the node is catching up, it is 5 s as before.
+
+## What it gained
+
+Chromium at a gateway, in IP bytes down, with 1,000 rooms, 2,900 people and 50 messages a second. She is in the announcements and the busiest room. It is one run of each build, on a busy machine. The new one also has [the compact stream](../docs/compact-stream.md).
+
+| | `7a7a5428` | Now |
+| --- | --- | --- |
+| A reload | 454 kB | 36 kB |
+| The directory's first 15 s | 72 kB | 16 kB |
+| To join and open the room | 125 kB | 52 kB |
+| To open the app and sign in | 181 kB | 187 kB |
+
+With the worker and the compression alone, a reload took 61 kB. With the names too, it took 51 to 67 in three runs, and the smaller margin made it 36. Each further room adds its last 50 events, so someone in several busy rooms is likely to need more than 50 kB.
