@@ -67,6 +67,7 @@ The test of 124 phones that come one by one went from 8.2 kB/s to 5.6, for a lim
 ## Wrong guesses
 
 - **That the enrolments were the whole of it.** With them out of the way, the air follows the number of hubs, and the last phone is one in a corner that has no near hub. The election is still settling 70 s after the start.
+- **That 24 strangers are worth a roster.** In `corridor`, a phone in a doorway hears two cells of 28. It began a roster, all four cells turned partial, and the air went from 5× to 10×. A roster now begins at 64 strangers. The figures above are from before that.
 - **That frames come in order.** The first measure by shares took an overtaken one for 255 lost. Every leaf then lost every hub, and the small hall took 11×.
 - **That the queries' turns could go.** They had made no difference in `keynote`. Without `CrowdQueries` and `QueryTurn`, and with the earlier sweeps, the small hall took 5.0 and 5.3× for 2.2 and 3.0×, nearly all of it in replies. They stay.
 - **That rivals should rank by the orphans that they hear.** With that, a shorter wait, and no wait for a gateway that is a hub already, 240 phones had a mean of 4.2 hubs for 4.0, on four seeds. It was dropped.
@@ -84,11 +85,12 @@ Five seeds that had not been looked at, each for all 150 s. Nothing was lost, an
 
 **The air misses its limit on three seeds of five.** Those five were also lucky in their last phones. One change earlier, seeds 7105 to 7108 took 23, **94**, 34 and **100** s, at 3.3 to 5.3×.
 In the two slow ones the gateway stood at one side, and the far side had no hub until just before the rush. So its roster came after the rush, at 600 kB.
-On 7108 the last phone had asked only a far author for an enrolment, and given up. The last change has it ask its parent too, and that seed then took 24 s, at 4.0×. Seed 7106 was not run again.
+On 7108 the last phone had asked only a far author for an enrolment, and given up. The last change has it ask its parent too, and that seed then took 24 s, at 4.0×.
+With [history in one hop](history-in-one-hop.md) merged in, the draws are new: seed 7106 took 23 s and 2.7×, and seed 7111 **97 s** and 4.2×. So the slow corner is not mended.
 
 On seed 7111, `keynote` took 7.6 s and 1.9×, and `keynote-narrow` 28 s and 2.2×.
 
-**As processes, it was shown only with smaller thresholds.** A roster needs 48 strangers, and two runs of 60 phones broke off: on the shared machine the processes stalled for over 5 s.
+**As processes, it was shown only with smaller thresholds.** A roster needs a crowd, and two runs of 60 phones broke off: on the shared machine the processes stalled for over 5 s.
 With a crowd counted from 10 and many strangers from 6, 18 phones and a gateway on the emulated radio all got the roster's one block. They caught up in 12 s, and every promise held. That shows that it works, and not what it gains.
 
 ## What is left

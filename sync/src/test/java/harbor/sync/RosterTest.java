@@ -50,6 +50,7 @@ class RosterTest {
     block = blocks.get(0);
     size = block & 0xff;
     hearTheCrowd(ana, air);
+    hearTwentyMore(ana, air);
     ana.hear(air, Samples.BEN, Samples.hubsBeacon());
     ana.hear(air, Samples.CY, Samples.hubsBeacon());
   }
@@ -109,6 +110,18 @@ class RosterTest {
   }
 
   @Test
+  void fiftyStrangersAreLeftToTheSweeps() {
+    Rig leaf = new Rig(Samples.ANA, List.of());
+    Tap radio = radioOf(leaf);
+    hearTheCrowd(leaf, radio);
+    for (int second = 0; second < 30; second++) {
+      leaf.hear(radio, Samples.BEN, Samples.hubsBeacon());
+      leaf.pass(1_000);
+    }
+    assertThat(radio.sent(Item.RosterRequest.class)).isEmpty();
+  }
+
+  @Test
   void aForgedShareCostsOneAiringAndNothingOfItIsTaken() {
     List<Item.RosterShare> shares = airing();
     Item.RosterShare last = shares.get(shares.size() - 1);
@@ -128,6 +141,7 @@ class RosterTest {
       if (isForged) hub.forged.add(ENROLMENTS.get(3));
       hub.pass(60_000);
       hearTheCrowd(hub, radio);
+      hearTwentyMore(hub, radio);
       hub.pass(35_000);
       for (Item share : airing()) hub.hear(radio, Samples.BEN, Samples.hubsBeacon(), share);
       hub.pass(3_000);
@@ -167,6 +181,11 @@ class RosterTest {
   private static void hearTheCrowd(Rig rig, Tap radio) {
     for (int round = 0; round < 2; round++)
       for (Device each : CROWD) rig.hear(radio, each, new Item.Recall(0));
+  }
+
+  private static void hearTwentyMore(Rig rig, Tap radio) {
+    for (int user = 200; user < 220; user++)
+      rig.hear(radio, Samples.device(user, Role.ATTENDEE), new Item.Recall(0));
   }
 
   private static Tap radioOf(Rig rig) {

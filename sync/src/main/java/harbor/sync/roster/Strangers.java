@@ -13,6 +13,9 @@ final class Strangers {
   /** Fewer are asked for when they speak. */
   static final int MANY = 24;
 
+  /** Sweeps bring less than a block's worth cheaply, and leave the stores equal. */
+  private static final int WORTH_A_ROSTER = RosterBlock.SIZE_MAX;
+
   private static final int COUNT_MAX = 1_024;
   private static final double NEWCOMERS_PER_SECOND_MAX = 5;
 
@@ -49,9 +52,10 @@ final class Strangers {
   }
 
   boolean areMany() {
-    if (count() < MANY || !context.power().listens()) return false;
+    int least = context.roster.isInDemand() ? MANY : WORTH_A_ROSTER;
+    if (count() < least || !context.power().listens()) return false;
     // Where all start together, they have begun to compare before anyone is heard twice.
-    return lane.isInACrowd() || (isNodeNew() && count() >= 2 * MANY && !lane.isSlow());
+    return lane.isInACrowd() || (isNodeNew() && count() >= WORTH_A_ROSTER && !lane.isSlow());
   }
 
   /** A newcomer has heard few of a quiet crowd, and goes by those. */
