@@ -54,6 +54,7 @@ So few radios keep their crossings, so those runs show the route, the beats and 
 | A gateway blamed a way every 50 ms | `since(NEVER)` overflows where the steady clock is negative | The times are compared directly |
 | A message took 96 s to reach the trunk's own phone | The phone had relayed it for the gateway's sweep without keeping it, and the server then took it to hold it. Frequent sweeps had hidden that | A hop keeps what is of its subtree's rooms |
 | A message that was sent as its phone changed networks took 51 s | It went into the dead Wi-Fi, and the first sweep on the stream took it for talk on its way | A new stream is named the last 30 s of talk |
+| Talk stood for 19 s when a hop left the Wi-Fi | The way was changed after 5 s, but a sweep on the old one had yet to time out | Such a sweep is dropped. On that seed 3 waits were over 12 s, and not 279 |
 | Two gateways on one Wi-Fi each had a trunk for five minutes | Most likely one had not heard a summary of the other's, by which it knew a server | It goes by the enrolment |
 | A liar kept the route for 33 s | The guess was that it had drawn all the neighbours' routes, so all equal ways are now blamed together. That was not the cause, and its gain was not measured. The liar had answered before the gateway searched, so nobody honest had been asked | A route that has failed spreads as a search does |
 | It still kept it for 20 s | Each blame worsened the route, and began the hold-down anew | A hold-down always ends |
@@ -69,5 +70,7 @@ With those, a liar on the gateways' own Wi-Fi is left after 8 to 9 s, on two see
 - An old request that is replayed opens a trunk to its replayer, as a child's subscription to everything does. The cap bounds both. A fresh one that is replayed first can make an honest way seem silent.
 - Two stores that stay apart for good are swept every 4 s. Those queries are not counted, though the beats beside them are.
 - A gateway whose stream passes only small packets builds no trunk.
+- A phone with only Bluetooth can miss a message while its neighbours change networks. On seed 11 of `uplink-far` one waited 34 s, and the catch-up took 25.8 s of the 30. It was not traced.
+- A home server that has lost its disk is filled slowly over a trunk: 4,500 events took over 210 s.
 - A phone cannot tell mobile data from a free line, so the cap holds on both.
 - A resting stream notices a stall after up to 20 s, where it took 6.5. That is also how long its phone may take to move to another home server.

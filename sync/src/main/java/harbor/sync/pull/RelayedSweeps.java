@@ -59,6 +59,8 @@ final class RelayedSweeps implements StoreSweep.Owner {
   }
 
   void advance() {
+    // An answer by a way that has failed would be waited for in vain.
+    if (sweep != null && sweep.source != trunk.way() && !sweep.hasOrdered()) sweep = null;
     if (sweep != null && !sweep.advance()) return;
     sweep = null;
     Neighbour next = trunk.way();

@@ -127,6 +127,25 @@ class TrunkTest {
   }
 
   @Test
+  void aSweepOnAWayThatHasFailedDoesNotHoldUpTheNext() {
+    Rig gateway = new Rig(Samples.GATEWAY, List.of());
+    Tap other = new Tap(Link.Medium.BLUETOOTH, Link.Mode.UNICAST, 244, true);
+    gateway.attach(radio);
+    gateway.attach(other);
+    gateway.hear(
+        radio,
+        Samples.BEN,
+        new Item.Summary(0, List.of(), null, new Item.Appetite(0, false, true)));
+    gateway.pass(4_000);
+    gateway.hear(radio, Samples.BEN, advert(Advert.home(2)));
+    gateway.hear(other, Samples.CY, advert(Advert.home(3)));
+
+    gateway.pass(10_000);
+
+    assertThat(other.storeQueries()).anyMatch(Item.Query::isOfAServersStore);
+  }
+
+  @Test
   void noDamagedItemIsPassedOn() {
     Rig phone = onlinePhone();
     Random random = new Random(1);
