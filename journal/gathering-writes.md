@@ -3,7 +3,7 @@
 **The problem.** A write to a TLS socket costs about 17 µs whatever its size, so a server's limit is set by the number of its writes. Each stream waited after a write for a time that followed the number of *streams*, up to 50 ms.
 That held readers back on a quiet server, and gathered too little on a busy one. A quarter of the processor went to the JVM itself, and a gateway of 512 MiB could not serve a venue of two million events.
 
-**All figures here are single runs on a virtual AMD EPYC whose cores other work shared, at loads of 30 to 130 on 32.** Processor time and bytes bear that fairly well, and waits do not.
+**Unless it says otherwise, each figure here is a single run on a virtual AMD EPYC whose cores other work shared, at loads of 30 to 130 on 32.** Processor time and bytes bear that fairly well, and waits do not.
 
 ## The roofline
 
@@ -30,6 +30,19 @@ The other bound is the node's one thread, which drafts, stores and publishes eac
 
 - At first the share was taken by the clock alone. On one core a pause of the collector then counted as load, and held writes that had nothing to gather. A write now counts for 30 µs at most.
 - An announcement put all heartbeats in step, so that they came as one burst each second. Each stream's are now early by up to a tenth.
+
+### What it costs other clients
+
+A hold also delays readers who have little to gather. These are against `7a7a5428`, in turn, on two shared cores.
+
+| | Before: p50, p99 in ms; cores | After |
+| --- | --- | --- |
+| 2,000 readers of the plain stream, 100 a second, seed 1 | 30, 95; 1.05 | **49, 165**; 1.00 |
+| The same, seed 2 | 51, 169; 1.40 | 58, 164; 1.52 |
+| 1,500 stock clients, 50 a second | 32, 153; 1.04 | 33, 132; 0.79 |
+
+So the plain stream's median may be 10 to 20 ms later at such a load. [A second lane](gathering-writes-prompt-lane.patch) writes at once to a stream that has been silent for two holds.
+It gave 46 and 164 ms on the first seed, and 56 and 161 on the second, which is no gain that this machine could show. Most deliveries are in busy rooms, which it holds as before. It is left out.
 
 ## The collector
 
@@ -88,6 +101,17 @@ These were not timed apart.
 `bench storm` gave its 5,750 browsers 33 s to arrive, and the stages' talk was due from then on, whether or not they had. With only three phones beside them, they took 30 s, while none of the home server's own threads was near a full core.
 A share sends nothing until all its people are reading, so any overrun was counted as waits in the calm stage, for browsers and phones alike. In that run, which was in time, the calm p99 was 0.38 s.
 The stages now begin 2 s after the last first sync, on a server that is as cold as before, and an arrival that takes longer than before is a miss of its own. So calm stages from before this change cannot be compared with later ones. `bench venue` keeps its timetable, since its shares cannot be told anything.
+
+On a quiet machine at `85f4c232`, with the whole storm, all nodes agreed. These are the p99 of talk to phones, in seconds.
+
+| Seed | Calm | The joins | After them | A gateway dies |
+| --- | --- | --- | --- | --- |
+| The limit | 0.5 | 1 | 1 | 4 |
+| 401 | **1.01** | 0.84 | 0.22 | 2.4 |
+| 402 | 0.21 | **1.04** | 0.21 | 2.8 |
+| 403 | 0.32 | **1.21** | 0.22 | 3.3 |
+
+The three misses were not traced.
 
 ## What is left
 
