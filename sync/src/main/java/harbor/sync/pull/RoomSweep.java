@@ -59,6 +59,11 @@ final class RoomSweep extends Sweep {
   }
 
   @Override
+  boolean hasItsPage() {
+    return page == null && isBackfilling();
+  }
+
+  @Override
   boolean hasOrdered() {
     return super.hasOrdered() || (page != null && page.hasOrdered());
   }

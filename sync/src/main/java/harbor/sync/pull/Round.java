@@ -139,6 +139,11 @@ abstract class Round {
     sourceCount = Math.max(sourceCount, count);
   }
 
+  /** Whether the room's newest page has come, and only what is earlier is left. */
+  boolean hasItsPage() {
+    return false;
+  }
+
   boolean hasOrdered() {
     return fetchJob.awaitedCount() + fetchJob.gained() > 0;
   }
