@@ -1,12 +1,12 @@
 // Gives the tests what Debian 12's Node.js 18 lacks of version 20: the global crypto, and mock timers
-// that work, for setTimeout and Date.now(). test.js loads it first.
+// that work, for setTimeout, setInterval and Date.now(). test.js loads it first.
 import { webcrypto } from "node:crypto";
 import { mock } from "node:test";
 
 if (process.versions.node.startsWith("18.")) {
   globalThis.crypto = webcrypto;
 
-  const real = { setTimeout, clearTimeout };
+  const real = { setTimeout, clearTimeout, setInterval, clearInterval };
   const realNow = Date.now;
   const pending = new Set();
   let now = 0;
@@ -14,6 +14,18 @@ if (process.versions.node.startsWith("18.")) {
     enable({ apis }) {
       now = 0;
       if (apis.includes("Date")) Date.now = () => now;
+      if (apis.includes("setInterval")) {
+        globalThis.clearInterval = (timer) => pending.delete(timer) || real.clearInterval(timer);
+        globalThis.setInterval = (run, millis) => {
+          const timer = {
+            at: now + millis,
+            run: () => (pending.add(Object.assign(timer, { at: now + millis })), run()),
+          };
+          pending.add(timer);
+          return timer;
+        };
+      }
+      if (!apis.includes("setTimeout") && apis.includes("setInterval")) return;
       globalThis.clearTimeout = (timer) => pending.delete(timer) || real.clearTimeout(timer);
       globalThis.setTimeout = (run, millis = 0, ...words) => {
         const timer = { at: now + millis, run: () => run(...words), ref() {}, unref() {} };
