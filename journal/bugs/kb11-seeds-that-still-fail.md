@@ -40,3 +40,5 @@ Before that change, 1,000 plain seeds from 1000001 broke no promise of delivery,
 
 **The audit is stricter than deposits are.** With the patch of the windows on `3424787c`, seed 3 with all extras showed a reply as having left, though no single other disk had all that it needs, and no server had the rest.
 The rest was another author's talk, which the phone had pulled. [A deposit](../../docs/carrying.md#deposits) takes only eight such events. Each was on at least three other disks, so either device could have been lost. Nothing was changed.
+
+With the collapse mended, and before holders, the roster, the trunk and the line, the 2,000 plain seeds from 1200001 broke no promise of delivery, order or equal views. On 1200113, 1201078 and 1201976 one step was refused or unanswered.

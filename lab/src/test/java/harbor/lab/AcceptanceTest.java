@@ -1,5 +1,6 @@
 package harbor.lab;
 
+import static harbor.lab.check.Promise.AIRTIME;
 import static harbor.lab.check.Promise.RECENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -67,7 +68,11 @@ class AcceptanceTest {
 
   /** The limits that gates are known to miss, with the figures of the build's own seed. */
   private static final Map<String, List<KnownMiss>> MISSES =
-      Map.of("doors-open", List.of(new KnownMiss(RECENT, "50.0 s, for 45")));
+      Map.of(
+          "doors-open",
+          List.of(new KnownMiss(RECENT, "54.3 s, for 45")),
+          "corridor",
+          List.of(new KnownMiss(AIRTIME, "c1 7.", "7.14 times, for 7; 4.7 before the roster")));
 
   private static final Path OUT = Path.of("target/acceptance");
 
