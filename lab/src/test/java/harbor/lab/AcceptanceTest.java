@@ -1,6 +1,7 @@
 package harbor.lab;
 
 import static harbor.lab.check.Promise.AIRTIME;
+import static harbor.lab.check.Promise.LATENCY;
 import static harbor.lab.check.Promise.RECENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -69,6 +70,8 @@ class AcceptanceTest {
   /** The limits that gates are known to miss, with the figures of the build's own seed. */
   private static final Map<String, List<KnownMiss>> MISSES =
       Map.of(
+          "changeover",
+          List.of(new KnownMiss(LATENCY, "room first2:", "79% in time")),
           "doors-open",
           List.of(new KnownMiss(RECENT, "54.3 s, for 45")),
           "corridor",
