@@ -78,7 +78,7 @@ export function Invite({ room, onClose }: { room: Room; onClose(): void }) {
                 class="pill"
                 label={
                   doubted.value === user
-                    ? t("Invite {name} anyway", { name })
+                    ? t("Invite anyway: {name}", { name })
                     : staff
                       ? t("Invite {name}, staff", { name })
                       : t("Invite {name}", { name })

@@ -111,7 +111,7 @@ class EverydayIT extends BrowserTest {
     ana.tab().button("^Invite$").click();
     ana.tab().find(DIALOG, "Invite").getByRole(SEARCHBOX).fill("5");
     ana.tab().button("^Invite Badge u5$").click();
-    ana.tab().button("^Invite Badge u5 anyway$").click();
+    ana.tab().button("^Invite anyway: Badge u5$").click();
     assertThat(ana.tab().find(DIALOG, "Invite")).containsText("Invited");
 
     Chat ben = arrive(gateway, "u4");
