@@ -35,4 +35,4 @@ The files are read again every 5 s, and compared by their bytes. A watch on the 
 ## Large packets
 
 The check has no badge, and so gets no further than a home server's certificate. It pads its TLS hello to 3 kB with names of protocols, and compares that with a plain hello.
-That tests only the way out. The server's answer fits one packet, and a larger one for strangers would be a gift to whoever wants to waste its line.
+The home server [asks for small segments](small-packets.md), so the check objects only to a line that drops even those. It tests only the way out. The server's answer fits one packet, and a larger one for strangers would be a gift to whoever wants to waste its line.

@@ -77,6 +77,7 @@ class VenueNetworkIT {
     assertThat(isolated.output()).contains("Nothing answers at", "isolates its clients");
   }
 
+  /** A home server asks for segments of 1,200 bytes, so a line that passes those is sound. */
   @Test
   void theCheckNoticesALineThatDropsLargePackets() throws Exception {
     Shell laptop = network.host(3);
@@ -85,7 +86,7 @@ class VenueNetworkIT {
     Namespaces.sh(
         laptop,
         "nft 'add chain inet test out { type filter hook output priority 0; };"
-            + " add rule inet test out ip daddr 192.0.2.2 meta length > 1400 drop'");
+            + " add rule inet test out ip daddr 192.0.2.2 meta length > 1000 drop'");
 
     assertThat(check(laptop).output())
         .contains("LIMITED  The line to the home server at 192.0.2.2:8428 drops large packets");

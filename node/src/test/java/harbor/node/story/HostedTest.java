@@ -92,7 +92,7 @@ class HostedTest {
   @Test
   void butNotBeyondTheBound() {
     restoreAndJamTheLastPost();
-    comeSteadilyFor152Seconds();
+    comeSteadilyUntilTheBound();
 
     assertThat(askAs(guest, NEXT).refusals).isEmpty();
   }
@@ -101,29 +101,49 @@ class HostedTest {
   @Test
   void aChainThatTakesLongerThanTheBoundToComeBackIsForked() {
     RoomEvent last = restoreAndJamTheLastPost();
-    comeSteadilyFor152Seconds();
+    comeSteadilyUntilTheBound();
 
     assertThat(askAs(guest, NEXT).event().sequence()).isLessThanOrEqualTo(last.sequence());
   }
 
-  /** Only time spent refusing counts towards the bound, so the catch-up must never pause. */
-  private void comeSteadilyFor152Seconds() {
-    comeOneByOne(37, 4_000, 40);
-    assertThat(askAs(guest, NEXT).refusal()).isEqualTo(CATCHING_UP);
-    venue.pass(4_000);
+  /**
+   * Only time spent refusing counts towards the bound, and a catch-up has pauses. So that time is
+   * measured, with a post that is too long to be signed.
+   */
+  private void comeSteadilyUntilTheBound() {
+    Action probe = new Action.Post("x".repeat(100_000), null);
+    List<Peer> comers = restartBefore(42, 40);
+    Set<Peer> hall = venue.air.hall(gateway, ben);
+    long refusedMillis = 0;
+    for (Peer comer : comers) {
+      hall.add(comer);
+      for (int i = 0; i < 40; i++) {
+        Reply reply = new Reply();
+        gateway.tell(
+            each -> each.submit(new Request(guest, venue.creation.id(), probe, null), reply));
+        venue.pass(100);
+        if (reply.refusals.contains(CATCHING_UP)) refusedMillis += 100;
+      }
+    }
+    assertThat(refusedMillis).isBetween(148_000L, 152_000L);
   }
 
-  /** Each comes with talk from before the gateway's start. */
   private void comeOneByOne(int count, long gapMillis, int postsEach) {
-    List<Peer> comers = IntStream.range(0, count).mapToObj(i -> venue.member("u" + i)).toList();
-    for (Peer comer : comers) for (int i = 0; i < postsEach; i++) comer.post("Earlier " + i);
-    venue.pass(10_000);
-    gateway.restart();
+    List<Peer> comers = restartBefore(count, postsEach);
     Set<Peer> hall = venue.air.hall(gateway, ben);
     for (Peer comer : comers) {
       hall.add(comer);
       venue.pass(gapMillis);
     }
+  }
+
+  /** Returns people who are still to come, each with talk from before the gateway's start. */
+  private List<Peer> restartBefore(int count, int postsEach) {
+    List<Peer> comers = IntStream.range(0, count).mapToObj(i -> venue.member("u" + i)).toList();
+    for (Peer comer : comers) for (int i = 0; i < postsEach; i++) comer.post("Earlier " + i);
+    venue.pass(10_000);
+    gateway.restart();
+    return comers;
   }
 
   @Test
