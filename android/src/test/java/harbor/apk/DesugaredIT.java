@@ -26,6 +26,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -121,7 +123,12 @@ class DesugaredIT {
     assertThat(ana.call("GET", "v3/profile/@u3:harbor", "").toString()).contains("Ana S.");
     assertThat(ana.call("GET", "unstable/chat.harbor/status", "").has("neighbours")).isTrue();
     assertThat(ana.ask("GET", "/", "").body()).contains("/chat.js");
-    assertThat(ana.ask("GET", "/chat.js", "").body()).contains("Welcome to Harbor");
+    Matcher words =
+        Pattern.compile("words-\\$\\{\\w+}-(\\w+)\\.json")
+            .matcher(ana.ask("GET", "/chat.js", "").body());
+    assertThat(words.find()).isTrue();
+    assertThat(ana.ask("GET", "/words-en-" + words.group(1) + ".json", "").body())
+        .contains("Welcome to Harbor");
     assertThat(ana.ask("POST", "/_matrix/client/v3/createRoom", "{").body()).contains("M_NOT_JSON");
   }
 

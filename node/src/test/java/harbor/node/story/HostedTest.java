@@ -114,7 +114,7 @@ class HostedTest {
     Action probe = new Action.Post("x".repeat(100_000), null);
     List<Peer> comers = restartBefore(42, 40);
     Set<Peer> hall = venue.air.hall(gateway, ben);
-    long refusedMillis = 0;
+    long waitedMillis = 0;
     for (Peer comer : comers) {
       hall.add(comer);
       for (int i = 0; i < 40; i++) {
@@ -122,10 +122,11 @@ class HostedTest {
         gateway.tell(
             each -> each.submit(new Request(guest, venue.creation.id(), probe, null), reply));
         venue.pass(100);
-        if (reply.refusals.contains(CATCHING_UP)) refusedMillis += 100;
+        if (!reply.hasCome() || reply.refusals.contains(CATCHING_UP)) waitedMillis += 100;
       }
     }
-    assertThat(refusedMillis).isBetween(148_000L, 152_000L);
+    // The bound begins once the host has heard what it lacks, which takes two seconds.
+    assertThat(waitedMillis).isBetween(150_000L, 153_000L);
   }
 
   private void comeOneByOne(int count, long gapMillis, int postsEach) {
