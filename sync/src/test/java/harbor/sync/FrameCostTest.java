@@ -98,8 +98,14 @@ class FrameCostTest {
       wants.add(new Item.Want(null, hints, List.of(), false, Item.Manner.PLAIN));
     }
     hear(wants);
+    int answered = 0;
     for (int second = 0; second < 120; second++) {
-      hear(List.of());
+      // A stream's window opens only for a peer that answers its pings.
+      List<Item.Ping> pings = tap.sent(Item.Ping.class);
+      List<Item> pongs = new ArrayList<>();
+      for (; answered < pings.size(); answered++)
+        pongs.add(new Item.Pong(null, pings.get(answered).serial()));
+      hear(pongs);
       rig.pass(1_000);
     }
 

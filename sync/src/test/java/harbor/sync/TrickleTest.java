@@ -33,9 +33,9 @@ class TrickleTest {
   @Test
   void soDoesOneThatHasSinceFoundItselfAmongStrangers() {
     hear(Samples.hubsBeacon(), new Item.Summary(0, List.of(new Item.Digest(Range.ALL, 500, 1))));
-    for (int i = 0; i < 120; i++) {
+    for (int i = 0; i < 128; i++) {
       List<Item> start = List.of(new Item.Recall(0));
-      Frame frame = new Frame(Frame.tagOf(Samples.BEN.venue()), Bench.device(i % 60), false, start);
+      Frame frame = new Frame(Frame.tagOf(Samples.BEN.venue()), Bench.device(i % 64), false, start);
       rig.sync.heard(tap, Rig.PEER, frame.encode());
     }
     feed(5);
