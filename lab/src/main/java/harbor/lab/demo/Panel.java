@@ -52,7 +52,7 @@ final class Panel implements AutoCloseable {
     add("GET", "/demo/state", body -> StateJson.of(site, outages, chatter.isOn(), homes));
     add("POST", "/demo/switch", this::turn);
     add("POST", "/demo/say", this::say);
-    add("POST", "/demo/stop", body -> Json.object().put("stopping", stopped.complete(true)));
+    add("POST", "/demo/stop", body -> stop());
     harbor.web.Site.addFramingTo(routes);
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     HttpLimits limits = HttpLimits.forHeap(Runtime.getRuntime().maxMemory());
@@ -61,6 +61,12 @@ final class Panel implements AutoCloseable {
 
   URI address() {
     return URI.create("http://" + Network.name(server.address()) + "/demo#key=" + key);
+  }
+
+  /** The stop is the thread's next task, so that this answer is on its way first. */
+  private JsonNode stop() {
+    thread.execute(() -> stopped.complete(true));
+    return Json.object().put("stopping", true);
   }
 
   void awaitStop() {
