@@ -52,8 +52,8 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [The Summit's stragglers](summit-stragglers.md)
 - [The tail of `rejoin`](rejoin-tail.md), with [`rejoin-tail.patch`](rejoin-tail.patch)
 - [Joins that never arrived](lost-orphans.md)
-- [A misled phone waited for a silent gateway before it asked again](a-misled-phone-asks-again.md), with [`a-misled-phone-asks-again.patch`](a-misled-phone-asks-again.patch)
-- [A joiner's first sweep waited 90 s for an enrolment that it had given up](a-sweep-that-waited-for-orphans.md), with [`a-sweep-that-waited-for-orphans.patch`](a-sweep-that-waited-for-orphans.patch)
+- [A misled phone waited for a silent gateway before it asked again](a-misled-phone-asks-again.md)
+- [A joiner's first sweep waited 90 s for an enrolment that it had given up](a-sweep-that-waited-for-orphans.md)
 - [A route from a gateway with no line](a-route-to-a-server.md)
 - [One trunk, checked by signed beats](one-trunk.md)
 - [History in one hop](history-in-one-hop.md), with [`history-in-one-hop-diverted-orders.patch`](history-in-one-hop-diverted-orders.patch)

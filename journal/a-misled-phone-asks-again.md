@@ -1,7 +1,5 @@
 # A misled phone waited for a silent gateway before it asked again
 
-**The fix is not in the product yet.** It is [a patch](a-misled-phone-asks-again.patch). It changes what is sent, and the lab's gates and the summits have not been run with it.
-
 - **Found by:** `RoamingOrderTest.aGatewayOverrulesPhonesThatShareAFastClock`, speaker 3
 - **Test:** that one, and `MisledPhonesTest`, which fails without the fix
 - **Cost:** up to eight questions from a phone with a provisional time to a gateway that has left without answering. Such a phone also looks for gateways among its neighbours, at most once a second. Neither was measured in a crowd.

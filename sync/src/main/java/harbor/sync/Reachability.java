@@ -66,7 +66,7 @@ public final class Reachability {
     return answering;
   }
 
-  private List<Neighbour> gatewayNeighbours() {
+  List<Neighbour> gatewayNeighbours() {
     refresh();
     return ofGateways;
   }

@@ -163,8 +163,10 @@ public final class TimeExchange {
   }
 
   private void checkWithGateway(Neighbour from) {
-    if (source.isProvisional() && !startedPrepared && reachability.isGateway(from.device))
-      poll.heardGateway(from);
+    if (!source.isProvisional() || startedPrepared) return;
+    if (reachability.isGateway(from.device)) poll.checkWith(from);
+    // A gateway's enrolment may have come after its last frame.
+    else reachability.gatewayNeighbours().forEach(poll::pursue);
   }
 
   /** A corrected clock is only as good as the quickest answer, and the first is often slow. */

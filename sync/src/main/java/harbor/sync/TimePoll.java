@@ -47,6 +47,7 @@ final class TimePoll {
   private final TimeExchange.Source source;
   private final PairwiseMac pairwiseMac;
   private final Timers.Alarm retry;
+  private final Timers.Alarm gatewayRetry;
   private final Map<Long, Question> questions = new BoundedMap<>(QUESTIONS_KEPT);
 
   /** When each gateway last gave a provisional answer. It may have been online since. */
@@ -55,11 +56,13 @@ final class TimePoll {
   private long askedAt = Timers.LONG_AGO;
   private int unanswered;
   private @Nullable Lane lastLane;
+  private @Nullable Neighbour lastGateway;
 
   TimePoll(SyncContext context, TimeExchange.Source source) {
     this.context = context;
     this.source = source;
     this.retry = context.timers.alarm(this::retry);
+    this.gatewayRetry = context.timers.alarm(this::retryGateway);
     this.pairwiseMac = new PairwiseMac(context.device);
   }
 
@@ -70,12 +73,23 @@ final class TimePoll {
     if (source.needsVotes() && source.hasRebooted() && !retry.isSet()) retry.after(GAP_MILLIS_MIN);
   }
 
-  /** For every frame that is heard from a gateway while this node's time is provisional. */
-  void heardGateway(Neighbour gateway) {
+  /** Asks a gateway that is near, if that is due, while this node's time is provisional. */
+  void checkWith(Neighbour gateway) {
     long answeredAt = provisionalAt.getOrDefault(gateway.device, Timers.LONG_AGO);
-    if (context.timers.since(answeredAt) >= GAP_MILLIS_MAX
-        && context.timers.since(askedAt) >= 2L * gateway.lane.roundTripMillis()
-        && isDue(gateway.lane)) askAnew(gateway);
+    if (context.timers.since(answeredAt) < GAP_MILLIS_MAX) return;
+    long gap = Math.max(GAP_MILLIS_MIN, 2L * gateway.lane.roundTripMillis());
+    if (context.timers.since(askedAt) >= gap && isDue(gateway.lane) && !askAnew(gateway)) return;
+    lastGateway = gateway;
+    gatewayRetry.within(gap);
+  }
+
+  /** A gateway may send no frame for most of a minute, so its first answer waits for none. */
+  void pursue(Neighbour gateway) {
+    if (unanswered < QUICK_TRIES && !provisionalAt.containsKey(gateway.device)) checkWith(gateway);
+  }
+
+  private void retryGateway() {
+    if (lastGateway != null && source.isProvisional()) pursue(lastGateway);
   }
 
   private boolean isDue(Lane lane) {

@@ -31,7 +31,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Whoever speaks at two hosts that cannot hear each other is ordered by time, and by no one clock.
@@ -140,7 +139,7 @@ class RoamingOrderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
+  @ValueSource(ints = {0, 1, 2, 3})
   void aGatewayOverrulesPhonesThatShareAFastClock(int speaker) {
     Peer gateway = cutOffGateway(0);
     List<Peer> phones = new ArrayList<>();
@@ -152,14 +151,6 @@ class RoamingOrderTest {
     venue.pass(45_000);
 
     assertCarriedJoinLeavesTheOrder(phones.get(speaker), gateway);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "After 45 s it still signs an hour ahead",
-      withExceptions = AssertionError.class)
-  void andThePhoneThatTheyHadMisled() {
-    aGatewayOverrulesPhonesThatShareAFastClock(3);
   }
 
   @ParameterizedTest
