@@ -3,6 +3,7 @@ package harbor.cli.browser;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.microsoft.playwright.TimeoutError;
 import com.microsoft.playwright.options.AriaRole;
 import harbor.cli.role.SmallVenue;
 import harbor.node.folder.DeviceFile;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.AfterTestExecutionCallback;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -40,6 +42,15 @@ abstract class BrowserTest {
         if (test.getExecutionException().isPresent()) {
           photographAll("failed-" + test.getRequiredTestMethod().getName());
         }
+      };
+
+  /** A wait that ran out says only what was not there. This adds what was. */
+  @RegisterExtension
+  final TestExecutionExceptionHandler witness =
+      (test, failure) -> {
+        if (!(failure instanceof TimeoutError)) throw failure;
+        List<String> shown = browsers.tabs().stream().map(Tab::describe).toList();
+        throw new TimeoutError("The pages show " + shown + "\n" + failure.getMessage(), failure);
       };
 
   @BeforeEach

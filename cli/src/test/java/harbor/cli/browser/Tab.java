@@ -115,6 +115,15 @@ final class Tab {
     page.waitForCondition(() -> Boolean.TRUE.equals(page.evaluate(shown, text)));
   }
 
+  /** Its address, every notice that it has given, and the end of its text. */
+  String describe() {
+    String all =
+        "[location.hash, [...(window.notices ?? [])], document.body.innerText.slice(-600)]";
+    return page.isClosed()
+        ? "closed"
+        : String.valueOf(page.evaluate("JSON.stringify(" + all + ")"));
+  }
+
   /** All that the page's origin has stored. */
   String storage() {
     return String.valueOf(page.evaluate(STORAGE));
