@@ -27,3 +27,8 @@ The split costs 1.7 kB in all. It saves a first visit no bytes, but only moves 1
 - **esbuild makes three files** of two entries: one each, and one that they share. The later screens import the app's entry, so all of the app is in the shared one, which is `chat.js`. The empty third is dropped.
 - **esbuild splits by whole files.** A small function that the first screen takes from a later screen's file brings all of that file back. `ReportsLink` and `mayBanFromVenue` have their own files for that reason.
 - **A browser remembers a failed import,** so each further try has another query.
+
+## The second move
+
+With eight languages the first download was back at 147,619 bytes. A message's menu, the forms for a file and for an urgent announcement, the list of who can read, the offer to restore and the programme's screens then went to the second file. That left 141,978 bytes, and 29,880 for the later screens with their words.
+The app opens on the programme, but the second file is fetched while its user is still signing in.

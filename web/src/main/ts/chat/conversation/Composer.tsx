@@ -6,7 +6,7 @@ import { whyNotStored } from "../model/requests";
 import type { Room } from "../model/Room";
 import { showsNothing } from "../text/scripts";
 import { Icon, IconButton } from "../ui/Icon";
-import { isEditable } from "./MessageMenu";
+import { isEditable } from "./actions";
 import { Quote } from "./Quote";
 import { useAttach } from "./useAttach";
 import { keepFocus, useCompletion } from "./useCompletion";

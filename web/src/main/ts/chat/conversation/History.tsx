@@ -11,7 +11,7 @@ import { Icon } from "../ui/Icon";
 import { toast } from "../ui/Toasts";
 import { Fold } from "./Fold";
 import { GapRow } from "./GapRow";
-import { DeleteDialog, hasActions, MessageMenu } from "./MessageMenu";
+import { hasActions } from "./actions";
 import { MessageRow } from "./MessageRow";
 import { Notice, Start, Withdrawn } from "./Notices";
 import { OutgoingRow } from "./OutgoingRow";
@@ -19,7 +19,7 @@ import { PassedPointer } from "./PassedPointer";
 import { continues, rowsOf, withGap, type Row } from "./rows";
 import { RowWindow } from "./RowWindow";
 import { dayOf, sameDay } from "./words";
-import { MemberCard, ReportDialog, VenueBan } from "../later/later";
+import { DeleteDialog, MemberCard, MessageMenu, ReportDialog, VenueBan } from "../later/later";
 
 const LOAD_WITHIN_ROWS = 60;
 /** For someone who has not scrolled back, and mostly will not. A first sync has 50 events. */

@@ -1,6 +1,6 @@
 import { useState } from "preact/hooks";
 import { t } from "../../common/i18n";
-import { pollIn } from "../stage/polls";
+import { isEditable } from "./actions";
 import { EmojiPicker } from "./EmojiPicker";
 import { Icon } from "../ui/Icon";
 import { isReadable, type Message } from "../model/messages";
@@ -18,9 +18,6 @@ const REACTIONS = ["👍", "❤️", "😂", "🎉", "😮", "🙏"];
 
 const tellOf = (failure: unknown) => toast(reasonOf(failure), { danger: true });
 
-export const isEditable = (message: Message) =>
-  isReadable(message) && !message.isLocked && !message.file && !pollIn(message);
-
 interface Props {
   room: Room;
   message: Message;
@@ -31,12 +28,6 @@ interface Props {
   onReport(): void;
   onClose(): void;
 }
-
-/** A private threat can be reported even if its author has deleted it. */
-export const hasActions = (room: Room, message: Message) =>
-  isReadable(message) ||
-  !!message.folded ||
-  (room.readers.isSealed.value && message.sender !== room.session.user);
 
 /** What can be done with a message. */
 export function MessageMenu({

@@ -11,7 +11,7 @@ import { UNEXPLAINED } from "../model/Timeline";
 import { Avatar, tintOf } from "../ui/Avatar";
 import { Icon } from "../ui/Icon";
 import { AbsentMark, DeliveryMark } from "./DeliveryMark";
-import { hasActions } from "./MessageMenu";
+import { hasActions } from "./actions";
 import { Quote } from "./Quote";
 import { Reactions } from "./Reactions";
 import { awaitsRestoring } from "./Restorable";

@@ -1,21 +1,16 @@
-import { signal, useSignal } from "@preact/signals";
+import { signal } from "@preact/signals";
 import { useEffect, useRef } from "preact/hooks";
 import { HARBOR } from "../../common/api";
-import { rich, t } from "../../common/i18n";
+import { RestorableNote } from "../later/later";
 import { roomPath } from "../model/requests";
-import { declinedIn, hasOwnWithdrawn, mayRestore, restorable, restore } from "../model/restorable";
+import { hasOwnWithdrawn, mayRestore, restorable } from "../model/restorable";
 import type { Room } from "../model/Room";
-import { ActionButton } from "../ui/ActionButton";
-import { Dialog } from "../ui/Dialog";
-import { Icon } from "../ui/Icon";
-import { clockOf } from "./words";
 
 /** No sync tells of talk that arrives withdrawn. */
 const ASK_EVERY_MILLIS = 5_000;
-const DECLINED_MAX = 1_000;
 
 /** An entry of `/restorable`. */
-interface Talk {
+export interface Talk {
   event_id: string;
   sender: string;
   origin_server_ts: number;
@@ -35,8 +30,8 @@ export const awaitsRestoring = (id: string) => offered.value.some((each) => each
  */
 export function Restorable({ room }: { room: Room }) {
   const { session } = room;
-  const moderates = mayRestore(room);
-  const isWanted = (moderates || hasOwnWithdrawn(room)) && session.connection.value === "live";
+  const isWanted =
+    (mayRestore(room) || hasOwnWithdrawn(room)) && session.connection.value === "live";
   const isOpen = useRef(false);
   const ask = async () => {
     const path = HARBOR + roomPath(room.id, "restorable");
@@ -59,114 +54,5 @@ export function Restorable({ room }: { room: Room }) {
     };
   }, [isWanted]);
   if (offered.value.length === 0) return null;
-  return moderates ? (
-    <Offer room={room} all={offered.value} ask={ask} />
-  ) : (
-    <Wait all={offered.value} />
-  );
-}
-
-function Wait({ all }: { all: Talk[] }) {
-  const count = countOf(all);
-  return (
-    <p class="restorable" role="status">
-      <Icon name="clock" size={18} />
-      <span>
-        {hasMessage(all)
-          ? t(
-              "{count, plural, one {A message of yours waits for a moderator to restore it. You wrote it} other {# messages of yours wait for a moderator to restore them. You wrote them}} while you could still post, but out of reach of whoever changed that.",
-              { count },
-            )
-          : t(
-              "{count, plural, one {A change of yours waits for a moderator to restore it. You wrote it} other {# changes of yours wait for a moderator to restore them. You wrote them}} while you could still post, but out of reach of whoever changed that.",
-              { count },
-            )}
-      </span>
-    </p>
-  );
-}
-
-function Offer({ room, all, ask }: { room: Room; all: Talk[]; ask(): Promise<void> }) {
-  const reviewing = useSignal(false);
-  const declined = useSignal(declinedIn(room));
-  const open = all.filter((each) => !declined.value.includes(each.event_id));
-  if (open.length === 0) return null;
-  const bringBack = async (some: Talk[]) => {
-    // Without its author's deletions, a message could show that they had taken back.
-    const authors = new Set(some.map((each) => each.sender));
-    const deletions = all.filter((each) => each.kind === "redaction" && authors.has(each.sender));
-    await restore(room, [...new Set([...deletions, ...some].map((each) => each.event_id))]);
-    await ask();
-  };
-  const decline = () => {
-    declined.value = [...declined.value, ...open.map((each) => each.event_id)].slice(-DECLINED_MAX);
-    room.shelf.put("not restored", declined.value);
-    reviewing.value = false;
-    restorable.value = { ...restorable.value };
-  };
-  const names = [...new Set(open.map((each) => room.state.nameOf(each.sender)))];
-  const [count, name] = [
-    countOf(open),
-    names.length > 1 ? t("{name} and others", { name: names[0] }) : names[0],
-  ];
-  return (
-    <div class="restorable">
-      <button type="button" class="quote-link" onClick={() => (reviewing.value = true)}>
-        {hasMessage(open)
-          ? rich(
-              "{count, plural, one {A message} other {# messages}} from {name} came too late to count.",
-              { count, name },
-            )
-          : rich(
-              "{count, plural, one {A change} other {# changes}} from {name} came too late to count.",
-              { count, name },
-            )}{" "}
-        <u>{t("Read first")}</u>
-      </button>
-      <ActionButton class="pill" act={() => bringBack(open)}>
-        {t("Restore")}
-      </ActionButton>
-      {reviewing.value && (
-        <Dialog title={t("Restore these?")} onClose={() => (reviewing.value = false)}>
-          <p class="quiet">
-            {t(
-              "By their times, they were written before their authors lost the right to post here. A time can be false. What you restore is labelled, and notifies nobody.",
-            )}
-          </p>
-          <ul class="rows restorable-list">
-            {open.map((each) => (
-              <li key={each.event_id}>
-                <p>
-                  <strong>
-                    <bdi>{room.state.nameOf(each.sender)}</bdi>
-                  </strong>{" "}
-                  <time class="quiet">{clockOf(each.origin_server_ts)}</time>
-                  <span dir="auto">{wordsOf(each)}</span>
-                </p>
-                <ActionButton class="pill" act={() => bringBack([each])}>
-                  {t("Restore")}
-                </ActionButton>
-              </li>
-            ))}
-          </ul>
-          <button type="button" class="action" onClick={decline}>
-            {t("Leave them withdrawn")}
-          </button>
-        </Dialog>
-      )}
-    </div>
-  );
-}
-
-const countOf = (all: Talk[]) => all.filter((each) => each.kind === "message").length || all.length;
-
-const hasMessage = (all: Talk[]) => all.some((each) => each.kind === "message");
-
-function wordsOf({ kind, body }: Talk): string {
-  if (kind === "redaction") return t("A deletion of their own");
-  if (body === undefined) return t("Deleted");
-  if (kind === "message") return body;
-  return kind === "edit"
-    ? t("An edit: {text}", { text: body })
-    : t("A reaction: {emoji}", { emoji: body });
+  return <RestorableNote room={room} all={offered.value} ask={ask} />;
 }

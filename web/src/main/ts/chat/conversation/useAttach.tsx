@@ -2,7 +2,7 @@ import type { Signal } from "@preact/signals";
 import { useRef, useState } from "preact/hooks";
 import { android } from "../../common/android";
 import { t } from "../../common/i18n";
-import { SendFile } from "../files/SendFile";
+import { SendFile } from "../later/later";
 import { isAnnouncements, type Room } from "../model/Room";
 import { NewPoll } from "../stage/Poll";
 import { Icon } from "../ui/Icon";

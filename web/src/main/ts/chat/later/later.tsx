@@ -33,11 +33,12 @@ export async function loadLaterScreens() {
   }
 }
 
-function later<Name extends keyof Screens>(name: Name): Screens[Name] {
+/** One that `isOptional` is a part of another screen, and leaves no trace until it has come. */
+function later<Name extends keyof Screens>(name: Name, { isOptional = false } = {}): Screens[Name] {
   return ((props: { onClose?(): void }) => {
     const Screen = screens.value?.[name] as FunctionComponent<typeof props> | undefined;
     if (Screen) return <Screen {...props} />;
-    if (!hasFailed.value) return null;
+    if (isOptional || !hasFailed.value) return null;
     return props.onClose ? (
       <Dialog title={t("Loading…")} onClose={props.onClose}>
         <p>{notLoaded()}</p>
@@ -53,14 +54,21 @@ function later<Name extends keyof Screens>(name: Name): Screens[Name] {
   }) as Screens[Name];
 }
 
+export const DeleteDialog = later("DeleteDialog");
 export const MemberCard = later("MemberCard");
+export const MessageMenu = later("MessageMenu");
 export const NewRoom = later("NewRoom");
 export const People = later("People");
+export const Programme = later("Programme");
 export const Projector = later("Projector");
 export const ReportDialog = later("ReportDialog");
 export const Reports = later("Reports");
+export const RestorableNote = later("RestorableNote", { isOptional: true });
 export const RoomDetails = later("RoomDetails");
 export const Search = later("Search");
+export const SendFile = later("SendFile");
 export const Settings = later("Settings");
+export const UrgentForm = later("UrgentForm");
 export const VenueBan = later("VenueBan");
 export const Votes = later("Votes");
+export const WhoCanRead = later("WhoCanRead");

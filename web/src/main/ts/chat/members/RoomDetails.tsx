@@ -5,7 +5,7 @@ import { isAnnouncements, type Room } from "../model/Room";
 import { audienceOf } from "../rooms/audience";
 import { DoorSign, linkTo } from "../rooms/DoorSign";
 import { RoomAvatar } from "../rooms/RoomAvatar";
-import { WhoCanRead } from "../sealing/Privacy";
+import { WhoCanRead } from "../sealing/WhoCanRead";
 import { Bar } from "../ui/Pane";
 import { hrefOf, replaceRoute } from "../ui/route";
 import { FormDialog, mustShow } from "../ui/FormDialog";

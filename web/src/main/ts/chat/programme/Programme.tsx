@@ -5,9 +5,8 @@ import { dotted, t } from "../../common/i18n";
 import { roomPath } from "../model/requests";
 import type { Session } from "../model/Session";
 import { ActionButton } from "../ui/ActionButton";
-import { Icon } from "../ui/Icon";
 import { Bar, Blank } from "../ui/Pane";
-import { hrefOf, route } from "../ui/route";
+import { hrefOf } from "../ui/route";
 import { SearchBox } from "../ui/SearchBox";
 import {
   alphabetically,
@@ -23,23 +22,6 @@ import { useProgramme } from "./useProgramme";
 
 const PAGE = 60;
 const TICK_MILLIS = 15_000;
-
-/** The way to the programme from the list of rooms. */
-export function ProgrammeLink({ session }: { session: Session }) {
-  if (!announced(session)) return null;
-  return (
-    <a
-      class="row browse"
-      href={hrefOf("programme")}
-      aria-current={route.value[0] === "programme" ? "page" : undefined}
-    >
-      <span class="avatar square">
-        <Icon name="clock" />
-      </span>
-      {t("Now and next")}
-    </a>
-  );
-}
 
 export function Programme({ session }: { session: Session }) {
   const { talks, isCurrent } = useProgramme(session);

@@ -1,9 +1,7 @@
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { HARBOR } from "../../common/api";
-import { isAnnouncements } from "../model/Room";
 import { keepTrying, roomPath } from "../model/requests";
 import type { Session } from "../model/Session";
-import { hrefOf, openRoomId, route } from "../ui/route";
 import { announced } from "./pointer";
 import { inOrder, type Talk } from "./talks";
 
@@ -64,15 +62,4 @@ export function useProgramme(session: Session) {
     [copy],
   );
   return { talks, isCurrent };
-}
-
-/** Opens the app on the programme, unless a link leads elsewhere or a phone has yet to fetch it. */
-export function useOpeningOnProgramme(session: Session) {
-  const [hadNoLink] = useState(() => location.hash.length <= hrefOf().length);
-  const news = session.rooms.value.find(isAnnouncements);
-  useEffect(() => {
-    const isUnmoved = route.value.length === 0 || openRoomId() === news?.id;
-    if (!hadNoLink || !isUnmoved || !announced(session)) return;
-    if (session.hosted.value || session.shelf.get("programme")) location.hash = hrefOf("programme");
-  }, [news?.id]);
 }

@@ -3,7 +3,7 @@ import { Gist } from "../conversation/Text";
 import { waitingTalkIn } from "../model/restorable";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
-import { ProgrammeLink } from "../programme/Programme";
+import { ProgrammeLink } from "../programme/ProgrammeLink";
 import { ReportsLink } from "../reports/ReportsLink";
 import { Lock } from "../sealing/Privacy";
 import { shortened } from "../text/scripts";

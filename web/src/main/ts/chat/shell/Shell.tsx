@@ -2,8 +2,7 @@ import { useEffect, useLayoutEffect } from "preact/hooks";
 import { t } from "../../common/i18n";
 import type { Session } from "../model/Session";
 import { followPointer } from "../programme/pointer";
-import { Programme } from "../programme/Programme";
-import { useOpeningOnProgramme } from "../programme/useProgramme";
+import { useOpeningOnProgramme } from "../programme/ProgrammeLink";
 import { loadWhatCountsNeed } from "../rooms/counts";
 import { Directory } from "../rooms/Directory";
 import { RoomList } from "../rooms/RoomList";
@@ -17,7 +16,7 @@ import { Reach } from "./Reach";
 import { followRoute, hrefOf, replaceRoute, route } from "../ui/route";
 import { followUse } from "./tabs";
 import { UrgentBanners } from "./Urgent";
-import { People, Reports, Search, Settings } from "../later/later";
+import { People, Programme, Reports, Search, Settings } from "../later/later";
 
 interface Props {
   session: Session;

@@ -1,8 +1,9 @@
 import { signal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
-import { rich, sentences, t } from "../../common/i18n";
+import { t } from "../../common/i18n";
 import { usersLanguages } from "../../common/language";
 import { clockOf, dayOf } from "../conversation/words";
+import { UrgentForm } from "../later/later";
 import { mayPin, setPin } from "../model/pins";
 import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
@@ -10,26 +11,22 @@ import { UrgentAnnouncement } from "../model/UrgentAnnouncement";
 import type { Announcement } from "../model/UrgentNews";
 import { versionFor } from "../text/multilingual";
 import { ActionButton } from "../ui/ActionButton";
-import { FormDialog } from "../ui/FormDialog";
 import { Icon, IconButton } from "../ui/Icon";
 import { notifyUrgently } from "./notifications";
-import { bodyIn, UrgentFields } from "./UrgentFields";
-
-interface Writing {
-  announcement: UrgentAnnouncement;
-  /** As it was when the form was opened. */
-  corrected?: Announcement;
-}
+import type { Writing } from "./UrgentForm";
 
 /** The form is not drawn by what opened it, since a banner may end while it is being corrected. */
 const writing = signal<Writing | undefined>(undefined);
+const stopWriting = () => void (writing.value = undefined);
 
 /** The urgent announcements, above every screen, until the user dismisses or the staff end each. */
 export function UrgentBanners({ session }: { session: Session }) {
+  // Or whoever signs in next would find the form open.
+  useEffect(() => stopWriting, []);
   return (
     <aside class="urgent" aria-label={t("Urgent announcements")}>
       {session.ready.value && <Banners session={session} />}
-      <UrgentForm session={session} />
+      {writing.value && <UrgentForm session={session} {...writing.value} onClose={stopWriting} />}
     </aside>
   );
 }
@@ -125,52 +122,5 @@ export function UrgentButton({ room }: { room: Room }) {
       label={t("Send an urgent announcement")}
       onClick={() => (writing.value = { announcement: new UrgentAnnouncement(room) })}
     />
-  );
-}
-
-function UrgentForm({ session }: { session: Session }) {
-  // Or whoever signs in next would find it open.
-  useEffect(() => () => void (writing.value = undefined), []);
-  if (!writing.value) return null;
-  const { announcement, corrected } = writing.value;
-  const now = corrected && session.urgent.find(corrected.event_id);
-  const hasEnded = corrected && !now;
-  return (
-    <FormDialog
-      title={t("Urgent announcement")}
-      verb={hasEnded ? t("Raise it again") : t("Send to everyone")}
-      danger
-      onSubmit={(fields) => announcement.send(bodyIn(fields))}
-      onClose={() => (writing.value = undefined)}
-    >
-      <p>
-        {sentences(
-          now && t("It takes the place of the earlier one, also for those who dismissed that."),
-          t(
-            "It stays on everyone’s screen until they dismiss it, and notifies even those who have turned notifications off in Harbor.",
-          ),
-        )}
-      </p>
-      <UrgentFields body={corrected?.body} />
-      {hasEnded && (
-        <p class="problem" role="alert">
-          {t(
-            "This announcement has been ended meanwhile. If you send this, the alarm is back on every screen.",
-          )}
-        </p>
-      )}
-      {now && now.body !== corrected.body && (
-        <p class="problem" role="alert">
-          {rich("It has been corrected meanwhile, and now reads: {text}", { text: now.body })}
-        </p>
-      )}
-      {announcement.isHalfSent.value && (
-        <p class="problem">
-          {t(
-            "The text will be posted even if you cancel, but not as urgent. If you change it and send again, it is corrected.",
-          )}
-        </p>
-      )}
-    </FormDialog>
   );
 }
