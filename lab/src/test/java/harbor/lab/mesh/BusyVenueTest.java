@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A floor with a gateway at its origin, while people online say more than broadcasts can carry. */
 @Execution(CONCURRENT)
@@ -158,25 +157,16 @@ class BusyVenueTest {
    */
   @Test
   void soItDoesWhateverTheSeed() {
-    IntStream seeds = IntStream.rangeClosed(2, 300).filter(seed -> seed != 205 && seed != 228);
-    assertThat(onSeeds(seeds, 18)).flatMap(Verdict::brokenLines).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A joiner's first sweep stalls, and she catches up after 108 s",
-      withExceptions = AssertionError.class)
-  void andOnTheTwoOtherSeeds() {
-    assertThat(onSeeds(IntStream.of(205, 228), 18)).flatMap(Verdict::brokenLines).isEmpty();
+    assertThat(onSeeds(2, 300, 18)).flatMap(Verdict::brokenLines).isEmpty();
   }
 
   @Test
   void soDoesACrowdOfTwentySix() {
-    assertThat(onSeeds(IntStream.rangeClosed(1, 100), 26)).flatMap(Verdict::brokenLines).isEmpty();
+    assertThat(onSeeds(1, 100, 26)).flatMap(Verdict::brokenLines).isEmpty();
   }
 
-  private static List<Verdict> onSeeds(IntStream seeds, int count) {
-    return seeds
+  private static List<Verdict> onSeeds(int first, int last, int count) {
+    return IntStream.rangeClosed(first, last)
         .parallel()
         .mapToObj(seed -> new BusyVenueTest().joinOtherRooms(seed, count))
         .toList();

@@ -18,6 +18,9 @@ final class FetchJob {
   private static final long ORPHAN_PATIENCE_MILLIS = 10_000;
   private static final int ORPHANS_DROPPED_MAX = 2;
 
+  /** Long enough for the orphans' sender to give an enrolment, if it holds it. */
+  private static final long PATIENCE_AFTER_LOSS_MILLIS = 3_000;
+
   /** A thirtieth of what a Bluetooth connection carries. */
   private static final int PACE_EVENTS = 16;
 
@@ -143,14 +146,20 @@ final class FetchJob {
   /**
    * A relay may have passed on another event with the same hint. Nobody sends that one's enrolment,
    * and it would stand in for the right one for as long as orphans are kept. Many are no twins, and
-   * the first search for their signers has been given up.
+   * the first search for their signers has been given up. If something has failed to come, it may
+   * be their enrolment, which a relay gives only by its hint. So they count as missed, and stay at
+   * hand for the next round, which has it named again.
    */
   private void seeToOrphansIfStuck() {
     boolean isStuck = !awaited.isEmpty() && awaited.stream().allMatch(pullContext::isAtHand);
     stuckAt = isStuck ? Math.min(stuckAt, context.timers.now()) : Timers.NEVER;
-    if (!isStuck || context.timers.since(stuckAt) <= ORPHAN_PATIENCE_MILLIS) return;
+    long patience = missed > 0 ? PATIENCE_AFTER_LOSS_MILLIS : ORPHAN_PATIENCE_MILLIS;
+    if (!isStuck || context.timers.since(stuckAt) <= patience) return;
     stuckAt = context.timers.now();
     if (awaited.size() <= ORPHANS_DROPPED_MAX) awaited.forEach(pullContext::dropOrphan);
-    else if (lastSource != null) pullContext.askWhoSigned(awaited, lastSource);
+    else if (missed > 0) {
+      missed += awaited.size();
+      awaited.clear();
+    } else if (lastSource != null) pullContext.askWhoSigned(awaited, lastSource);
   }
 }

@@ -78,6 +78,7 @@ final class RoomSweep extends Sweep {
       boolean lacksPage =
           means.routes().leadsToServer() ? !page.hasBroughtPage() : !page.wasAnswered();
       if ((pressing && (page.fetchJob.missed() > 0 || lacksPage)) || !source.lane.isOpen()) fail();
+      followsLostOrphans |= page.fetchJob.mayHaveLostOrphans();
       noteCount(page.sourceCount());
       expectAsCounted();
       page = null;
