@@ -39,7 +39,7 @@ public record Frame(int venueTag, DeviceId sender, boolean backlogged, List<Item
   public static Frame decode(byte[] bytes) {
     WireReader in = new WireReader(bytes);
     Frame frame = readHeader(in);
-    while (in.remaining() > 0) frame.items.add(ItemCodec.read(in));
+    while (in.remaining() > 0) frame.items.add(ItemCodec.ALL.read(in));
     return frame;
   }
 
@@ -47,7 +47,7 @@ public record Frame(int venueTag, DeviceId sender, boolean backlogged, List<Item
   public static List<Item> decodeItems(byte[] bytes) {
     WireReader in = new WireReader(bytes);
     List<Item> items = new ArrayList<>();
-    while (in.remaining() > 0) items.add(ItemCodec.read(in));
+    while (in.remaining() > 0) items.add(ItemCodec.ALL.read(in));
     return items;
   }
 
@@ -76,7 +76,7 @@ public record Frame(int venueTag, DeviceId sender, boolean backlogged, List<Item
 
   /** Items follow one another with nothing between them, so they can be encoded ahead. */
   public static byte[] encode(Item item) {
-    return ItemCodec.write(item);
+    return ItemCodec.ALL.write(item);
   }
 
   public byte[] encode() {

@@ -641,8 +641,8 @@ public sealed interface Item {
   }
 
   /**
-   * The form of every item that a later version adds. It states its length, so a node that does not
-   * know its kind can skip it. The kinds that this version knows are read as items of their own.
+   * A datagram of another part of the node, and the form of every item that a later version adds.
+   * It states its length, so a node that does not know its kind can skip it.
    */
   record Extension(int kind, byte[] body) implements Item {}
 

@@ -23,18 +23,32 @@ public enum TrafficClass {
       Frame.readHeader(in);
       bytesByOrdinal[HEADER.ordinal()] += left - in.remaining();
       for (left = in.remaining(); left > 0; left = in.remaining()) {
-        TrafficClass trafficClass =
-            ItemCodec.Type.of(frame[frame.length - left] & 0xff).trafficClass;
-        Item item = ItemCodec.read(in);
-        if (item instanceof Item.Get
-            || item instanceof Item.Lack
-            || item instanceof Item.RosterRequest) trafficClass = REQUESTS;
-        if (item instanceof Item.Query || item instanceof Item.Reply) trafficClass = RECONCILIATION;
-        if (item instanceof Item.Cargo) trafficClass = RECEIPTS;
+        TrafficClass trafficClass = of(ItemCodec.ALL.read(in));
         bytesByOrdinal[trafficClass.ordinal()] += left - in.remaining();
       }
     } catch (Malformed e) {
       bytesByOrdinal[UNREADABLE.ordinal()] += left;
     }
+  }
+
+  private static TrafficClass of(Item item) {
+    if (item instanceof Item.Slice
+        || item instanceof Item.Share
+        || item instanceof Item.Shortage
+        || item instanceof Item.RosterShare
+        || item instanceof Item.RosterList) return EVENTS;
+    if (item instanceof Item.Span || item instanceof Item.Bead) return REPAIR;
+    if (item instanceof Item.Have) return ANNOUNCEMENTS;
+    if (item instanceof Item.Claim || item instanceof Item.Receipt || item instanceof Item.Cargo)
+      return RECEIPTS;
+    if (item instanceof Item.Summary || item instanceof Item.Query || item instanceof Item.Reply)
+      return RECONCILIATION;
+    boolean asks =
+        item instanceof Item.Want
+            || item instanceof Item.More
+            || item instanceof Item.WhoIs
+            || item instanceof Item.Pulling
+            || item instanceof Item.RosterRequest;
+    return asks ? REQUESTS : UPKEEP;
   }
 }

@@ -1,9 +1,12 @@
 package harbor.sync.frame;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.identity.DeviceId;
 import harbor.room.wire.Malformed;
 import harbor.room.wire.WireWriter;
 import harbor.sync.RandomItems;
@@ -14,6 +17,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class FrameTest {
@@ -26,14 +31,41 @@ class FrameTest {
 
   @Test
   void everyKindOfItemComesBackAsItWasSent() {
-    Set<ItemCodec.Type> seen = new HashSet<>();
-    for (int i = 0; i < 500; i++) {
-      Frame frame =
-          new Frame(i % 256, Samples.ANA.id(), i % 2 == 0, List.of(items.next(), items.next()));
-      assertThat(Frame.decode(frame.encode())).usingRecursiveComparison().isEqualTo(frame);
-      seen.add(ItemCodec.Type.of(Frame.encode(frame.items().get(0))[0] & 0xff));
+    List<Item> all = new ArrayList<>(itemsThatAreNeverDrawn(null));
+    all.addAll(itemsThatAreNeverDrawn(Samples.BEN.id()));
+    for (int i = 0; i < 5_000; i++) all.add(items.next());
+    Set<Class<?>> seen = new HashSet<>();
+    for (int i = 0; i < all.size(); i += 2) {
+      Frame frame = new Frame(i % 256, Samples.ANA.id(), i % 4 == 0, all.subList(i, i + 2));
+
+      Frame decoded = Frame.decode(frame.encode());
+
+      if (!decoded.equals(frame)) assertThat(decoded).usingRecursiveComparison().isEqualTo(frame);
+      frame.items().forEach(item -> seen.add(item.getClass()));
     }
-    assertThat(seen).containsExactlyInAnyOrder(ItemCodec.Type.values());
+    assertThat(seen).isEqualTo(kindsOf(Item.class).collect(toSet()));
+  }
+
+  private static List<Item> itemsThatAreNeverDrawn(@Nullable DeviceId to) {
+    EventId id = Samples.numbered(1).id();
+    return List.of(
+        new Item.Asleep(),
+        new Item.Extension(300, new byte[] {1}),
+        new Item.TimeQuery(to, 1),
+        new Item.TimeAnswer(to, 1, 2),
+        new Item.VoteQuery(to, 1),
+        new Item.Vote(to, 1, 2, Item.Vote.Standing.PROVISIONAL, 3),
+        new Item.RoomTime(to, id, Long.MAX_VALUE, 1),
+        new Item.RoomTimeQuery(to, id),
+        new Item.RoomTimeAnswer(to, id, 1, 2, 3),
+        new Item.WhoIs(to, List.of(Samples.CY.id()), true),
+        new Item.Query(to, 1, 2, true, 3, 4, new Question.Wanted(Samples.CY.id(), 5)),
+        new Item.Query(to, 1, 0, false, 0, new Question.Mail(Samples.CY.id(), 2, List.of(3))));
+  }
+
+  private static Stream<Class<?>> kindsOf(Class<?> type) {
+    if (!type.isSealed()) return Stream.of(type);
+    return Arrays.stream(type.getPermittedSubclasses()).flatMap(FrameTest::kindsOf);
   }
 
   @Test

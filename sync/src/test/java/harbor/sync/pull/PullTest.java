@@ -262,21 +262,17 @@ class PullTest {
 
   @Test
   void itemsOfTheWrongFormVoidTheirFrame() {
-    byte[] good = {0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0};
-    assertThat(decode(good).items()).hasOnlyElementsOfType(Item.Query.class);
+    byte[] good = {0x50, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0};
+    assertThat(Frame.decodeItems(good)).hasOnlyElementsOfType(Item.Query.class);
     List<byte[]> bodies = new ArrayList<>();
-    for (int length = 0; length <= good.length + 1; length++)
+    for (int length = 1; length <= good.length + 1; length++)
       if (length != good.length) bodies.add(Arrays.copyOf(good, length));
-    bodies.add(new byte[] {0, 0, 1, 9});
-    bodies.add(new byte[] {0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0});
-    for (byte[] body : bodies) assertThatThrownBy(() -> decode(body)).isInstanceOf(Malformed.class);
+    bodies.add(new byte[] {0x50, 0, 0, 1, -1});
+    bodies.add(new byte[] {0x50, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0});
+    for (byte[] body : bodies)
+      assertThatThrownBy(() -> Frame.decodeItems(body)).isInstanceOf(Malformed.class);
     assertThatThrownBy(() -> new Question.Surplus(0, Collections.nCopies(45, 1)))
         .isInstanceOf(Malformed.class);
-  }
-
-  private static Frame decode(byte[] query) {
-    return Frame.decode(
-        new Frame(0, Bench.device(1), false, List.of(new Item.Extension(1, query))).encode());
   }
 
   private void passUntilAllHold(Collection<Event> events) {
