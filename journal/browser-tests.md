@@ -54,3 +54,12 @@ That is a defect of the app, since a person with a mouse loses the click too. A 
 The first timeout left no record, so this is its likely cause, and not a proven one.
 
 Two more races were closed on reading. A node may put off a promotion or a join while it catches up, and the app now tries again by itself. Notices last six seconds, so tests read a record of them.
+
+## A join that a move cut short
+
+`MovingIT` once waited in vain for the composer after "Join Hall", in a full run. Its log had nothing but the timeout.
+Stopping the gateway for 4 s around that click gave the same timeout in 8 runs of 8. The page moved to the other gateway, as it should, but gave the join up with "Harbor cannot be reached just now", though it had just reached a host. This is the likely cause, and not a proven one.
+
+- The app now makes a write again at the next host if the move came before the signature, and a join in any case. `aJoinThatAMoveCutsShortIsDoneAtTheNextGateway` has both moments.
+- A stall of three seconds moves a page in any test with two hosts. Such tests ran at a lower priority than the summits' simulations, on the same cores, and so got about a sixth of a core for each thread. Tests with real processes now go before all simulations.
+- A wait that runs out now says what each page showed, and which notices it had given.

@@ -7,6 +7,7 @@ import {
   pauseAfter,
   type Request,
   requestWithin,
+  Unconfirmed,
 } from "../model/requests";
 import { type Condition, Homes } from "./homes";
 import type { Shelf } from "../model/Shelf";
@@ -14,6 +15,7 @@ import { type Line, SLOW_HEARTBEAT_MILLIS } from "../model/stream";
 import type { Told } from "../sealing/Auditor";
 import { provesEnd } from "./ending";
 import { BadDraft } from "./drafts";
+import { intentsOf } from "./intents";
 import type { Signer } from "./Signer";
 import { type DeviceKey, fromBase64, signAs, toBase64 } from "./signing";
 
@@ -132,11 +134,25 @@ export class Hosts {
   }
 
   readonly request: Request = (method, path, body, follower) =>
-    this.atOneHost((send) =>
-      method === "GET"
-        ? send(method, path, undefined, follower)
-        : this.signer.write(send, method, path, body),
-    );
+    method === "GET"
+      ? this.atOneHost((send) => send(method, path, undefined, follower))
+      : this.write(method, path, body);
+
+  /**
+   * What a move cuts short is done at the next host, if it cannot be done twice: it was not signed
+   * yet, or it is a join.
+   */
+  private async write<T>(method: string, path: string, body: unknown): Promise<T> {
+    const { visit } = this;
+    try {
+      return await this.atOneHost((send) => this.signer.write<T>(send, method, path, body));
+    } catch (failure) {
+      const kind = intentsOf(method, path, body)[0]?.kind;
+      const mayRepeat = failure instanceof Unconfirmed ? kind === "join" : failure instanceof Moved;
+      if (!kind || !mayRepeat || visit === this.visit) throw failure;
+      return this.write(method, path, body);
+    }
+  }
 
   /** See `Resender.sendAgain`. */
   sendAgain() {

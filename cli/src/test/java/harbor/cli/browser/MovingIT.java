@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A browser that goes from one gateway to another, which lacks what the first had. */
 class MovingIT extends BrowserTest {
@@ -164,6 +166,21 @@ class MovingIT extends BrowserTest {
     west.enterHall();
     for (Host each : List.of(east, west))
       each.node().awaitTexts(venue.room, "A question", "One", "Two", "Three");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/join ", "/drafts/"})
+  void aJoinThatAMoveCutsShortIsDoneAtTheNextGateway(String lastRequest) throws Exception {
+    Tab tab = browsers.open(linkOf(east, "u3"));
+    tab.button("Start chatting").click();
+    tab.find(LINK, "Browse rooms").click();
+    tab.button("Join Hall").waitFor();
+    east.toBrowsers().silenceAt(lastRequest, false);
+
+    tab.button("Join Hall").click();
+
+    new Chat(tab).send("One");
+    west.awaitText(venue.room, "One");
   }
 
   @Test
