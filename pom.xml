@@ -213,6 +213,12 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
+          <configuration>
+            <environmentVariables>
+              <!-- Most tests send in floods, and each node that they start inherits this. -->
+              <HARBOR_RATE_LIMITS>off</HARBOR_RATE_LIMITS>
+            </environmentVariables>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>

@@ -23,8 +23,11 @@ record Job(String name, Cost cost, Path folder, List<String> command, Path log, 
     String pinned = processors.stream().map(String::valueOf).collect(joining(","));
     words.addAll(0, List.of("taskset", "-c", pinned, "nice", "-n", "" + cost.niceness()));
     try {
+      ProcessBuilder builder = new ProcessBuilder(words);
+      // As in pom.xml: most tests send in floods, and each node that they start inherits this.
+      builder.environment().put("HARBOR_RATE_LIMITS", "off");
       Process process =
-          new ProcessBuilder(words)
+          builder
               .directory(folder.toFile())
               .redirectInput(Path.of("/dev/null").toFile())
               .redirectErrorStream(true)

@@ -53,7 +53,7 @@ export async function call<T>(method: string, path: string, options: CallOptions
   const json = JSON.parse(new TextDecoder().decode(bytes));
   if (response.ok) return json;
   const verdict = json["chat.harbor.verdict"];
-  const words = refusalInWords(json.errcode, verdict, json.error);
+  const words = refusalInWords(json.errcode, verdict ?? json["chat.harbor.limit"], json.error);
   throw new Refusal(response.status, json.errcode, words, json.retry_after_ms, verdict, json);
 }
 

@@ -10,6 +10,9 @@ const byCode = (): Record<string, string> => ({
   level_too_low: t("Only moderators can do that here."),
   demoted: t("Only moderators can do that here."),
   subject_banned: t("That person is banned from this room."),
+  messages: t("You are sending too fast. Wait a moment."),
+  rooms: t("You have begun many rooms or conversations. Try again later."),
+  reports: t("You have made many reports. Please go to the staff in person."),
   "CHAT.HARBOR_ALLOWANCE_SPENT": t(
     "Your badge has sent all it may. Ask the organiser for another.",
   ),

@@ -339,6 +339,25 @@ test("what slow mode refuses goes by itself, in order", async (t) => {
   assert.deepEqual(node.texts(), ["one", "two", "three"]);
 });
 
+test("an outbox that meets the node's limit is only slowed, and says why", async (t) => {
+  const [wait, node] = [virtualTime(t), fakeNode()];
+  let turns = 20;
+  const request = (async (_, path, content) => {
+    if (turns === 0) throw new Refusal(429, "M_LIMIT_EXCEEDED", "Too fast.", 1_000);
+    turns--;
+    return node.take(path, content);
+  }) as Request;
+  const outbox = new Outbox(new Shelf(memoryStorage(), ""), request);
+  const texts = Array.from({ length: 50 }, (_, i) => `message ${i}`);
+  for (const text of texts) await post(outbox, text);
+  await wait();
+  const reasons = () => [...outbox.obstacles.value.values()].map(({ errcode }) => errcode);
+  assert.deepEqual([node.texts().length, reasons()], [20, ["M_LIMIT_EXCEEDED"]]);
+
+  for (let i = 0; i < 30; i++, await wait()) turns = 1;
+  assert.deepEqual([node.texts(), reasons()], [texts, []]);
+});
+
 test("without a signer, only what was never tried can be cancelled", async (t) => {
   const wait = virtualTime(t);
   const outbox = new Outbox(new Shelf(memoryStorage(), ""), () => Promise.reject(new TypeError()));

@@ -5,6 +5,7 @@ import { nowAndNext, type Talk } from "../../../main/ts/chat/programme/talks";
 const talk = (hall: string, start: string, isCancelled?: boolean): Talk => {
   const time = `2027-05-${start}+02:00`;
   return {
+    id: "",
     title: start,
     start: time,
     end: time,

@@ -60,6 +60,11 @@ import org.jspecify.annotations.Nullable;
  * clients, and then start it. So every socket is bound before anything runs.
  */
 public final class Assembly implements AutoCloseable {
+  // "off" lets one user send as fast as the node can take it, where she would get one message a
+  // second. It is not the default, since one attendee could then flood every room. Set it for load
+  // tests and imports. See journal/spam-brake.md.
+  private static final String RATE_LIMITS = "HARBOR_RATE_LIMITS";
+
   private static final int CLIENT_LOOPS_MAX = 8;
 
   private final Device device;
@@ -235,6 +240,7 @@ public final class Assembly implements AutoCloseable {
       String password,
       Consumer<Routes> morePages)
       throws IOException {
+    Clock limitsClock = limitsRates(System.getenv(RATE_LIMITS)) ? Clock.SYSTEM : null;
     Badge badge = device.enrolment().badge();
     boolean isServer = badge.role() == Role.GATEWAY || badge.role() == Role.HOME;
     BiConsumer<Routes, Sessions> pages =
@@ -257,12 +263,27 @@ public final class Assembly implements AutoCloseable {
       EventLoopGroup loops = isServer ? openClientLoops() : network.loop();
       api =
           MatrixServer.start(
-              address, https, node, media, password, ledger, Clock.SYSTEM, pages, loops);
+              address,
+              https,
+              node,
+              media,
+              password,
+              ledger,
+              limitsClock,
+              Clock.SYSTEM,
+              pages,
+              loops);
     } catch (IOException e) {
       throw Network.cannotListen(address, e);
     }
     monitor.countClients(api::clients);
     return api.address();
+  }
+
+  private static boolean limitsRates(@Nullable String asked) throws IOException {
+    if (asked == null || asked.isEmpty() || asked.equals("on")) return true;
+    if (asked.equals("off")) return false;
+    throw new IOException(RATE_LIMITS + " must be on or off, and not '" + asked + "'");
   }
 
   /** A crowd's sockets get all the cores but two, which are left to the node and its links. */

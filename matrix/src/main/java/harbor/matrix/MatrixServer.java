@@ -47,6 +47,7 @@ public final class MatrixServer implements AutoCloseable {
    * @param https null for plain HTTP
    * @param password a random secret of at least {@link Sessions#PASSWORD_LENGTH_MIN} characters. It
    *     logs the node's own user in, and is itself an access token
+   * @param limitsClock times each attendee's limits on messages and new rooms. Null lifts those
    * @param pages adds what is served beside the API
    * @param loops NIO event loops, which stay the caller's
    * @throws IOException if the address cannot be listened on
@@ -58,6 +59,7 @@ public final class MatrixServer implements AutoCloseable {
       @Nullable Media media,
       String password,
       DeviceLedger ledger,
+      @Nullable Clock limitsClock,
       Clock clock,
       BiConsumer<Routes, Sessions> pages,
       EventLoopGroup loops)
@@ -71,6 +73,7 @@ public final class MatrixServer implements AutoCloseable {
             media,
             sessions,
             accountData,
+            limitsClock,
             (millis, task) -> {
               var unused = loops.schedule(task, millis, TimeUnit.MILLISECONDS);
             });

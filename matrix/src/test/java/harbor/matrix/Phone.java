@@ -46,6 +46,7 @@ final class Phone implements AutoCloseable {
   private MemoryStore disk = new MemoryStore();
   private DeviceLedger ledger = new DeviceLedger();
   private String password = PASSWORD;
+  private @Nullable Clock limitsClock;
   private Replica replica;
   private Node node;
   private MatrixServer server;
@@ -78,7 +79,16 @@ final class Phone implements AutoCloseable {
       InetSocketAddress loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
       server =
           MatrixServer.start(
-              loopback, null, node, null, password, ledger, clock, (routes, sessions) -> {}, loops);
+              loopback,
+              null,
+              node,
+              null,
+              password,
+              ledger,
+              limitsClock,
+              clock,
+              (routes, sessions) -> {},
+              loops);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -95,6 +105,12 @@ final class Phone implements AutoCloseable {
   void restart() {
     stop();
     start();
+  }
+
+  /** Most tests send in floods, so a node here begins without its limits. */
+  void restartWithRateLimits(Clock clock) {
+    limitsClock = clock;
+    restart();
   }
 
   void restartWithAnotherPassword() {

@@ -89,6 +89,8 @@ export const lacksQuote = ({ errcode }: Objection, { deed }: Outgoing) =>
 export function whyHeldUp(obstacle: Objection, entry: Outgoing, node: string): string {
   if (obstacle.errcode === "CHAT.HARBOR_STORAGE_FULL") return whyRefused(obstacle, node);
   if (obstacle.errcode === "M_FORBIDDEN") return t("Slow mode is on. It goes when its turn comes.");
+  if (obstacle.errcode === "M_LIMIT_EXCEEDED")
+    return t("That was a lot at once. It goes when its turn comes.");
   if (!lacksQuote(obstacle, entry))
     return t(
       "This {node, select, device {device} server {server} other {gateway}} has not yet got all that you have seen.",

@@ -26,6 +26,7 @@ export const ASIDE_PATIENCE_MILLIS = 15 * 60_000;
 
 /** A request ends sooner than this, so the tab that began such a try is gone. */
 const TRY_MILLIS_MAX = 60_000;
+const ASKED_WAIT_MILLIS_MAX = 4_000;
 
 export type Deed =
   | {
@@ -341,8 +342,9 @@ export class Outbox {
         const hasLeftQueue = await this.meet(failure, entry, queue);
         failures = hasLeftQueue ? 0 : failures + 1;
         this.show(queue, failures > 0);
-        // Slow mode may be turned off long before its wait is over.
-        if (failures > 0) await pauseAfter(isSlowed(failure) ? undefined : failure, failures);
+        // Slow mode or a limit may be lifted long before its wait is over.
+        const isLong = isSlowed(failure) && failure.retryAfterMillis! > ASKED_WAIT_MILLIS_MAX;
+        if (failures > 0) await pauseAfter(isLong ? undefined : failure, failures);
         continue;
       }
       this.note(entry, undefined);
@@ -399,7 +401,7 @@ export class Outbox {
   private mayPass(failure: unknown): boolean {
     if (!(failure instanceof Refusal)) return false;
     if (failure.errcode === "CHAT.HARBOR_STORAGE_FULL") return this.options.roams === true;
-    return isSlowed(failure) || failure.status === 404 || failure.errcode === BEHIND;
+    return failure.status === 404 || failure.errcode === BEHIND || isSlowed(failure);
   }
 
   private noteMissing(deed: Deed) {
@@ -515,8 +517,11 @@ export function requestOf(room: string, id: string, deed: Deed): { path: string;
 
 export const fileOf = (deed: Deed) => (deed.kind === "post" ? deed.file : undefined);
 
-const isSlowed = (failure: unknown) =>
-  failure instanceof Refusal && failure.status === 403 && failure.retryAfterMillis !== undefined;
+/** By a room's slow mode, or by the node's limit on each user. */
+const isSlowed = (failure: unknown): failure is Refusal =>
+  failure instanceof Refusal &&
+  [403, 429].includes(failure.status) &&
+  failure.retryAfterMillis !== undefined;
 
 const repeats = (deed: Deed, queued: Outgoing) =>
   (deed.kind === "react" || deed.kind === "redact") &&

@@ -1,5 +1,4 @@
 import { type Signal, useSignal } from "@preact/signals";
-import { useEffect, useState } from "preact/hooks";
 import { HARBOR } from "../../common/api";
 import { dotted, t } from "../../common/i18n";
 import { roomPath } from "../model/requests";
@@ -18,10 +17,10 @@ import {
   type Talk,
 } from "./talks";
 import { announced } from "./pointer";
+import { useNow } from "./useNow";
 import { useProgramme } from "./useProgramme";
 
 const PAGE = 60;
-const TICK_MILLIS = 15_000;
 
 export function Programme({ session }: { session: Session }) {
   const { talks, isCurrent } = useProgramme(session);
@@ -208,13 +207,4 @@ function Row({ session, talk }: { session: Session; talk: Talk }) {
       )}
     </li>
   );
-}
-
-function useNow() {
-  const [now, setNow] = useState(Date.now);
-  useEffect(() => {
-    const timer = setInterval(() => setNow(Date.now()), TICK_MILLIS);
-    return () => clearInterval(timer);
-  }, []);
-  return now;
 }

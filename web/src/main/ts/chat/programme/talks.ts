@@ -2,6 +2,8 @@ import { locale, t } from "../../common/i18n";
 import { plain } from "../ui/SearchBox";
 
 export interface Talk {
+  /** The 12 hexadecimal digits of its setting's key. It stays when the talk moves. */
+  id: string;
   title: string;
   /** With the venue's offset, as in 2027-02-01T10:00+01:00. */
   start: string;

@@ -14,6 +14,8 @@ interface Copy {
   cancelled?: Record<string, string>;
 }
 
+const talkOf = (json: string, key = ""): Talk => ({ ...JSON.parse(json), id: key.slice(-12) });
+
 function withCancelled(next: Copy, before: Copy | undefined): Copy {
   const keys = new Set(next.keys);
   const had = (before?.keys ?? []).map((key, i) => [key, before!.talks[i]!] as const);
@@ -42,7 +44,7 @@ export function useProgramme(session: Session) {
       const whole = session.shelf.get<Copy>("programme");
       if (version !== wanted.version) {
         // It may be older than the page's own, and is better only than none.
-        if (talks.length > 0 && !whole) setCopy({ version, talks });
+        if (talks.length > 0 && !whole) setCopy({ version, talks, keys });
         throw new Error("The node has another version.");
       }
       const next = withCancelled({ version, talks, keys }, whole);
@@ -53,9 +55,9 @@ export function useProgramme(session: Session) {
   const talks = useMemo(
     () =>
       inOrder([
-        ...(copy?.talks ?? []).map((each): Talk => JSON.parse(each)),
-        ...Object.values(copy?.cancelled ?? {}).map((each): Talk => ({
-          ...JSON.parse(each),
+        ...(copy?.talks ?? []).map((each, i) => talkOf(each, copy?.keys?.[i])),
+        ...Object.entries(copy?.cancelled ?? {}).map(([key, each]) => ({
+          ...talkOf(each, key),
           isCancelled: true,
         })),
       ]),

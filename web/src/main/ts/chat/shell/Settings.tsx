@@ -7,6 +7,7 @@ import type { Session } from "../model/Session";
 import { android } from "../../common/android";
 import { ActionButton } from "../ui/ActionButton";
 import { Avatar } from "../ui/Avatar";
+import { SendLimits } from "../staff/SendLimits";
 import { FormDialog, mustShow } from "../ui/FormDialog";
 import { Icon } from "../ui/Icon";
 import { Blocked } from "./Blocked";
@@ -38,6 +39,7 @@ export function Settings({ session, signOut }: { session: Session; signOut(): vo
           <LanguageChoice />
           <MobileData session={session} />
           <Blocked session={session} />
+          <SendLimits session={session} />
           <Keys />
           {!android && <StockPassword session={session} />}
           {!android && <SignOut session={session} signOut={signOut} />}

@@ -63,6 +63,7 @@ class HealthTest implements Clock {
             "a long enough password",
             new DeviceLedger(),
             this,
+            this,
             (routes, sessions) -> health.addTo(routes),
             network.loop());
     node.start();

@@ -22,9 +22,11 @@ public final class SmallVenue {
   public final String room;
   private final String path;
   private final List<RunningNode> started = new ArrayList<>();
+  private Shell forNodes;
 
   public SmallVenue(Path folder) throws Exception {
     shell = new Shell(folder);
+    forNodes = shell;
     path = folder.resolve("v").toString();
     harbor("venue", "init", path);
     harbor("venue", "badge", path, "--role", "home", "Home");
@@ -61,7 +63,12 @@ public final class SmallVenue {
 
   /** Outside a namespace of our own, a node stays on loopback. */
   public RunningNode start(String arguments) throws Exception {
-    return start(shell, arguments + " --no-lan");
+    return start(forNodes, arguments + " --no-lan");
+  }
+
+  /** For the nodes that start from now on. Tests otherwise run with the limits lifted. */
+  public void keepRateLimits() {
+    forNodes = new Shell(shell.folder(), List.of("env", "-u", "HARBOR_RATE_LIMITS"));
   }
 
   RunningNode startHome() throws Exception {

@@ -27,6 +27,8 @@ public record Program(Path jar, @Nullable Path options) {
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command);
     builder.environment().put("MALLOC_ARENA_MAX", "1");
+    // A scenario's people may talk faster than anyone types.
+    builder.environment().put("HARBOR_RATE_LIMITS", "off");
     return builder;
   }
 }

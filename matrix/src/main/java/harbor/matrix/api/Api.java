@@ -60,9 +60,16 @@ public final class Api {
   private final Sessions sessions;
   private final SigningApi signing;
   private final KeyGranter granter;
+  private final @Nullable SendLimits limits;
 
   private Api(
-      Routes routes, BulkQueue bulk, ReadQueue reads, Sessions sessions, KeyGranter granter) {
+      Routes routes,
+      BulkQueue bulk,
+      ReadQueue reads,
+      Sessions sessions,
+      KeyGranter granter,
+      @Nullable SendLimits limits) {
+    this.limits = limits;
     this.routes = routes;
     this.bulk = bulk;
     this.reads = reads;
@@ -76,6 +83,7 @@ public final class Api {
       @Nullable Media media,
       Sessions sessions,
       AccountData accountData,
+      @Nullable Clock limitsClock,
       FairScheduler.Timer timer) {
     ReadCache cache = ReadCache.of(node, IgnoreList::of);
     ReadThrottle throttle = new ReadThrottle(sessions::userCount);
@@ -93,7 +101,8 @@ public final class Api {
             bulk,
             new ReadQueue(node, cache, throttle, timer),
             sessions,
-            new KeyGranter(node, timer));
+            new KeyGranter(node, timer),
+            limitsClock == null ? null : new SendLimits(node, limitsClock));
     api.routes.add("GET", CLIENT + "/versions", call -> completedFuture(ServerApi.versions()));
     ServerApi.addTo(api);
     new LoginApi(sessions, new BadgeSignIn(node, sessions, bulk::awaitTurn)).addTo(api);
@@ -128,6 +137,12 @@ public final class Api {
 
   void add(String method, String path, Endpoint endpoint) {
     addOpen(method, path, authenticated(afterTalkIfBulk(path, endpoint)));
+  }
+
+  /** For what counts against an attendee's limits. */
+  Endpoint limited(SendLimits.Deed deed, Endpoint endpoint) {
+    if (limits == null) return endpoint;
+    return exchange -> limits.within(deed, exchange, () -> endpoint.answer(exchange));
   }
 
   private Endpoint afterTalkIfBulk(String path, Endpoint endpoint) {

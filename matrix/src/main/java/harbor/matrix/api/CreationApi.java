@@ -70,15 +70,16 @@ final class CreationApi {
   }
 
   static void addTo(Api api) {
-    api.add("POST", "/createRoom", CreationApi::create);
+    api.add("POST", "/createRoom", exchange -> create(api, exchange));
   }
 
-  private static CompletableFuture<JsonNode> create(Exchange exchange) {
+  private static CompletableFuture<JsonNode> create(Api api, Exchange exchange) {
     CreationApi asked = new CreationApi(exchange.call().body(), exchange.session().user());
     List<Action> steps = asked.steps();
     if (!asked.isSealed()
         || !steps.contains(new Action.Configure(Body.Setting.NAME, ReportApi.ROOM_NAME)))
-      return create(exchange, steps);
+      return api.limited(SendLimits.Deed.ROOM, same -> create(same, steps)).answer(exchange);
+    Api.Endpoint report = api.limited(SendLimits.Deed.REPORT, same -> create(same, steps));
     return exchange
         .node()
         .ask(
@@ -86,7 +87,7 @@ final class CreationApi {
               SpecialRooms.requireStaff(asked.invitees, exchange, replica);
               return steps;
             })
-        .thenComposeAsync(checked -> create(exchange, checked), exchange.call().loop());
+        .thenComposeAsync(checked -> report.answer(exchange), exchange.call().loop());
   }
 
   private static CompletableFuture<JsonNode> create(Exchange exchange, List<Action> steps) {

@@ -27,7 +27,10 @@ final class MembershipApi {
         "POST",
         "/rooms/:room/leave",
         exchange -> act(exchange, new Action.Leave(reason(exchange))));
-    api.add("POST", "/rooms/:room/invite", upon(Action.Invite::new));
+    api.add(
+        "POST",
+        "/rooms/:room/invite",
+        api.limited(SendLimits.Deed.MESSAGE, upon(Action.Invite::new)));
     api.add("POST", "/rooms/:room/kick", upon(Action.Kick::new));
     api.add("POST", "/rooms/:room/ban", upon(Action.Ban::new));
     api.add("POST", "/rooms/:room/unban", upon(Action.Unban::new));

@@ -50,9 +50,18 @@ final class ReportApi {
   private ReportApi() {}
 
   static void addTo(Api api) {
-    api.add("POST", "/rooms/:room/report/:event", filing(ReportApi::ofEvent));
-    api.add("POST", "/rooms/:room/report", filing(ReportApi::ofRoom));
-    api.add("POST", "/users/:user/report", filing(ReportApi::ofUser));
+    api.add(
+        "POST",
+        "/rooms/:room/report/:event",
+        api.limited(SendLimits.Deed.REPORT, filing(ReportApi::ofEvent)));
+    api.add(
+        "POST",
+        "/rooms/:room/report",
+        api.limited(SendLimits.Deed.REPORT, filing(ReportApi::ofRoom)));
+    api.add(
+        "POST",
+        "/users/:user/report",
+        api.limited(SendLimits.Deed.REPORT, filing(ReportApi::ofUser)));
     api.addExtension("GET", "/staff", ReportApi::staff);
     api.addExtension("GET", "/rooms/:room/evidence/:event", ReportApi::evidence);
   }

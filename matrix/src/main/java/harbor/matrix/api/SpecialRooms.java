@@ -2,6 +2,7 @@ package harbor.matrix.api;
 
 import harbor.matrix.account.UrgentAnnouncement;
 import harbor.matrix.http.MatrixError;
+import harbor.matrix.view.HouseRules;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
@@ -23,6 +24,11 @@ final class SpecialRooms {
 
   static void requireFitting(Action action, Room room, Exchange exchange, Replica replica) {
     if (action instanceof Action.Configure change) requireSameKind(change, room);
+    if (action instanceof Action.Configure change
+        && HouseRules.KEYS.contains(change.key())
+        && RoomView.isAnnouncements(room, replica)
+        && !replica.history().isStaff(exchange.session().user()))
+      throw MatrixError.forbidden("Only an organiser can change the event's rules.");
     if (action instanceof Action.SetJoinRule set && set.rule() == JoinRule.PUBLIC && isDirect(room))
       throw MatrixError.forbidden("A direct conversation cannot be made public.");
     if (action instanceof Action.Invite invite) {

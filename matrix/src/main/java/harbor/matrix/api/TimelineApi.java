@@ -52,7 +52,9 @@ final class TimelineApi {
 
   static void addTo(Api api, @Nullable Media media, Syncs syncs, GapApi gaps, LoadShedder shedder) {
     api.add(
-        "PUT", "/rooms/:room/send/:type/:transaction", exchange -> send(exchange, media, shedder));
+        "PUT",
+        "/rooms/:room/send/:type/:transaction",
+        api.limited(SendLimits.Deed.MESSAGE, exchange -> send(exchange, media, shedder)));
     api.add("PUT", "/rooms/:room/redact/:event/:transaction", TimelineApi::redact);
     api.add("GET", "/rooms/:room/messages", exchange -> messages(exchange, syncs, gaps));
     api.add("GET", "/rooms/:room/event/:event", TimelineApi::event);

@@ -1,6 +1,7 @@
 package harbor.matrix.http;
 
 import harbor.node.time.Clock;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -9,15 +10,24 @@ import java.util.Map;
  * call it.
  */
 public final class RateLimit {
-  private static final int CALLERS_MAX = 4_096;
+  private static final int USUAL_CALLERS_MAX = 4_096;
 
   private final double gapMillis;
   private final double burstMillis;
+  private final int callersMax;
   private final Clock clock;
   // When each caller will have its whole burst again, the longest unseen first.
   private final Map<Object, Double> restedAt = new LinkedHashMap<>(16, 0.75f, true);
 
   public RateLimit(int burst, double gapMillis, Clock clock) {
+    this(burst, gapMillis, USUAL_CALLERS_MAX, clock);
+  }
+
+  /**
+   * @param callersMax beyond so many who have yet to rest, the longest unseen is forgiven
+   */
+  public RateLimit(int burst, double gapMillis, int callersMax, Clock clock) {
+    this.callersMax = callersMax;
     this.gapMillis = gapMillis;
     this.burstMillis = burst * gapMillis;
     this.clock = clock;
@@ -32,10 +42,16 @@ public final class RateLimit {
   }
 
   /** Returns false, and spends nothing, if the caller must wait. */
-  public synchronized boolean trySpend(Object caller) {
-    boolean may = waitMillis(caller) <= 0;
-    if (may) charge(caller);
-    return may;
+  public boolean trySpend(Object caller) {
+    return spendOrWait(caller) == 0;
+  }
+
+  /** Returns 0 if it has spent, and otherwise the milliseconds to wait. */
+  public synchronized long spendOrWait(Object caller) {
+    double waitMillis = waitMillis(caller);
+    if (waitMillis > 0) return (long) Math.ceil(waitMillis);
+    charge(caller);
+    return 0;
   }
 
   private double waitMillis(Object caller) {
@@ -55,7 +71,15 @@ public final class RateLimit {
 
   public synchronized void charge(Object caller) {
     restedAt.put(caller, restedAfterOneMore(caller));
-    if (restedAt.size() > CALLERS_MAX) restedAt.remove(restedAt.keySet().iterator().next());
+    Iterator<Double> unseen = restedAt.values().iterator();
+    long now = clock.steadyMillis();
+    while (unseen.hasNext() && (unseen.next() <= now || restedAt.size() > callersMax))
+      unseen.remove();
+  }
+
+  /** Undoes one charge. */
+  public synchronized void refund(Object caller) {
+    restedAt.computeIfPresent(caller, (same, millis) -> millis - gapMillis);
   }
 
   private double restedAfterOneMore(Object caller) {

@@ -126,9 +126,11 @@ final class NodeProcesses implements AutoCloseable {
   private void start(String name, List<String> program, String arguments) throws IOException {
     List<String> command = new ArrayList<>(program);
     command.addAll(List.of(arguments.split(" ", -1)));
+    ProcessBuilder builder = new ProcessBuilder(inside.apply(command));
+    builder.environment().put("HARBOR_RATE_LIMITS", "off");
     processes.put(
         name,
-        new ProcessBuilder(inside.apply(command))
+        builder
             .directory(folder.toFile())
             .redirectErrorStream(true)
             .redirectOutput(logOf(name).toFile())

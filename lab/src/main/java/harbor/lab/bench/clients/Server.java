@@ -61,6 +61,7 @@ final class Server implements AutoCloseable {
     ProcessBuilder builder = new ProcessBuilder(new ArrayList<>(command));
     builder.command().addAll(List.of("--api-port", String.valueOf(apiPort)));
 
+    builder.environment().put("HARBOR_RATE_LIMITS", "off");
     builder.environment().putAll(environment);
     Process started = builder.redirectError(Redirect.INHERIT).start();
     BufferedReader output = started.inputReader(UTF_8);
