@@ -31,7 +31,7 @@ A hub takes for its upstream whichever beacon has the fewest hops (`GatewayRoute
 | --- | --- | --- |
 | 1100659 | Four messages never arrive | A collapse of the channel. It is mended |
 | 1101095, 1101206 | A step is refused, or is unanswered | Not traced |
-| 1101597 | Talk from after a ban is shown in the end | Not traced. It looks like the seeds of KB34 above |
+| 1101597 | Talk from after a ban is shown in the end | KB34's limit, from the other side. The home server's clock is six hours slow, and the talk is dated by it. The moderator's clock is right, and her ban, in the first 30 s, reached no server for two minutes. With the home server's clock right, the seed holds |
 | 2001, all extras | A window seems to lack 57 messages | **The checker is wrong.** The phone held them all. A ban had withdrawn them, and a `KEEP` restored them 2 s after the gap had closed |
 | 2033, all extras | Idle air | Not traced |
 | 2066, all extras | 16 messages are shown on two phones, and hidden again | Their author was destroyed before they had left it, and an earlier one of its messages did not get through. [A window shows such talk](../../docs/windows.md#what-a-liar-can-do) until its gap closes. Which one was lost was not checked |
