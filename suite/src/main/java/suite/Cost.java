@@ -34,11 +34,15 @@ record Cost(int seconds, double cores, double gibibytes, int shards, List<String
     return marks.contains("deadlines");
   }
 
-  /** Who gets a core first when all are full. */
-  int niceness() {
+  /**
+   * Who gets a core first when all are full. Real processes go before simulations, since a page or
+   * a node takes a peer that is starved for three seconds to be dead.
+   */
+  int niceness(boolean startsProcesses) {
     if (hasDeadlines()) return 0;
-    if (marks.contains("critical")) return 3;
-    return marks.contains("patient") ? 19 : 10;
+    if (marks.contains("critical")) return 8;
+    if (marks.contains("patient")) return 19;
+    return startsProcesses ? 0 : 14;
   }
 
   boolean isOnlyForCi() {

@@ -21,7 +21,8 @@ record Job(String name, Cost cost, Path folder, List<String> command, Path log, 
   List<Result> run(List<Integer> processors, long secondsMax) throws InterruptedException {
     List<String> words = new ArrayList<>(command);
     String pinned = processors.stream().map(String::valueOf).collect(joining(","));
-    words.addAll(0, List.of("taskset", "-c", pinned, "nice", "-n", "" + cost.niceness()));
+    int niceness = cost.niceness(name.matches(".*IT(-\\d+)?"));
+    words.addAll(0, List.of("taskset", "-c", pinned, "nice", "-n", "" + niceness));
     try {
       ProcessBuilder builder = new ProcessBuilder(words);
       // As in pom.xml: most tests send in floods, and each node that they start inherits this.
