@@ -2,7 +2,7 @@
 import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
 
 const [CURSOR, ROOM, HELD_LINE, ROW, NEWLINE] = [1, 2, 3, 128, 10];
-const [HAS_PREVIOUS, HAS_NAME, HAS_TEXT, IS_TALK, IS_STAFF] = [1, 2, 4, 8, 16];
+const [HAS_PREVIOUS, HAS_NAME, HAS_TEXT, IS_TALK, IS_STAFF, IS_VISITOR] = [1, 2, 4, 8, 16, 32];
 const [ID_BYTES, CLOCK_BYTES] = [20, 6];
 
 const beginsLine = (byte: number) => HELD_LINE < byte && byte < ROW;
@@ -118,11 +118,12 @@ function rowOf(tag: number, fields: Fields, room_id: string): Row {
   };
   if (displayname === undefined) return { order, event };
   const staff = tag & IS_STAFF ? { "chat.harbor.staff": true } : {};
+  const visitor = tag & IS_VISITOR ? { "chat.harbor.visitor": true } : {};
   const member = {
     type: "m.room.member",
     state_key: event.sender,
     sender: event.sender,
-    content: { membership: "join", displayname, ...staff },
+    content: { membership: "join", displayname, ...staff, ...visitor },
   };
   return { order, event, member };
 }

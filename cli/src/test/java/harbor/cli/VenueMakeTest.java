@@ -482,7 +482,7 @@ class VenueMakeTest {
           attendees.csv | Ana,ana@example.org                 | 1: the first line must name
           attendees.csv | name/Ana//ana                       | 4: ana is on line 2 too
           attendees.csv | name,email,role/A,a@b/A,A@b,organiser | 3: A is on line 2 too, with another
-          attendees.csv | name,email/,a@b                     | 2: the name is empty
+          attendees.csv | name,email/,ab                      | 2: the name is empty
           attendees.csv | name/Marsh, Dee                     | 2: more cells than columns
           attendees.csv | name/"Ana/Ben                       | 2: a cell that begins with a
           attendees.csv | name,note,role/A,"b/c",/B,,,king    | 4: more cells than columns

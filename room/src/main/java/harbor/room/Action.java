@@ -7,6 +7,7 @@ import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Issuance;
+import harbor.room.identity.Reservation;
 import harbor.room.identity.UserId;
 import java.util.List;
 import java.util.function.Function;
@@ -132,6 +133,9 @@ public sealed interface Action {
 
   /** In any room, whether or not its author is a member. See {@link Issuances}. */
   record AnnounceBadge(Issuance issuance) implements Action {}
+
+  /** In a server's own room, of which it is no member. */
+  record Reserve(Reservation reservation) implements Action {}
 
   /** In {@link EventId#VENUE}. Only an organiser's counts. See {@link Issuances}. */
   record Disown(UserId badge) implements Action {}

@@ -17,6 +17,7 @@ import harbor.room.graph.KeptListBuilder;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Disowning;
 import harbor.room.identity.Issuance;
+import harbor.room.identity.Reservation;
 import harbor.room.identity.UserId;
 import harbor.room.limit.Accounts;
 import harbor.room.state.Member;
@@ -64,6 +65,8 @@ final class BodyBuilder {
     if (action instanceof Action.AnnounceRules rules) return new Body.Rules(rules.version());
     if (action instanceof Action.AnnounceBadge badge)
       return new Body.Opaque(Issuance.OPAQUE_CODE, ByteBuffer.wrap(badge.issuance().encode()));
+    if (action instanceof Action.Reserve step)
+      return new Body.Opaque(Reservation.OPAQUE_CODE, ByteBuffer.wrap(step.reservation().encode()));
     if (action instanceof Action.Disown disown)
       return new Body.Opaque(
           Disowning.OPAQUE_CODE, ByteBuffer.wrap(new Disowning(disown.badge()).encode()));

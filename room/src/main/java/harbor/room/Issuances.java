@@ -3,6 +3,7 @@ package harbor.room;
 import harbor.room.Lineages.DesksWord;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Badge;
@@ -13,6 +14,7 @@ import harbor.room.identity.Issuance;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
+import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
 import harbor.room.wire.Malformed;
 import java.nio.ByteBuffer;
@@ -80,6 +82,18 @@ public final class Issuances {
     return desk.range().users().stream().allMatch(history::isBadgeRevoked);
   }
 
+  /** A server's room for such events. Nobody is in it, so no phone fetches it. */
+  public static @Nullable EventId ownRoomOf(UserId server, History history) {
+    for (EventId id : history.roomsConcerning(server)) {
+      Room room = id.author().equals(server) ? history.room(id) : null;
+      if (room != null
+          && room.joinRule() == JoinRule.INVITE
+          && !room.isSealed()
+          && room.membership(server) == Membership.LEFT) return id;
+    }
+    return null;
+  }
+
   private Set<UserId> disownedIn(History history) {
     return history.users().stream()
         .filter(user -> roleOf(user, history) == Role.ORGANISER)
@@ -117,7 +131,8 @@ public final class Issuances {
         .filter(each -> each.isGenuine(venue));
   }
 
-  private static <T> Optional<T> read(Placed opaque, int code, Function<byte[], T> decoder) {
+  /** Empty unless the opaque event has this code, and is well formed. */
+  public static <T> Optional<T> read(Placed opaque, int code, Function<byte[], T> decoder) {
     Body.Opaque body = (Body.Opaque) opaque.roomEvent().body();
     if (body.code() != code) return Optional.empty();
     ByteBuffer content = body.content().slice();
@@ -130,12 +145,17 @@ public final class Issuances {
     }
   }
 
-  /** A desk speaks only for attendees, and once it is revoked, only for badges that still work. */
+  /**
+   * A desk speaks only for attendees, and once it is revoked, only for badges that still work. A
+   * key for the poster, which every server has, speaks for nobody.
+   */
   private boolean counts(Issuance issuance, Placed event, History history) {
+    DeskCertificate certificate = issuance.certificate();
+    if (certificate != null && certificate.isPosters()) return false;
     if (history.isBadgeRevoked(issuance.claims().badge())
         && history.verdict(event) == Verdict.REVOKED) return false;
     UserId replaces = issuance.claims().replaces();
-    if (replaces == null || issuance.certificate() == null) return true;
+    if (replaces == null || certificate == null) return true;
     Role role = roleOf(replaces, history);
     return !replaces.isVenue() && (role == null || role == Role.ATTENDEE);
   }

@@ -40,7 +40,7 @@ final class PostingLimits {
     }
   }
 
-  private static boolean moderates(Room room, UserId user) {
+  static boolean moderates(Room room, UserId user) {
     return user.equals(room.creation().roomEvent().sender())
         || room.isOfficial(user)
         || room.levels().of(user) >= room.levels().neededFor(Right.SETTINGS);

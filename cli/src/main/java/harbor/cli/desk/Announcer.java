@@ -3,9 +3,8 @@ package harbor.cli.desk;
 import harbor.cli.venue.DeskFile;
 import harbor.node.Replica;
 import harbor.room.Action;
-import harbor.room.History;
+import harbor.room.Issuances;
 import harbor.room.Lineages;
-import harbor.room.Room;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
@@ -13,12 +12,10 @@ import harbor.room.event.PowerLevels;
 import harbor.room.identity.Issuance;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
-import harbor.room.state.Membership;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,23 +53,14 @@ final class Announcer {
     }
   }
 
-  /** Nobody is in it, so no phone fetches it and no client lists it. */
   private EventId ownRoom(Device self) {
-    Optional<EventId> found = desk.ask(replica -> emptyRoomOf(self.user(), replica.history()));
+    Optional<EventId> found =
+        desk.ask(
+            replica -> Optional.ofNullable(Issuances.ownRoomOf(self.user(), replica.history())));
     if (found.isPresent()) return found.get();
     EventId room =
         desk.sign(self, EventId.VENUE, new Action.Create(JoinRule.INVITE, PowerLevels.USUAL));
     desk.sign(self, room, new Action.Leave());
     return room;
-  }
-
-  private static Optional<EventId> emptyRoomOf(UserId self, History history) {
-    return history.roomsConcerning(self).stream()
-        .filter(id -> id.author().equals(self))
-        .flatMap(id -> Stream.ofNullable(history.room(id)))
-        .filter(room -> room.joinRule() == JoinRule.INVITE && !room.isSealed())
-        .filter(room -> room.membership(self) == Membership.LEFT)
-        .map(Room::id)
-        .findFirst();
   }
 }

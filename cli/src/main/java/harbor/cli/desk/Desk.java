@@ -207,7 +207,7 @@ final class Desk {
                 ledger.lines().stream()
                     .filter(
                         each ->
-                            !each.name().isEmpty()
+                            !(each.name() + each.email()).isEmpty()
                                 && isErased(each.badge(), replica.history())
                                 && (!each.pending()
                                     || isErased(each.replaces(), replica.history())))
@@ -223,6 +223,7 @@ final class Desk {
         .filter(user -> !user.isVenue() && guests.get(user.number()) == null)
         .flatMap(user -> Stream.ofNullable(history.badgeOf(user)))
         .filter(badge -> badge.role() == Role.ATTENDEE || badge.role() == Role.ORGANISER)
+        .filter(badge -> !badge.isVisitors())
         .toList();
   }
 

@@ -167,6 +167,7 @@ public final class HomeCommand extends ServerCommand {
   /** Gives its pages time to move, and another home server time to copy their last events. */
   @Override
   void handOver(Node node) throws InterruptedException {
+    super.handOver(node);
     if (!answerOf(node, replica -> replica.siblings().leave(), false)) return;
     LOG.info("Handing over to the other home servers");
     Thread.sleep(DRAIN_MILLIS);

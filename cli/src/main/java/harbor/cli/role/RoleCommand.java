@@ -133,6 +133,9 @@ abstract class RoleCommand implements Callable<Integer> {
 
   void listAttendees(Node node) throws IOException {}
 
+  /** Runs about once a second while it serves. */
+  void poll() {}
+
   /** It has been told to stop, and still serves. */
   void handOver(Node node) throws InterruptedException {}
 
@@ -235,6 +238,7 @@ abstract class RoleCommand implements Callable<Integer> {
         while (!endsSoon(end)) {
           importers.forEach(Importer::poll);
           restorer.consume();
+          poll();
           lag.say(lagOf(node));
           heard.say(answerOf(node, Replica::lastHeardAt, OptionalLong.empty()));
           gateways.say(answerOf(node, Replica::gatewaysNear, Set.of()));
@@ -261,7 +265,7 @@ abstract class RoleCommand implements Callable<Integer> {
     }
     Consumer<Routes> pages =
         isServer() ? new Metrics(assembly.monitor(), folder)::addTo : routes -> {};
-    pages = pages.andThen(ownPages(assembly));
+    pages = pages.andThen(ownPages(assembly)).andThen(posterPages(assembly));
     InetSocketAddress asked = new InetSocketAddress(apiHost(), apiPort);
     introduceOthers(assembly);
     listAttendees(assembly.node());
@@ -273,6 +277,10 @@ abstract class RoleCommand implements Callable<Integer> {
 
   /** What only this role serves. */
   Consumer<Routes> ownPages(Assembly assembly) throws IOException {
+    return routes -> {};
+  }
+
+  Consumer<Routes> posterPages(Assembly assembly) {
     return routes -> {};
   }
 

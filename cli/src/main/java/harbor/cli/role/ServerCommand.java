@@ -1,6 +1,8 @@
 package harbor.cli.role;
 
 import harbor.assembly.Assembly;
+import harbor.cli.poster.PosterApi;
+import harbor.matrix.http.Routes;
 import harbor.matrix.http.ServedCertificate;
 import harbor.node.AttendeeList;
 import harbor.node.Node;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -66,6 +69,33 @@ abstract class ServerCommand extends RoleCommand {
       paramLabel = "FILE",
       description = "Badges' numbers and names, to find people who have not signed in yet.")
   @Nullable Path attendees;
+
+  // Admits people who have no badge. It is off because anyone who reads the poster can then write.
+  // The start scripts give it if the venue file has a poster. See journal/poster.md.
+  @Option(
+      names = "--poster",
+      paramLabel = "FILE",
+      description = "Admit people by the poster, with the file that 'harbor venue make' wrote.")
+  @Nullable Path posterFile;
+
+  private @Nullable PosterApi poster;
+
+  @Override
+  final Consumer<Routes> posterPages(Assembly assembly) {
+    if (posterFile == null) return super.posterPages(assembly);
+    poster = new PosterApi(posterFile, assembly.device(), assembly.node());
+    return poster::addTo;
+  }
+
+  @Override
+  final void poll() {
+    if (poster != null) poster.poll();
+  }
+
+  @Override
+  void handOver(Node node) throws InterruptedException {
+    if (poster != null) poster.close();
+  }
 
   @Override
   final void listAttendees(Node node) throws IOException {

@@ -67,7 +67,8 @@ public record DeskFile(
               List.of(),
               false,
               List.of(),
-              false),
+              false,
+              null),
           badge);
     }
   }

@@ -50,7 +50,7 @@ final class DeskRecall {
     }
     add(venue, next, range.last().number(), Cut.KEEPS_NOTHING);
     out.printf(
-        "The desk's badges, %s to %s, are revoked with it. Their holders need new ones.%n",
+        "The badges that it could issue, %s to %s, are revoked with it. Their holders need new ones.%n",
         range.first(), range.last());
   }
 

@@ -8,11 +8,14 @@ import harbor.cli.venue.plan.HostNames;
 import harbor.cli.venue.plan.Plan;
 import harbor.cli.venue.print.BadgeSheet;
 import harbor.cli.venue.print.OutageSign;
+import harbor.cli.venue.print.Poster;
 import harbor.cli.venue.print.StartScript;
 import harbor.matrix.view.Ids;
 import harbor.node.AttendeeList;
 import harbor.node.folder.PrivateFiles;
 import harbor.node.link.badge.BadgeLink;
+import harbor.node.poster.Lot;
+import harbor.node.poster.PosterRules;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.UserId;
 import java.io.IOException;
@@ -28,8 +31,13 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The files that leave a venue's folder. Each run brings them all up to date. */
-record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) {
+/**
+ * The files that leave a venue's folder. Each run brings them all up to date.
+ *
+ * @param poster as it is in force, which may be by a change in the app
+ */
+record Handouts(
+    Path folder, Plan plan, VenueFolder venue, Allotment allotment, PosterRules poster) {
   void write(PrintWriter out) throws IOException {
     Map<Integer, List<BadgeSheet.Card>> sheets = new TreeMap<>();
     for (int sheet = 1; sheet <= venue.register().sheets(); sheet++) {
@@ -66,6 +74,9 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
     mention(out, write(folder.resolve("badges.csv"), table.toString()), "the same codes, to send");
     mention(
         out, write(folder.resolve("sign.html"), OutageSign.html(plan)), "to print, for the walls");
+    List<String> page =
+        plan.poster() == null ? List.of() : List.of(Poster.html(plan, poster.word()));
+    list("poster.html", page, "to print: the word '" + poster.word() + "' admits anyone", out);
     HostNames names = new HostNames(plan);
     list("dnsmasq.conf", DnsmasqFile.lines(names), "for the venue's DNS server", out);
     list("dns-hosts", names.hostsFile(), "the same, if that is no dnsmasq", out);
@@ -116,13 +127,16 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
     Path attendees = setup.resolve(StartScript.ATTENDEES);
     if (plan.listsAttendees()) write(attendees, AttendeeList.textOf(namesOfPeople()));
     else Files.deleteIfExists(attendees);
+    Path lots = setup.resolve(StartScript.POSTER);
+    if (plan.poster() == null) Files.deleteIfExists(lots);
+    else Lot.writeAll(lots, PosterLots.of(badge.badge().user(), venue));
     Path script = write(setup.resolve("start"), StartScript.of(plan, server));
     Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------"));
   }
 
   private Map<UserId, String> namesOfPeople() {
     return allotment.badges().entrySet().stream()
-        .filter(each -> each.getKey().isPerson())
+        .filter(each -> each.getKey().isPerson() && !each.getValue().name().isEmpty())
         .collect(Collectors.toMap(each -> each.getValue().user(), each -> each.getValue().name()));
   }
 

@@ -89,9 +89,13 @@ final class HolderIndex {
     return badge.name().equalsIgnoreCase(holder.name());
   }
 
-  /** A register has only the surname if the column of first names was not recognised then. */
+  /**
+   * A register has only the surname if the column of first names was not recognised then, and no
+   * name if the ticket had none.
+   */
   private static boolean mayBeOf(Holder holder, Register.Entry badge) {
-    return Spelling.mayCorrect(badge.name(), holder.name())
+    return badge.name().isEmpty()
+        || Spelling.mayCorrect(badge.name(), holder.name())
         || badge.name().equalsIgnoreCase(holder.surname());
   }
 }

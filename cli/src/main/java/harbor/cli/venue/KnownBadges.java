@@ -91,7 +91,7 @@ final class KnownBadges {
         .map(each -> isRegistered(each) ? entryOf(each).name() : fromDesks.getOrDefault(each, ""))
         .filter(name -> !name.isEmpty())
         .findFirst()
-        .orElse("a badge from a desk");
+        .orElse(isRegistered(badge) ? "a ticket with no name" : "a badge from a desk");
   }
 
   /** A desk's badge has no line in the register, and gets one that is on no sheet. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import harbor.cli.venue.plan.Holder;
 import harbor.cli.venue.plan.Plan;
 import harbor.node.folder.PrivateFiles;
+import harbor.node.poster.PosterRules;
 import harbor.room.Refused;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -62,6 +63,7 @@ final class Make extends Chore {
       GatewayRoll.complete(venue, allotment.badges().values());
       for (Holder each : plan.holders())
         if (plan.desks().contains(each.key())) venue.desks().add(allotment.userOf(each));
+      if (plan.poster() != null) PosterLots.complete(plan, venue, allotment);
       venue.dropCarried(live::isErased);
       venue.save();
       out.printf(
@@ -71,7 +73,7 @@ final class Make extends Chore {
           newRooms,
           plan.holders().size(),
           allotment.fresh().size());
-      new Handouts(path, plan, venue, allotment).write(out);
+      new Handouts(path, plan, venue, allotment, PosterRules.in(live.history())).write(out);
       if (venue.organisers().isEmpty()) {
         notes.add(
             "Nobody can post announcements: write organisers = NAME OR EMAIL in "

@@ -126,11 +126,12 @@ final class Revoke extends Chore {
         parts.group(2) == null ? null : new DeviceId(user, Integer.parseInt(parts.group(2), 16));
     try (VenueFolder venue = new VenueFolder(path)) {
       venue.requireIssued(user);
-      BadgeRange deskRange = device == null ? venue.desks().of(user) : null;
+      List<BadgeRange> ranges = device == null ? venue.desks().allOf(user) : List.of();
       require(
-          deskRange == null || givenReason == Reason.STOLEN || givenReason == Reason.ENDED,
+          ranges.isEmpty() || givenReason == Reason.STOLEN || givenReason == Reason.ENDED,
           target
-              + " is a desk. Give --reason stolen to revoke all the badges that it issued too, or --reason ended to keep them");
+              + (venue.desks().of(user) == null ? " admits by the poster" : " is a desk")
+              + ". Give --reason stolen to revoke all the badges that it issued too, or --reason ended to keep them");
 
       KnownBadges known = KnownBadges.read(path, venue, data, out::println);
       List<UserId> badges = erase ? known.allOfHolder(user) : List.of(user);
@@ -151,8 +152,8 @@ final class Revoke extends Chore {
                 ? Revocation.ofBadge(venue.organiser(), each, reason, cut, now)
                 : Revocation.ofDevice(venue.organiser(), device, reason, cut, now));
       }
-      if (deskRange != null && reason != Reason.ENDED)
-        DeskRecall.revoke(venue, deskRange, data, out);
+      if (reason != Reason.ENDED)
+        for (BadgeRange each : ranges) DeskRecall.revoke(venue, each, data, out);
       if (data != null) KnownNodes.remember(path, data);
       venue.save();
       out.printf(

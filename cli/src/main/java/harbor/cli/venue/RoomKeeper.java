@@ -1,9 +1,12 @@
 package harbor.cli.venue;
 
 import harbor.cli.venue.plan.Plan;
+import harbor.cli.venue.plan.PosterPlan;
 import harbor.cli.venue.plan.RoomPlan;
 import harbor.cli.venue.plan.Talk;
+import harbor.matrix.view.Ids;
 import harbor.matrix.view.Schedule;
+import harbor.node.poster.PosterRules;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.Room;
@@ -57,6 +60,7 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
       }
     }
     set(rooms.get(0), Schedule.POINTER, programme.publish(talks));
+    describePoster(whole, rooms);
     Set<EventId> hadTalks = programme.earlierRooms().keySet();
     for (Room room : unlisted.values()) {
       if (hadTalks.contains(room.id()) && !talks.isEmpty())
@@ -135,6 +139,17 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
         String.join(",", venue.organisers().stream().map(UserId::toString).toList()));
     set(announcements, Setting.EVENT, plan.name());
     set(announcements, Setting.ADDRESS, Objects.toString(plan.address(), ""));
+  }
+
+  /** Its visitors land in the file's first room. */
+  private void describePoster(Plan plan, List<Room> rooms) throws Refused {
+    PosterPlan poster = plan.poster();
+    Room announcements = rooms.get(0);
+    set(announcements, PosterRules.WORD, poster == null ? "" : poster.wordIn(venue.organiser()));
+    if (poster == null) return;
+    set(announcements, PosterRules.CAP, Integer.toString(poster.cap()));
+    set(announcements, PosterRules.RATE, Integer.toString(poster.rate()));
+    set(announcements, PosterRules.ROOM, rooms.size() > 1 ? Ids.room(rooms.get(1).id()) : "");
   }
 
   private Room create(RoomPlan plan) throws Refused {

@@ -280,7 +280,10 @@ final class VenueFolder implements Closeable {
   void save() throws IOException {
     if (register.entries().size() > desks.lowest())
       throw new IOException(
-          "a venue has " + UserId.RESERVED_FROM + " badges at most, and each desk takes 1,000");
+          "a venue has "
+              + UserId.RESERVED_FROM
+              + " badges at most, and desks and the poster have taken "
+              + (UserId.RESERVED_FROM - desks.lowest()));
     register.write(path.resolve(REGISTER));
     desks.write(path.resolve(DESKS));
     Bundle bundle = new Bundle(venue(), events);

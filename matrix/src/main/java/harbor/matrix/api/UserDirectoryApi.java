@@ -47,6 +47,7 @@ final class UserDirectoryApi {
             ObjectNode result = results.addObject().put("user_id", Ids.user(user));
             result.put("display_name", person.name());
             if (person.staff()) result.put("chat.harbor.staff", true);
+            if (person.visitor()) result.put("chat.harbor.visitor", true);
           }
           for (AttendeeList.Listed each : awaited.subList(0, Math.min(room, awaited.size()))) {
             // Nobody has compared such a name with the others, so it always has its number.

@@ -29,6 +29,7 @@ public final class CompactItems {
   static final int HAS_TEXT = 4;
   static final int IS_TALK = 8;
   static final int IS_STAFF = 16;
+  static final int IS_VISITOR = 32;
 
   static final int CLOCK_BYTES = 6;
 
@@ -61,12 +62,18 @@ public final class CompactItems {
   /** Whether a row's name says all that is in the content of this member's event. */
   public static boolean fitsName(ClientEvent member) {
     Person person = member.subject() == null ? null : member.subject().person();
-    return person != null && ContentJson.of(member).equals(joinOf(person.name(), person.staff()));
+    return person != null && ContentJson.of(member).equals(joinOf(person.name(), flagsOf(person)));
   }
 
-  static ObjectNode joinOf(String name, boolean isStaff) {
+  private static int flagsOf(Person person) {
+    return (person.staff() ? IS_STAFF : 0) | (person.visitor() ? IS_VISITOR : 0);
+  }
+
+  static ObjectNode joinOf(String name, int tag) {
     ObjectNode content = Json.object().put("membership", "join").put("displayname", name);
-    return isStaff ? content.put("chat.harbor.staff", true) : content;
+    if ((tag & IS_STAFF) != 0) content.put("chat.harbor.staff", true);
+    if ((tag & IS_VISITOR) != 0) content.put("chat.harbor.visitor", true);
+    return content;
   }
 
   /**
@@ -94,7 +101,7 @@ public final class CompactItems {
       unsigned.remove("chat.harbor.previous");
     }
     if (sender != null) {
-      tag |= sender.staff() ? HAS_NAME | IS_STAFF : HAS_NAME;
+      tag |= HAS_NAME | flagsOf(sender);
       out.sizedText(sender.name());
     }
     if (content.has("body") && removeIfUsual(content, "msgtype", "m.text")) {

@@ -184,7 +184,7 @@ public final class CompactReader {
     String sender = requireNonNull(event.path("sender").textValue());
     ObjectNode member =
         Json.object().put("type", "m.room.member").put("state_key", sender).put("sender", sender);
-    member.set("content", CompactItems.joinOf(name, (tag & CompactItems.IS_STAFF) != 0));
+    member.set("content", CompactItems.joinOf(name, tag));
     return new Row(order, event, member);
   }
 }

@@ -165,6 +165,7 @@ public final class ContentJson {
     Person person = subject.person();
     if (person != null) content.put("displayname", person.name());
     if (person != null && person.staff()) content.put("chat.harbor.staff", true);
+    if (person != null && person.visitor()) content.put("chat.harbor.visitor", true);
     if (subject.direct()) content.put("is_direct", true);
     return content;
   }

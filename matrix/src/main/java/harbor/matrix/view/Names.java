@@ -36,7 +36,8 @@ public final class Names implements Listener {
   /** A name that imitates a badge's number, as "u5" or "Olga (u5)" does. */
   private static final Pattern NUMBER = Pattern.compile("(?i)\\bu\\P{L}?\\p{N}|\\p{N}\\p{Pe}");
 
-  private record Bearer(UserId user, String name, String skeleton, String folded, boolean staff) {}
+  private record Bearer(
+      UserId user, String name, String skeleton, String folded, boolean staff, boolean visitor) {}
 
   private final Replica replica;
   private final Map<UserId, Bearer> bearers = new HashMap<>();
@@ -66,9 +67,10 @@ public final class Names implements Listener {
     load();
     Bearer bearer = bearers.get(user);
     if (bearer == null) return null;
-    if (bearer.name().isEmpty()) return new Person(user.toString(), bearer.staff());
+    if (bearer.name().isEmpty())
+      return new Person(user.toString(), bearer.staff(), bearer.visitor());
     String number = numbered.contains(user) ? " (" + user + ")" : "";
-    return new Person(bearer.name() + number, bearer.staff());
+    return new Person(bearer.name() + number, bearer.staff(), bearer.visitor());
   }
 
   /**
@@ -184,13 +186,15 @@ public final class Names implements Listener {
     History history = replica.history();
     String name = history.displayName(user);
     if (name == null) return;
+    Badge badge = history.badgeOf(user);
     Bearer bearer =
         new Bearer(
             user,
             Confusables.tidy(name),
             Confusables.skeleton(name),
             TextFolding.plain(name),
-            history.isStaff(user));
+            history.isStaff(user),
+            badge != null && badge.isVisitors());
     bearers.put(user, bearer);
     if (bearer.staff()) staff.add(user);
     else staff.remove(user);

@@ -199,6 +199,9 @@ public sealed interface Body {
     /** "true" while nobody is to post. */
     public static final String ARCHIVED = "archived";
 
+    /** "true" while the poster's visitors are not to post: in the announcements, in any room. */
+    public static final String CLOSED_TO_VISITORS = "closed_to_visitors";
+
     /** In the announcements: where phones dial, as HOST:PORT, with commas between. */
     public static final String HOME = "home";
 

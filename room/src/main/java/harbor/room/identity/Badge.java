@@ -7,6 +7,7 @@ import harbor.room.wire.Sha256;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import java.util.Arrays;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +88,20 @@ public final class Badge {
     return sign(venue, desk, user, BY_DESK, name, secret, certificate);
   }
 
+  /** As {@link #issueAtDesk}, to someone who keeps the badge's secret to herself. */
+  public static Badge issueToKey(
+      Venue venue,
+      DeskCertificate certificate,
+      SigningKey issuer,
+      UserId user,
+      String name,
+      VerifyingKey key,
+      Random random) {
+    byte[] salt = new byte[SALT_BYTES];
+    random.nextBytes(salt);
+    return sign(venue, issuer, user, BY_DESK, name, salt, key, certificate);
+  }
+
   private static Badge sign(
       Venue venue,
       SigningKey issuer,
@@ -95,12 +110,24 @@ public final class Badge {
       String name,
       SigningKey secret,
       @Nullable DeskCertificate certificate) {
-    Limits.text(name, NAME_BYTES_MAX);
     byte[] derived = secret.derive("name", new WireWriter().text(name).toBytes());
     byte[] salt = Arrays.copyOf(derived, SALT_BYTES);
+    return sign(venue, issuer, user, form, name, salt, secret.verifyingKey(), certificate);
+  }
+
+  private static Badge sign(
+      Venue venue,
+      SigningKey issuer,
+      UserId user,
+      int form,
+      String name,
+      byte[] salt,
+      VerifyingKey key,
+      @Nullable DeskCertificate certificate) {
+    Limits.text(name, NAME_BYTES_MAX);
     WireWriter out = new WireWriter();
     user.write(out);
-    out.u8(form).bytes(hashOf(salt, name)).bytes(secret.verifyingKey().bytes());
+    out.u8(form).bytes(hashOf(salt, name)).bytes(key.bytes());
     if (certificate != null) certificate.write(out);
     out.bytes(issuer.sign(venue.statement(PURPOSE, out.toBytes())));
     return new Badge(readBare(new WireReader(out.toBytes())), salt, name);
@@ -177,6 +204,11 @@ public final class Badge {
   /** Null unless a desk issued it. */
   public @Nullable DeskCertificate certificate() {
     return certificate;
+  }
+
+  /** Whether its holder came by the poster. The apps call her a guest. */
+  public boolean isVisitors() {
+    return certificate != null && certificate.isPosters();
   }
 
   public boolean hasOldForm() {

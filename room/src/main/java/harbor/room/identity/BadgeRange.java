@@ -29,6 +29,10 @@ public record BadgeRange(UserId first, UserId last) {
     return first.compareTo(user) <= 0 && user.compareTo(last) <= 0;
   }
 
+  public int size() {
+    return last.number() - first.number() + 1;
+  }
+
   public List<UserId> users() {
     List<UserId> users = new ArrayList<>();
     for (int number = first.number(); number <= last.number(); number++) {

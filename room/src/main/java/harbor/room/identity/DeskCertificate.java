@@ -8,6 +8,9 @@ import harbor.room.wire.WireWriter;
  * may ever issue one of those: a desk could then enrol devices for that badge's holder.
  */
 public final class DeskCertificate {
+  /** Every desk has had so many numbers, and no lot of the poster's has. */
+  public static final int BADGES_A_DESK = 1_000;
+
   private static final String PURPOSE = "desk";
 
   private final BadgeRange range;
@@ -41,6 +44,11 @@ public final class DeskCertificate {
 
   public BadgeRange range() {
     return range;
+  }
+
+  /** Whether a server has it for the poster, where no volunteer looks at whom it admits. */
+  public boolean isPosters() {
+    return range.size() != BADGES_A_DESK;
   }
 
   /** The desk's. */

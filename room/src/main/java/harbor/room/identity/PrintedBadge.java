@@ -48,11 +48,17 @@ public record PrintedBadge(
 
   /** The text of the QR code. It holds the secret. */
   public String code() {
+    WireWriter out =
+        new WireWriter().bytes(beforeSecret(venue, badge, frameKey)).bytes(secret.seed());
+    return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+  }
+
+  /** The bytes of a code, up to the badge's seed. */
+  public static byte[] beforeSecret(Venue venue, Badge badge, @Nullable FrameKey frameKey) {
     WireWriter out = new WireWriter().bytes(venue.key().bytes());
     badge.write(out);
     if (frameKey != null) frameKey.write(out);
-    out.bytes(secret.seed());
-    return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+    return out.toBytes();
   }
 
   private static byte[] base64(String text) {

@@ -165,7 +165,8 @@ final class Attendees {
 
   /** Shops list someone with two tickets twice. Without an email, it may be two people. */
   private static String aboutRepeated(Holder person, Holder first) throws IOException {
-    String also = person.name() + " is on line " + first.place().line() + " too";
+    String who = person.name().isEmpty() ? person.email() : person.name();
+    String also = who + " is on line " + first.place().line() + " too";
     if (person.email().isEmpty()) {
       throw person.place().mistake(also + ": tell them apart in a column called email");
     }

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param givesRoles whether the files say who organises. If not, all keep the role that they have
  * @param rooms the announcements first
  * @param listsAttendees whether servers find people by their badges' names before they sign in
+ * @param poster null unless people may enter without a badge
  */
 public record Plan(
     String name,
@@ -43,7 +44,8 @@ public record Plan(
     List<String> desks,
     boolean givesRoles,
     List<RoomPlan> rooms,
-    boolean listsAttendees) {
+    boolean listsAttendees,
+    @Nullable PosterPlan poster) {
   /** As in Matrix. */
   static final int ROOM_NAME_BYTES_MAX = 255;
 
@@ -71,6 +73,9 @@ public record Plan(
         "desks",
         "organisers",
         "list-attendees",
+        "poster",
+        "poster-cap",
+        "poster-rate",
         "programme",
         "programme-rooms",
         "time-zone");
@@ -85,6 +90,7 @@ public record Plan(
     List<Holder> desks = gateways(top.get("desks"));
     for (Holder desk : desks)
       if (holders.stream().noneMatch(each -> each.key().equals(desk.key()))) holders.add(desk);
+    PosterPlan poster = PosterPlan.read(top, holders.size());
     Attendees attendees = new Attendees(csv, takeFormat(sections), top.get("organisers"), notes);
     holders.addAll(attendees.people());
     return new Plan(
@@ -98,7 +104,8 @@ public record Plan(
         desks.stream().map(Holder::key).toList(),
         attendees.givesRoles(),
         Programme.addTo(rooms(sections, attendees, notes), top, notes),
-        isYes(top.get("list-attendees")));
+        isYes(top.get("list-attendees")),
+        poster);
   }
 
   private static boolean isYes(Section.Value value) throws IOException {

@@ -40,8 +40,12 @@ record Ticket(Heading heading, Row row) {
     return (whole + " ").startsWith(first + " ");
   }
 
-  /** Without a column for it, the last word. What follows a comma is a title, or a first name. */
+  /**
+   * Without a column for it, the last word. What follows a comma is a title, or a first name. A
+   * ticket with no name is sorted by its email.
+   */
   String surname() {
+    if (name().isEmpty()) return email();
     String given = heading.part(Column.LAST_NAME, row);
     return given.isEmpty() ? name().replaceFirst(",.*", "").replaceFirst("^.*\\s", "") : given;
   }
@@ -65,7 +69,7 @@ record Ticket(Heading heading, Row row) {
    */
   @Nullable String objection(Set<String> alsoCancelled) {
     String name = name();
-    if (name.isEmpty()) return "the name is empty";
+    if (name.isEmpty() && !email().contains("@")) return "the name is empty";
     if (row.cells().equals(heading.row().cells())) return "it repeats the heading";
     if (!email().contains("@") && (isNobody(name) || name.startsWith("```")))
       return "'" + name + "' is no person";
@@ -76,7 +80,7 @@ record Ticket(Heading heading, Row row) {
       boolean isTicked = YES.contains(status) && CANCELLED.stream().anyMatch(title::startsWith);
       if (isTicked || CANCELLED.contains(status) || alsoCancelled.contains(status))
         return "the ticket of %s is not valid (%s: %s)"
-            .formatted(name, heading.row().cell(at), row.cell(at));
+            .formatted(name.isEmpty() ? email() : name, heading.row().cell(at), row.cell(at));
     }
     return null;
   }

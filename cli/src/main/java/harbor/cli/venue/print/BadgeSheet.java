@@ -51,7 +51,7 @@ public final class BadgeSheet {
         plan.holders().stream()
             .collect(groupingBy(each -> alphabet.getCollationKey(each.name())))
             .values()) {
-      if (bearers.size() > 1) namesakes.addAll(bearers);
+      if (bearers.size() > 1 || bearers.get(0).name().isEmpty()) namesakes.addAll(bearers);
     }
   }
 
@@ -118,7 +118,7 @@ public final class BadgeSheet {
     return new BadgeSheet(plan).card(badge, "", QrCode::svg);
   }
 
-  /** The desk tells namesakes apart by their emails, which go on the hidden side. */
+  /** The desk tells namesakes and the nameless apart by their emails, on the hidden side. */
   private String card(Card card, UnaryOperator<String> drawing) {
     return card(
         card.printed(), namesakes.contains(card.holder()) ? card.holder().email() : "", drawing);

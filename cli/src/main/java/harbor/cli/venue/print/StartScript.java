@@ -13,6 +13,7 @@ public final class StartScript {
   public static final String BADGE = "badge";
   public static final String EVENTS = "venue.events";
   public static final String DESK = "desk";
+  public static final String POSTER = "poster";
   public static final String ATTENDEES = "attendees";
 
   private StartScript() {}
@@ -40,6 +41,7 @@ public final class StartScript {
     List<String> options = new ArrayList<>();
     boolean isHome = server.role() == Role.HOME;
     if (plan.listsAttendees()) options.add("--attendees \"$here/" + ATTENDEES + "\"");
+    if (plan.poster() != null) options.add("--poster \"$here/" + POSTER + "\"");
     boolean hasSiblings = isHome && plan.homes().size() > 1;
     if (isHome) {
       String own = plan.homes().get(plan.holders().indexOf(server));

@@ -1,0 +1,202 @@
+package harbor.node.poster;
+
+import static java.util.Objects.requireNonNull;
+
+import harbor.node.Answer;
+import harbor.node.Listener;
+import harbor.node.Replica;
+import harbor.node.Request;
+import harbor.node.time.Clock;
+import harbor.room.Action;
+import harbor.room.History;
+import harbor.room.Issuances;
+import harbor.room.event.Enrolment;
+import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
+import harbor.room.event.PowerLevels;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.Placed;
+import harbor.room.identity.Badge;
+import harbor.room.identity.Reservation;
+import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server's numbers for the poster's visitors, and its consent to other servers' claims. A run
+ * gives only numbers that it has claimed itself, and to which their lot's witness has consented. So
+ * a number is on two disks before anyone has it, and either keeps it from being given again. See
+ * journal/poster.md.
+ *
+ * <p>It lasts for one run of the node, and is used on the node's thread.
+ */
+public final class NumberSupply implements Listener {
+  private static final long REVIEW_MILLIS = 1_000;
+
+  /** A number that no one has had. */
+  public record Grant(UserId number, Lot lot) {}
+
+  private final Replica replica;
+  private final UserId self;
+  private final Clock clock;
+  private final Random random;
+  private final long startedAt;
+  private final Map<UserId, Claims> byIssuer = new TreeMap<>();
+  private final List<Stock> stocks = new ArrayList<>();
+  private final Set<Reservation> beingSigned = new HashSet<>();
+  private final BitSet visitors = new BitSet();
+  private @Nullable EventId room;
+  private boolean isMakingRoom;
+  private boolean hasCaughtUp;
+  private boolean isClosed;
+  private long dueAt;
+
+  public NumberSupply(Replica replica, Clock clock, Random random) {
+    this.replica = replica;
+    this.self = replica.device().user();
+    this.clock = clock;
+    this.random = random;
+    startedAt = clock.steadyMillis();
+    dueAt = startedAt;
+    History history = replica.history();
+    history.forEachInServersOwnRooms(this::placed);
+    // To read every badge would take seconds.
+    for (UserId user : history.users())
+      if (byIssuer.values().stream().anyMatch(claims -> claims.include(user)))
+        visitors.set(user.number());
+    replica.listen(this);
+  }
+
+  /** Takes on those of its own lots that it has not had. */
+  public void add(List<Lot> lots) {
+    for (Lot lot : lots)
+      if (stocks.stream().noneMatch(each -> each.lot.range().equals(lot.range())))
+        stocks.add(new Stock(lot, claimsOf(self), random));
+    dueAt = clock.steadyMillis();
+  }
+
+  @Override
+  public void placed(Placed placed) {
+    if (placed.event() instanceof Enrolment enrolment && enrolment.badge().isVisitors())
+      visitors.set(enrolment.author().number());
+    if (placed.kind() != Kind.OPAQUE) return;
+    Reservation step =
+        Issuances.read(placed, Reservation.OPAQUE_CODE, Reservation::decode).orElse(null);
+    if (step == null || !step.signer().equals(placed.roomEvent().sender())) return;
+    Badge signer = replica.history().badgeOf(step.signer());
+    if (signer == null || (signer.role() != Role.GATEWAY && signer.role() != Role.HOME)) return;
+    claimsOf(step.issuer()).add(step);
+    dueAt = clock.steadyMillis();
+  }
+
+  /** Null if none is ready. */
+  public @Nullable Grant take() {
+    dueAt = clock.steadyMillis();
+    while (true) {
+      Stock fullest = stocks.stream().max(Comparator.comparingInt(Stock::ready)).orElse(null);
+      UserId number = fullest == null ? null : fullest.take();
+      if (fullest == null || number == null) return null;
+      History history = replica.history();
+      if (history.badgeOf(number) != null || history.isBadgeRevoked(number)) continue;
+      visitors.set(number.number());
+      return new Grant(number, fullest.lot);
+    }
+  }
+
+  /** How many it can give while it reaches no other server. */
+  public int ready() {
+    return stocks.stream().mapToInt(Stock::ready).sum();
+  }
+
+  /** Whether waiting for a witness would not help. */
+  public boolean isUsedUp() {
+    return stocks.stream().allMatch(Stock::isUsedUp);
+  }
+
+  /** Those who have signed in anywhere, as far as it has heard, or had a number of this run. */
+  public int visitorCount() {
+    return visitors.cardinality();
+  }
+
+  /** Leaves its stock to later runs. Completes once that is durable, or cannot be. */
+  public CompletableFuture<?> close() {
+    isClosed = true;
+    List<CompletableFuture<?>> releases = new ArrayList<>();
+    for (Stock stock : stocks)
+      for (Reservation each : stock.release(true)) releases.add(sign(each));
+    return CompletableFuture.allOf(releases.toArray(new CompletableFuture<?>[0]));
+  }
+
+  /**
+   * To be called after each of the replica's turns.
+   *
+   * @return the {@link Clock#steadyMillis} by which the replica must have its next
+   */
+  public long advance() {
+    long now = clock.steadyMillis();
+    if (now < dueAt) return dueAt;
+    dueAt = now + REVIEW_MILLIS;
+    // If this disk is old, a third server may know what it and its partner have both forgotten.
+    hasCaughtUp = hasCaughtUp || (replica.isInTouch() && !replica.completeness().isCatchingUp());
+    if (!hasCaughtUp || isClosed || isMakingRoom) return dueAt;
+    if (room == null) room = Issuances.ownRoomOf(self, replica.history());
+    if (room == null) {
+      makeRoom();
+      return now;
+    }
+    int before = beingSigned.size();
+    for (Claims claims : byIssuer.values())
+      for (Reservation each : claims.awaiting(self)) send(each.consent());
+    for (Stock stock : stocks) {
+      stock.release(false).forEach(this::send);
+      Reservation claim = stock.claimMore((now - startedAt) / 1_000);
+      if (claim != null) send(claim);
+    }
+    return beingSigned.size() > before ? now : dueAt;
+  }
+
+  private Claims claimsOf(UserId issuer) {
+    return byIssuer.computeIfAbsent(issuer, unknown -> new Claims());
+  }
+
+  private void makeRoom() {
+    isMakingRoom = true;
+    var unused =
+        sign(EventId.VENUE, new Action.Create(JoinRule.INVITE, PowerLevels.USUAL))
+            .thenCompose(creation -> sign(creation.id(), new Action.Leave()))
+            .whenComplete((left, refusal) -> isMakingRoom = false);
+  }
+
+  /** A consent that is refused is tried again, and a claim is made anew. */
+  private void send(Reservation step) {
+    if (!beingSigned.add(step)) return;
+    var unused =
+        sign(step)
+            .whenComplete(
+                (event, refusal) -> {
+                  beingSigned.remove(step);
+                  if (refusal != null) for (Stock stock : stocks) stock.forget(step);
+                });
+  }
+
+  private CompletableFuture<RoomEvent> sign(Reservation step) {
+    return sign(requireNonNull(room), new Action.Reserve(step));
+  }
+
+  private CompletableFuture<RoomEvent> sign(EventId in, Action action) {
+    CompletableFuture<RoomEvent> signed = new CompletableFuture<>();
+    replica.submit(new Request(replica.device(), in, action, null), Answer.completing(signed));
+    return signed;
+  }
+}
