@@ -74,15 +74,14 @@ final class GatewayRoute implements Routes {
 
   /** A dense crowd has connections enough, and no air to spare on its slow broadcasts. */
   private List<Lane> lanesForAdverts() {
-    List<Lane> lanes = new ArrayList<>();
-    for (Port port : ports.all()) {
-      Port connections = ports.connectionsOn(port.link.medium());
-      boolean isDense = connections != null && connections.link.isInDenseCrowd();
-      for (LaneHandler each : port.stations.values())
-        if (!each.lane.isStream() && !each.isIgnored() && !(each.lane.isBroadcast() && isDense))
-          lanes.add(each.lane);
-    }
-    return lanes;
+    return ports.lanes(
+        each -> {
+          Port connections = ports.connectionsOn(each.lane.link.medium());
+          boolean isDense = connections != null && connections.link.isInDenseCrowd();
+          return !each.lane.isStream()
+              && !each.isIgnored()
+              && !(each.lane.isBroadcast() && isDense);
+        });
   }
 
   void heard(Item.Presence presence, Neighbour from) {
@@ -106,7 +105,7 @@ final class GatewayRoute implements Routes {
         Lane parent = port.mesh.upstream();
         if (parent != null && parent.neighbourTable.lastHeard() != null)
           return parent.neighbourTable.lastHeard();
-        List<Neighbour> streams = medium == Link.Medium.INTERNET ? peersOn(port) : List.of();
+        List<Neighbour> streams = medium == Link.Medium.INTERNET ? port.peers() : List.of();
         if (!streams.isEmpty()) return streams.get(0);
       }
       Neighbour hub = hubOn(medium);
@@ -166,7 +165,8 @@ final class GatewayRoute implements Routes {
     List<Root> roots = new ArrayList<>();
     for (Port port :
         ports.all()) // The names of wells change with every election, and stand for the same rooms.
-    if (port.mesh.upstream() != null && !port.mesh.root().isWell()) roots.add(port.mesh.root());
+    if (port.mesh.upstream() != null && !port.mesh.tree.root().isWell())
+        roots.add(port.mesh.tree.root());
     return roots;
   }
 
@@ -199,7 +199,7 @@ final class GatewayRoute implements Routes {
   @Override
   public Demand wanted() {
     Demand all = new Demand();
-    for (Port port : ports.all()) all.add(port.mesh.wanted());
+    for (Port port : ports.all()) all.add(port.mesh.tree.wanted());
     return all;
   }
 
@@ -232,7 +232,7 @@ final class GatewayRoute implements Routes {
   @Override
   public List<Neighbour> peers() {
     List<Neighbour> peers = new ArrayList<>();
-    for (Port port : ports.all()) if (port.cell() == null) peers.addAll(peersOn(port));
+    for (Port port : ports.all()) if (port.cell() == null) peers.addAll(port.peers());
     for (Link.Medium medium : FASTEST_FIRST) {
       LaneHandler air = ports.broadcastOn(medium);
       if (air == null || !isUsable(air) || !air.lane.hasListeners()) continue;
@@ -275,7 +275,7 @@ final class GatewayRoute implements Routes {
   private static boolean isBusy(Port port) {
     LaneHandler air = port.cell() == null ? null : port.stations.get(Link.EVERYONE);
     return port.link.isInDenseCrowd()
-        || port.mesh.isHeavy()
+        || port.mesh.treeForwarder.isHeavy()
         || port.mesh.isReforming()
         || port.mesh.isAfterHeavyTalk()
         || port.channel.wasLatelyFull()
@@ -289,7 +289,7 @@ final class GatewayRoute implements Routes {
     Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
     if (air == null || air.isIgnored() || connections == null || connections.link.isInDenseCrowd())
       return null;
-    if (peersOn(connections).stream().anyMatch(peer -> peer.gaveCatchUpWithin(DIALLING_MILLIS)))
+    if (connections.peers().stream().anyMatch(peer -> peer.gaveCatchUpWithin(DIALLING_MILLIS)))
       return null;
     return air.hub() != null ? air.hub() : air.lane.neighbourTable.someone(context.random);
   }
@@ -298,22 +298,15 @@ final class GatewayRoute implements Routes {
   public boolean isInServersTree() {
     Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
     return connections != null
-        && connections.mesh.plan().spansAll()
-        && connections.mesh.root().leadsToServer();
+        && connections.mesh.tree.plan().spansAll()
+        && connections.mesh.tree.root().leadsToServer();
   }
 
   @Override
   public void seekPeers() {
     Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
-    if (connections != null && !connections.channel.wasLatelyJammed()) connections.mesh.seekPeers();
-  }
-
-  private static List<Neighbour> peersOn(Port port) {
-    List<Neighbour> peers = new ArrayList<>();
-    for (LaneHandler handler : port.stations.values())
-      if (handler.lane.neighbourTable.lastHeard() != null)
-        peers.add(handler.lane.neighbourTable.lastHeard());
-    return peers;
+    if (connections != null && !connections.channel.wasLatelyJammed())
+      connections.mesh.tree.seekPeers();
   }
 
   private @Nullable Neighbour hubOn(Link.Medium medium) {

@@ -6,12 +6,15 @@ import harbor.sync.held.SyncContext;
 import harbor.sync.lane.AnswerBudgets;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Link;
 import harbor.sync.mesh.Mesh;
 import harbor.sync.reconcile.AntiEntropy;
 import harbor.sync.relay.BroadcastRelay;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +68,15 @@ final class Port {
   /** Whether the link is a radio's connections. */
   boolean hasConnections() {
     return link.mode() == Link.Mode.UNICAST && link.medium() != Link.Medium.INTERNET;
+  }
+
+  /** Those that have been heard. */
+  List<Neighbour> peers() {
+    List<Neighbour> peers = new ArrayList<>();
+    for (LaneHandler handler : stations.values())
+      if (handler.lane.neighbourTable.lastHeard() != null)
+        peers.add(handler.lane.neighbourTable.lastHeard());
+    return peers;
   }
 
   boolean hasPeers() {

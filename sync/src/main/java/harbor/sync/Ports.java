@@ -73,6 +73,15 @@ final class Ports implements Attachments {
     return ports.values();
   }
 
+  /** Those of all links that pass a test. */
+  List<Lane> lanes(Predicate<LaneHandler> test) {
+    List<Lane> lanes = new ArrayList<>();
+    for (Port port : all())
+      for (LaneHandler handler : port.stations.values())
+        if (test.test(handler)) lanes.add(handler.lane);
+    return lanes;
+  }
+
   /** The port of a medium's connections, if it has one. */
   @Nullable Port connectionsOn(Link.Medium medium) {
     for (Port port : all()) if (port.link.medium() == medium && port.hasConnections()) return port;
@@ -161,7 +170,7 @@ final class Ports implements Attachments {
 
   @Override
   public boolean ignoresBroadcasts() {
-    return any(Link.Medium.BLUETOOTH, port -> port.mesh.replacesBroadcasts());
+    return any(Link.Medium.BLUETOOTH, port -> port.mesh.tree.replacesBroadcasts());
   }
 
   @Override
@@ -172,22 +181,17 @@ final class Ports implements Attachments {
   @Override
   public AirPlan wifiPlan() {
     Port wifi = connectionsOn(Link.Medium.WIFI);
-    return wifi == null ? AirPlan.LISTENERS_FEED : wifi.mesh.plan();
+    return wifi == null ? AirPlan.LISTENERS_FEED : wifi.mesh.tree.plan();
   }
 
   @Override
   public boolean awaitsItsTurn() {
-    return any(Link.Medium.BLUETOOTH, port -> port.mesh.awaitsItsTurn());
+    return any(Link.Medium.BLUETOOTH, port -> port.mesh.tree.awaitsItsTurn());
   }
 
   List<Neighbour> bluetoothPeers() {
-    List<Neighbour> peers = new ArrayList<>();
     Port port = connectionsOn(Link.Medium.BLUETOOTH);
-    if (port == null) return peers;
-    for (LaneHandler handler : port.stations.values())
-      if (handler.lane.neighbourTable.lastHeard() != null)
-        peers.add(handler.lane.neighbourTable.lastHeard());
-    return peers;
+    return port == null ? new ArrayList<>() : port.peers();
   }
 
   @Override
@@ -214,7 +218,7 @@ final class Ports implements Attachments {
 
   @Override
   public boolean hasChildren() {
-    return any(Link.Medium.BLUETOOTH, port -> port.mesh.hasChildren());
+    return any(Link.Medium.BLUETOOTH, port -> port.mesh.tree.hasChildren());
   }
 
   @Override
@@ -229,9 +233,9 @@ final class Ports implements Attachments {
       boolean isSelective =
           port.link.medium() == Link.Medium.BLUETOOTH
               && connections != null
-              && connections.mesh.plan().isSelective();
+              && connections.mesh.tree.plan().isSelective();
       if (connections != null && isSelective)
-        connections.mesh.plan().rooms().forEach(room -> wanted.add(room, 1));
+        connections.mesh.tree.plan().rooms().forEach(room -> wanted.add(room, 1));
       else if (NeighbourCounter.countOn(port.stations.values()) > 0) wanted.setAll(true);
     }
     return wanted;
@@ -248,7 +252,7 @@ final class Ports implements Attachments {
     if (medium != Link.Medium.WIFI) return wanted;
     Port connections = connectionsOn(Link.Medium.BLUETOOTH);
     wanted.setAll(any(Link.Medium.BLUETOOTH, Ports::isHub));
-    if (connections != null) wanted.add(connections.mesh.wanted());
+    if (connections != null) wanted.add(connections.mesh.tree.wanted());
     return wanted;
   }
 
@@ -256,7 +260,7 @@ final class Ports implements Attachments {
     OptionalInt name = partitionOn(Link.Medium.WIFI);
     if (name.isPresent()) return OptionalInt.of(landmarkOf(name.getAsInt(), false));
     for (Port port : all()) {
-      name = port.link.medium() == Link.Medium.WIFI ? port.mesh.networkName() : name;
+      name = port.link.medium() == Link.Medium.WIFI ? port.mesh.tree.networkName() : name;
       if (name.isPresent())
         return OptionalInt.of(
             landmarkOf(name.getAsInt(), Item.Partition.isOfNetwork(name.getAsInt())));

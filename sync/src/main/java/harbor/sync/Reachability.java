@@ -1,7 +1,6 @@
 package harbor.sync;
 
 import harbor.room.identity.DeviceId;
-import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
@@ -58,7 +57,7 @@ public final class Reachability {
    */
   public Set<UserId> gateways() {
     refresh();
-    if (!isGateway(context.self()) || hasStream()) return new TreeSet<>(gateways);
+    if (!context.isGateway(context.self()) || hasStream()) return new TreeSet<>(gateways);
     answerCheck.keepUp();
     Set<UserId> answering = new TreeSet<>();
     for (Neighbour each : gatewayNeighbours())
@@ -110,7 +109,7 @@ public final class Reachability {
     for (Lane lane : lanes.get()) {
       for (Neighbour each : NeighbourCounter.nearOn(lane)) {
         neighbourOnline |= each.hasSaidOnlineWithin(trustedMillis);
-        if (!isGateway(each.device)) continue;
+        if (!context.isGateway(each.device)) continue;
         gateways.add(each.device.user());
         ofGateways.add(each);
       }
@@ -119,10 +118,5 @@ public final class Reachability {
 
   private boolean hasStream() {
     return lanes.get().stream().anyMatch(Lane::isStream);
-  }
-
-  boolean isGateway(DeviceId device) {
-    return context.holdings.trustedEnrolments(device).stream()
-        .anyMatch(enrolment -> enrolment.badge().role() == Role.GATEWAY);
   }
 }

@@ -23,7 +23,7 @@ final class SpareAir implements ReconciliationPolicy.Air {
         lane.isBroadcast() ? ports.connectionsOn(lane.link.medium()) : ports.of(lane.link);
     // A hub that has just been elected has yet to learn how slow its radio is.
     boolean hasTree =
-        connections != null && !lane.isHurried() && connections.mesh.plan().spansAll();
+        connections != null && !lane.isHurried() && connections.mesh.tree.plan().spansAll();
     if (lane.isBroadcast() && !lane.isSlow() && !hasTree) return 1;
     LaneHandler handler = stationOf(lane);
     if (handler != null && handler.leavesCatchUpToConnections()) return COPIES_BESIDE_CONNECTIONS;
@@ -38,8 +38,8 @@ final class SpareAir implements ReconciliationPolicy.Air {
     Port connections = ports.connectionsOn(lane.link.medium());
     if (connections != null && connections.channel.wasLatelyJammed()) return true;
     if (connections != null && connections.mesh.isReforming()) return true;
-    if (connections == null || !connections.mesh.isFlooded()) return false;
-    boolean hasOtherWay = connections.hasPeers() || connections.mesh.isDense();
+    if (connections == null || !connections.mesh.treeForwarder.isFlooded()) return false;
+    boolean hasOtherWay = connections.hasPeers() || connections.link.isInDenseCrowd();
     return !lane.isBroadcast() || (lane.isSlow() && hasOtherWay);
   }
 
@@ -51,14 +51,14 @@ final class SpareAir implements ReconciliationPolicy.Air {
 
   @Override
   public boolean isFed() {
-    for (Port port : ports.all()) if (port.mesh.isFed()) return true;
+    for (Port port : ports.all()) if (port.mesh.treeForwarder.isFed()) return true;
     return false;
   }
 
   @Override
   public boolean reachesNetwork() {
     Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
-    return (connections != null && connections.mesh.root().leadsToServer())
+    return (connections != null && connections.mesh.tree.root().leadsToServer())
         || Item.Partition.isOfNetwork(ports.partitionOn(Link.Medium.BLUETOOTH).orElse(0))
         || !ports.networksAbove(Link.Medium.BLUETOOTH).isEmpty();
   }

@@ -2,7 +2,6 @@ package harbor.sync;
 
 import harbor.room.event.Event;
 import harbor.room.event.RoomEvent;
-import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.sync.custody.OwnEventQuery;
 import harbor.sync.frame.Item;
@@ -99,7 +98,6 @@ public final class TimeExchange {
 
   final TimePoll poll;
   private final SyncContext context;
-  private final boolean isGateway;
 
   /**
    * Its first start was on a store that held its own events, as in a prepared venue. Any other
@@ -123,7 +121,6 @@ public final class TimeExchange {
     this.reachability = reachability;
     this.context = context;
     this.source = source;
-    this.isGateway = context.device.enrolment().badge().role() == Role.GATEWAY;
     this.startedPrepared =
         !source.hasRunBefore()
             && context.holdings.latestOf(context.self()).stream()
@@ -135,12 +132,12 @@ public final class TimeExchange {
 
   /** For every frame that is heard. */
   void heard(Neighbour from) {
-    if (context.device.enrolment().badge().role() == Role.HOME && !isSeniorHome(from)) return;
+    if (context.isHome && !isSeniorHome(from)) return;
     Lane lane = from.lane;
     if (lane.isStream() && (!lane.timeWasAsked || needsRefining())) {
       lane.timeWasAsked = true;
       ask(from);
-    } else if (isGateway) {
+    } else if (context.isGateway) {
       if (lane.isStream()) return;
       poll.heard(from);
       checkWithGateway(from);
@@ -164,7 +161,7 @@ public final class TimeExchange {
 
   private void checkWithGateway(Neighbour from) {
     if (!source.isProvisional() || startedPrepared) return;
-    if (reachability.isGateway(from.device)) poll.checkWith(from);
+    if (context.isGateway(from.device)) poll.checkWith(from);
     // A gateway's enrolment may have come after its last frame.
     else reachability.gatewayNeighbours().forEach(poll::pursue);
   }
@@ -199,7 +196,7 @@ public final class TimeExchange {
   long holdsUntil() {
     long end = context.startedAt + OwnEventQuery.HOLD_MAX_MILLIS;
     if (context.timers.now() >= end || source.isConfirmed()) return Timers.LONG_AGO;
-    boolean expects = isGateway ? source.hasRebooted() : isUrgent();
+    boolean expects = context.isGateway ? source.hasRebooted() : isUrgent();
     return expects ? end : Timers.LONG_AGO;
   }
 
@@ -215,7 +212,7 @@ public final class TimeExchange {
 
   private Neighbour gatewayBeside(Neighbour other) {
     for (Neighbour each : NeighbourCounter.nearOn(other.lane))
-      if (reachability.isGateway(each.device)) return each;
+      if (context.isGateway(each.device)) return each;
     return other;
   }
 
@@ -241,7 +238,7 @@ public final class TimeExchange {
   }
 
   private boolean takesNeighboursWord() {
-    return !isGateway && !source.isConfirmed();
+    return !context.isGateway && !source.isConfirmed();
   }
 
   private long gapMillis(Lane lane) {
@@ -259,11 +256,11 @@ public final class TimeExchange {
 
   void heard(Item.TimeQuery query, Neighbour from) {
     if (from.lane.isBroadcast()) overheardQuery(from.lane);
-    boolean asksBack = !isGateway && source.needsVotes() && reachability.isGateway(from.device);
+    boolean asksBack = !context.isGateway && source.needsVotes() && context.isGateway(from.device);
     if (asksBack && poll.ask(from)) {
       // The gateway would believe the answer, and then only repeat it.
       defer(query, from, DEFERRAL_MILLIS);
-    } else if (isGateway || source.isConfirmed() || reachability.hasGateway()) {
+    } else if (context.isGateway || source.isConfirmed() || reachability.hasGateway()) {
       answer(query, from);
     } else {
       // Where no phone is confirmed, none could ever answer, and a fast one would go unnoticed.
@@ -290,7 +287,7 @@ public final class TimeExchange {
 
   private void answer(Item.TimeQuery query, Neighbour from) {
     long now = source.nowMillis();
-    if (!(source.isConfirmed() || isGateway) || now < 0 || now > Event.CLOCK_MAX) return;
+    if (!(source.isConfirmed() || context.isGateway) || now < 0 || now > Event.CLOCK_MAX) return;
     if (!from.lane.budget.affordsNames(ANSWER_BYTES)) return;
     from.lane.send(Priority.CONTROL, new Item.TimeAnswer(from.address(), query.stamp(), now));
   }

@@ -83,17 +83,17 @@ final class UnicastHandler extends LaneHandler {
     long fewer = 0;
     for (Item.Digest digest : summary.digests())
       fewer += context.held.count(digest.range()) - (long) digest.count();
-    return meshPeer.isWorthComparing(fewer);
+    return mesh.treeForwarder.heeds(meshPeer, fewer);
   }
 
   @Override
   boolean isIdle() {
-    return meshPeer.isIdle();
+    return mesh.treeForwarder.isIdle(meshPeer);
   }
 
   @Override
   boolean isBringingBacklog() {
-    return meshPeer.isSendingBacklog();
+    return mesh.treeForwarder.isSendingBacklog(meshPeer);
   }
 
   @Override
@@ -108,7 +108,7 @@ final class UnicastHandler extends LaneHandler {
 
   @Override
   boolean isFed() {
-    return meshPeer.isFed();
+    return mesh.treeForwarder.isFed();
   }
 
   @Override
@@ -142,7 +142,7 @@ final class UnicastHandler extends LaneHandler {
    */
   private void summarise() {
     if (!lane.isOpen()) return;
-    if (context.canStore() && meshPeer.awaitsDigests())
+    if (context.canStore() && mesh.treeForwarder.reportsTo(meshPeer))
       summary(0)
           .ifPresent(
               item -> lane.sendWithin(Math.min(gapMillis / 8, SUMMARY_LINGER_MAX_MILLIS), item));

@@ -11,6 +11,7 @@ import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.window.Paging;
+import harbor.sync.held.Catalogue;
 import harbor.sync.held.Holdings;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -176,5 +177,68 @@ public final class Shelf implements Holdings {
   @Override
   public List<Enrolment> trustedEnrolments(DeviceId device) {
     return revoked.contains(device) ? List.of() : enrolments(device);
+  }
+
+  @Override
+  public Set<UserId> overBudget() {
+    return Set.of();
+  }
+
+  @Override
+  public void forEachProving(UserId overBudget, Consumer<EventId> action) {}
+
+  @Override
+  public boolean holdsWithItsPast(EventId id) {
+    return isPlaced(id);
+  }
+
+  @Override
+  public List<EventId> pastOf(EventId id) {
+    return List.of();
+  }
+
+  @Override
+  public boolean cameInHere(EventId id) {
+    return false;
+  }
+
+  @Override
+  public boolean isUnsignedOwn(EventId id) {
+    return false;
+  }
+
+  @Override
+  public boolean isAtHome(Event event) {
+    return false;
+  }
+
+  @Override
+  public List<EventId> membershipsOf(UserId user) {
+    return roomsOf(user);
+  }
+
+  @Override
+  public Set<UserId> peopleIn(EventId room) {
+    return Set.of();
+  }
+
+  @Override
+  public @Nullable Event lastProfileOf(UserId user) {
+    return null;
+  }
+
+  @Override
+  public List<Enrolment> enrolmentsOf(UserId user) {
+    return List.of();
+  }
+
+  @Override
+  public List<? extends Event> signOutsOf(UserId user) {
+    return List.of();
+  }
+
+  @Override
+  public Catalogue catalogue() {
+    return Catalogue.NONE;
   }
 }

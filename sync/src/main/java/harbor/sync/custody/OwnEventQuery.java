@@ -2,7 +2,6 @@ package harbor.sync.custody;
 
 import harbor.room.event.Event;
 import harbor.room.event.RoomEvent;
-import harbor.room.identity.Role;
 import harbor.sync.frame.Item;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
@@ -133,7 +132,7 @@ public final class OwnEventQuery {
    * about to get one, and the home server cannot know how many gateways have yet to call again.
    */
   private boolean haveAllAnswered() {
-    if (context.device.enrolment().badge().role() == Role.HOME) return false;
+    if (context.isHome) return false;
     Set<Link> silent = new HashSet<>(links);
     for (Lane lane : answered) silent.remove(lane.link);
     return silent.isEmpty() && answered.containsAll(lanes.get());

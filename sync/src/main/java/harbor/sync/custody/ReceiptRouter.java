@@ -84,7 +84,6 @@ public final class ReceiptRouter {
   private final ReceiptSigner signer;
   private final DeferredReceipts deferred;
   private final Timers.Alarm tidy;
-  private final boolean isHome;
   private final LatestHints<Route> routes;
 
   /** Those whose signer's enrolment has been asked for. */
@@ -98,7 +97,6 @@ public final class ReceiptRouter {
     this.awaited = awaited;
     this.signer = new ReceiptSigner(context);
     this.deferred = new DeferredReceipts(context.timers);
-    this.isHome = context.device.enrolment().badge().role() == Role.HOME;
     this.routes = new LatestHints<>(context.isServer ? SERVER_ROUTES_MAX : PHONE_ROUTES_MAX);
     this.tidy =
         context.timers.alarm(
@@ -123,7 +121,7 @@ public final class ReceiptRouter {
   private boolean leadsToAuthor(Arrival arrival, Neighbour from) {
     if (!(arrival.event() instanceof RoomEvent)) return false;
     // A phone that claims from the home server itself gets a sealed receipt.
-    if (isHome) return from.saysServer() ? !hasRole(from, Role.HOME) : !arrival.claimed();
+    if (context.isHome) return from.saysServer() ? !hasRole(from, Role.HOME) : !arrival.claimed();
     if (from.lane.isStream()) return false;
     // A gateway that is offline reaches home through any neighbour that is not.
     if (from.saysServer()) return hasStream.getAsBoolean();
@@ -136,14 +134,14 @@ public final class ReceiptRouter {
   }
 
   public void placed(Placed placed) {
-    Route route = isHome ? routes.get(placed.id().hint()) : null;
+    Route route = context.isHome ? routes.get(placed.id().hint()) : null;
     Lane lane = route == null ? null : route.asker != null ? route.asker : route.source;
     if (lane != null && context.holdings.holdsWithItsPast(placed.id()))
       signer.signSoon(placed, lane);
   }
 
   public void heard(SignedIds ids, Neighbour from) {
-    if (isHome || ids.signer().equals(context.self())) return;
+    if (context.isHome || ids.signer().equals(context.self())) return;
     boolean isOfUse = false;
     for (int hint : ids.hints()) {
       Route route = routes.get(hint);
@@ -203,7 +201,7 @@ public final class ReceiptRouter {
           && !context.refusedIds.contains(hint)) fetcher.wantIfReal(hint, from, true, 0);
       route.asker = from.lane;
       route.askerNeedsHome = question.needsHome();
-      if (isHome || context.timers.since(route.passedOnAt) < PASS_ON_GAP_MILLIS) continue;
+      if (context.isHome || context.timers.since(route.passedOnAt) < PASS_ON_GAP_MILLIS) continue;
       route.passedOnAt = context.timers.now();
       awaited.askForAnother(hint, question.needsHome());
     }
@@ -242,7 +240,7 @@ public final class ReceiptRouter {
         if (!isRepeat) continue;
       }
       int before = held.size();
-      if (isHome || (context.isServer && !needsHome))
+      if (context.isHome || (context.isServer && !needsHome))
         for (Event event : context.withHint(hint))
           if (context.holdings.holdsWithItsPast(event.id())
               && (needsHome || context.relievesCarriersOf(event))) held.add(event.id());

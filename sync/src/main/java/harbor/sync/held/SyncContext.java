@@ -44,7 +44,8 @@ public final class SyncContext {
   /** A gateway or a home server, which keeps every event. */
   public final boolean isServer;
 
-  private final boolean isHome;
+  public final boolean isGateway;
+  public final boolean isHome;
   private final Map<DeviceId, Boolean> nodesMet = new BoundedMap<>(NODES_MET_MAX);
   private Power power = Power.SCREEN_ON;
 
@@ -57,8 +58,9 @@ public final class SyncContext {
     this.device = device;
     this.venueTag = Frame.tagOf(device.venue());
     Role role = device.enrolment().badge().role();
-    this.isServer = role == Role.GATEWAY || role == Role.HOME;
+    this.isGateway = role == Role.GATEWAY;
     this.isHome = role == Role.HOME;
+    this.isServer = isGateway || isHome;
     this.holdings = holdings;
     this.held = new HeldSet(holdings, timers);
     this.inDemand = new InDemand(holdings, held);
@@ -151,6 +153,12 @@ public final class SyncContext {
 
   public List<Enrolment> trustedEnrolments(DeviceId device) {
     return counted(holdings.trustedEnrolments(device));
+  }
+
+  /** By an enrolment that is held, and not revoked. */
+  public boolean isGateway(DeviceId other) {
+    return holdings.trustedEnrolments(other).stream()
+        .anyMatch(each -> each.badge().role() == Role.GATEWAY);
   }
 
   /** The first is free, since honest claims and questions have no bytes to spare for it. */

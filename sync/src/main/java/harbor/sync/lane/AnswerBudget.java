@@ -166,9 +166,7 @@ public final class AnswerBudget {
     Piece first = slice.first();
     List<Event> held = first == null ? List.of() : context.withHint(first.hint());
     // Poison is nobody's answer, and must not use up what its victims will need.
-    if (first != null
-        && !held.isEmpty()
-        && held.stream().noneMatch(event -> isOf(slice, first, event))) return;
+    if (!held.isEmpty() && held.stream().noneMatch(slice::isOf)) return;
     held.forEach(this::allowFor);
     int bytes = slice.bytes().length;
     overheard(
@@ -176,12 +174,6 @@ public final class AnswerBudget {
         held.isEmpty()
             ? Math.min(bytes / (first == null ? 1 : first.count()), USUAL_EVENT_BYTES)
             : bytes);
-  }
-
-  private static boolean isOf(Item.Slice slice, Piece first, Event event) {
-    if (!first.fits(event)) return false;
-    byte[] piece = first.cutFrom(event);
-    return Arrays.equals(piece, Arrays.copyOf(slice.bytes(), piece.length));
   }
 
   private static void overheard(Reserve reserve, int bytes) {

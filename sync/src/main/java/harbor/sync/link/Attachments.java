@@ -14,26 +14,18 @@ public interface Attachments {
   List<Integer> networksAbove(Link.Medium medium);
 
   /** What the nodes that depend on this one want, on all its radios. */
-  default Demand wantedOnRadios() {
-    return new Demand();
-  }
+  Demand wantedOnRadios();
 
   /** Whether the home server is keeping heavy talk of other rooms from this phone. */
-  default boolean isSparedHeavyTalk() {
-    return false;
-  }
+  boolean isSparedHeavyTalk();
 
   /**
    * Whether the way to a peer carries all talk between a gateway with no line and the home server.
    */
-  default boolean isOnTrunk(Link link, long peer) {
-    return false;
-  }
+  boolean isOnTrunk(Link link, long peer);
 
   /** Whether a gateway with no line has just been heard to look for a stream. */
-  default boolean hasJustHeardSearch() {
-    return false;
-  }
+  boolean hasJustHeardSearch();
 
   /** Whether this node is a hub on a slower medium than the given one. */
   boolean isHubBelow(Link.Medium medium);
@@ -51,24 +43,16 @@ public interface Attachments {
   boolean ignoresBroadcasts();
 
   /** Whether its crowd is returning to the broadcasts, and others may take office first. */
-  default boolean awaitsItsTurn() {
-    return false;
-  }
+  boolean awaitsItsTurn();
 
   /** Whether the Bluetooth hubs are working off a crowd's rush. */
-  default boolean isRushed() {
-    return false;
-  }
+  boolean isRushed();
 
   /** Whether anyone has lately been heard on the Bluetooth broadcasts. */
-  default boolean hearsBroadcasts() {
-    return false;
-  }
+  boolean hearsBroadcasts();
 
   /** Whether this node's Bluetooth radio broadcasts far more slowly than its connections send. */
-  default boolean broadcastsSlowly() {
-    return false;
-  }
+  boolean broadcastsSlowly();
 
   /** Whether connections on the given medium have just shown that its channel has room. */
   boolean isKnownCalm(Link.Medium medium);
@@ -80,12 +64,8 @@ public interface Attachments {
   Demand wantedBelow(Link.Medium medium);
 
   /** What the gateway on a Wi-Fi without multicast would have broadcast on Bluetooth. */
-  default AirPlan wifiPlan() {
-    return AirPlan.LISTENERS_FEED;
-  }
+  AirPlan wifiPlan();
 
   /** Whether the event takes Bluetooth connections alone. */
-  default boolean keepsOffTheAir(Event event) {
-    return false;
-  }
+  boolean keepsOffTheAir(Event event);
 }

@@ -100,31 +100,6 @@ public final class MeshPeer {
       lane.mentionWithin(lane.lingerMillis(), Item.Tone.LIVE, hint);
   }
 
-  /** Whether to send it digests. */
-  public boolean awaitsDigests() {
-    return mesh.treeForwarder.reportsTo(this);
-  }
-
-  /** Whether to look into a digest of its, which counts so many fewer events than are held here. */
-  public boolean isWorthComparing(long fewer) {
-    return mesh.treeForwarder.heeds(this, fewer);
-  }
-
-  /** Whether a feed is bringing what this node lacks, so that there is no backlog to look for. */
-  public boolean isFed() {
-    return mesh.treeForwarder.isFed();
-  }
-
-  /** Whether no event goes over the connection, since both ends have another source. */
-  public boolean isIdle() {
-    return mesh.treeForwarder.isIdle(this);
-  }
-
-  /** Whether it is this node's feeder, and is working through a backlog for it. */
-  public boolean isSendingBacklog() {
-    return mesh.treeForwarder.isSendingBacklog(this);
-  }
-
   /** Whether more is said in rooms that the peer does not want than spare air carries. */
   public boolean isOutrunByOtherRooms() {
     Topics topics = mesh.tree.topics;
@@ -196,7 +171,7 @@ public final class MeshPeer {
   }
 
   boolean isFlooded() {
-    return mesh.isFlooded();
+    return mesh.treeForwarder.isFlooded();
   }
 
   boolean isShunned() {

@@ -1,6 +1,5 @@
 package harbor.sync.mesh;
 
-import harbor.room.identity.Role;
 import harbor.sync.frame.AirPlan;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Root;
@@ -48,7 +47,7 @@ final class OwnRoot {
   boolean outranks(Root other) {
     if (other.isWell()) return false;
     return !attachments.networksAbove(link.medium()).isEmpty()
-        || (isGateway() && other.rank() == Root.Rank.PHONE);
+        || (context.isGateway && other.rank() == Root.Rank.PHONE);
   }
 
   /**
@@ -73,7 +72,7 @@ final class OwnRoot {
 
   private Root onWifi(List<Item.Stand> peers) {
     int name = Item.Partition.ofHub(ownName()).name();
-    if (isGateway()) return Root.well(Item.Partition.ofNetwork(name).name());
+    if (context.isGateway) return Root.well(Item.Partition.ofNetwork(name).name());
     // Of several phones that have so many peers, one is enough.
     boolean isWell =
         peers.size() > PHONE_PEERS_MAX
@@ -90,7 +89,8 @@ final class OwnRoot {
     if (plan.spansAll()) {
       if (isOnNetwork()) return Root.well(wellName);
       return new Root(
-          isGateway() ? Root.Rank.GATEWAY : Root.Rank.PHONE, size << NAME_BITS | ownName() >> 2);
+          context.isGateway ? Root.Rank.GATEWAY : Root.Rank.PHONE,
+          size << NAME_BITS | ownName() >> 2);
     }
     OptionalInt partition = attachments.partitionOn(link.medium());
     if (partition.isPresent()) {
@@ -105,9 +105,5 @@ final class OwnRoot {
 
   private int ownName() {
     return Item.Route.rootOf(context.self());
-  }
-
-  private boolean isGateway() {
-    return context.device.enrolment().badge().role() == Role.GATEWAY;
   }
 }

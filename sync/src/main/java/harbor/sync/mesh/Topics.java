@@ -174,10 +174,6 @@ final class Topics {
         || (isHeavy() && context.timers.since(rushAt) < RUSH_WAKE_MILLIS);
   }
 
-  boolean isHeavyNow() {
-    return context.timers.since(heavyAt) < CATCH_UP_MILLIS;
-  }
-
   /** Whether its talk comes as it is said, so that a gap is a loss and not a queue. */
   boolean isCurrent(int room) {
     return isCalm(room)

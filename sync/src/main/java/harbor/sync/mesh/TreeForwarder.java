@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Sends events along the {@link Tree}: all of them up, and down those that a subtree has subscribed
  * to. It also knows whether the parent's feed is flowing, and so what is not worth asking for.
  */
-final class TreeForwarder {
+public final class TreeForwarder {
   private static final long CATCH_UP_MILLIS = 5_000;
   private static final long FLOW_MILLIS = 20_000;
 
@@ -147,16 +147,17 @@ final class TreeForwarder {
   }
 
   /** Whether talk leaves this radio no air to spare. */
-  boolean isFlooded() {
+  public boolean isFlooded() {
     return link.isLossless() && tree.plan().isSelective();
   }
 
-  boolean isHeavy() {
+  /** Whether much has lately been said in rooms that this node only carries. */
+  public boolean isHeavy() {
     return topics.isHeavy() || isFlooded();
   }
 
   /** Whether this node is behind on purpose, and being brought up at the pace of the air. */
-  boolean isFed() {
+  public boolean isFed() {
     // In a dense crowd a feed pauses for seconds between its turns.
     long pauseMillis = link.isInDenseCrowd() ? FLOW_MILLIS : CATCH_UP_MILLIS;
     return (isHeavy() && isFlowing())
@@ -165,11 +166,12 @@ final class TreeForwarder {
   }
 
   /** Whether the peer is this node's parent, and is working through a backlog for it. */
-  boolean isSendingBacklog(MeshPeer meshPeer) {
+  public boolean isSendingBacklog(MeshPeer meshPeer) {
     return meshPeer == tree.parent() && context.timers.since(caughtUpAt) < FLOW_MILLIS;
   }
 
-  boolean isIdle(MeshPeer meshPeer) {
+  /** Whether no event goes over the connection, since both ends have another source. */
+  public boolean isIdle(MeshPeer meshPeer) {
     return !tree.hasRoutes()
         && tree.isInside()
         && meshPeer.treePeer.heard().isInside()
@@ -189,7 +191,7 @@ final class TreeForwarder {
   }
 
   /** Whether a difference is worth looking into, where the peer holds so many fewer events. */
-  boolean heeds(MeshPeer meshPeer, long fewer) {
+  public boolean heeds(MeshPeer meshPeer, long fewer) {
     // Every phone is behind then, and a sweep of each would take the air that they are waiting for.
     if (context.isServer
         && fewer > 0
@@ -202,7 +204,7 @@ final class TreeForwarder {
   }
 
   /** A child's digest shows its parent what the feed has left out. */
-  boolean reportsTo(MeshPeer meshPeer) {
+  public boolean reportsTo(MeshPeer meshPeer) {
     return !isFlooded() && (meshPeer == tree.parent() || comparesWith(meshPeer));
   }
 

@@ -1,6 +1,5 @@
 package harbor.sync.reconcile;
 
-import harbor.room.identity.Role;
 import harbor.sync.frame.Item;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
@@ -33,7 +32,6 @@ public final class HomeLag {
   private final Predicate<Neighbour> sweep;
   private final Map<Integer, Boolean> owed = new BoundedMap<>(OWED_MAX);
   private final Timers.Alarm review;
-  private final boolean atHome;
   private @Nullable Neighbour home;
   private boolean isLeftToPull;
   private long streamAt;
@@ -58,7 +56,6 @@ public final class HomeLag {
     this.sweep = sweep;
     this.leads = new ServerLeads(context);
     this.review = context.timers.alarm(this::review);
-    this.atHome = context.device.enrolment().badge().role() == Role.HOME;
   }
 
   /** Whether the home server has shown that it holds more, and that is not proved to have come. */
@@ -247,6 +244,6 @@ public final class HomeLag {
   }
 
   boolean isHome(Neighbour speaker) {
-    return !atHome && speaker.lane.isStream();
+    return !context.isHome && speaker.lane.isStream();
   }
 }

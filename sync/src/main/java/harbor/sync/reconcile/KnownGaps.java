@@ -73,30 +73,22 @@ final class KnownGaps {
 
   /** Whatever the speaker had named or counted by then was damaged on the way, or is not owed. */
   void forget(Neighbour speaker, long untilMillis) {
-    namings
-        .values()
-        .removeIf(each -> speaker.device.equals(each.onlyBy) && each.atMillis <= untilMillis);
-    replaced
-        .entrySet()
-        .removeIf(each -> each.getValue() == speaker && each.getKey().atMillis <= untilMillis);
-    counts.computeIfPresent(speaker, (key, last) -> last.atMillis <= untilMillis ? null : last);
+    forget(speaker.device::equals, each -> each == speaker, untilMillis);
   }
 
   /** The same for all that these devices have said, on any lane. */
   void forget(Predicate<DeviceId> speakers, long untilMillis) {
+    forget(speakers, each -> speakers.test(each.device), untilMillis);
+  }
+
+  private void forget(Predicate<DeviceId> namers, Predicate<Neighbour> counters, long until) {
     namings
         .values()
-        .removeIf(
-            each ->
-                each.onlyBy != null && speakers.test(each.onlyBy) && each.atMillis <= untilMillis);
+        .removeIf(it -> it.onlyBy != null && namers.test(it.onlyBy) && it.atMillis <= until);
     replaced
         .entrySet()
-        .removeIf(
-            each -> speakers.test(each.getValue().device) && each.getKey().atMillis <= untilMillis);
-    counts
-        .entrySet()
-        .removeIf(
-            each -> speakers.test(each.getKey().device) && each.getValue().atMillis <= untilMillis);
+        .removeIf(it -> counters.test(it.getValue()) && it.getKey().atMillis <= until);
+    counts.entrySet().removeIf(it -> counters.test(it.getKey()) && it.getValue().atMillis <= until);
   }
 
   /** Whether a neighbour has just counted more events in some range than this node now holds. */

@@ -1,7 +1,6 @@
 package harbor.sync.reconcile;
 
 import harbor.room.identity.DeviceId;
-import harbor.room.identity.Role;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.time.BoundedMap;
@@ -38,9 +37,7 @@ public final class ServerLeads {
 
   /** While it sends a backlog it sends no summary, and so may not have said what it is. */
   private boolean hasDialledAsGateway(Neighbour speaker) {
-    return speaker.lane.isStream()
-        && context.holdings.trustedEnrolments(speaker.device).stream()
-            .anyMatch(each -> each.badge().role() == Role.GATEWAY);
+    return speaker.lane.isStream() && context.isGateway(speaker.device);
   }
 
   void madeGood(Neighbour speaker) {

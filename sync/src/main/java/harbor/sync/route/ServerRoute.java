@@ -1,6 +1,5 @@
 package harbor.sync.route;
 
-import harbor.room.identity.Role;
 import harbor.sync.frame.Item;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
@@ -94,7 +93,7 @@ public final class ServerRoute {
 
   /** Whole phones bring a gateway all that they have, so it needs a route only from now on. */
   public void notePartialPhone() {
-    if (isWanted || role() != Role.GATEWAY) return;
+    if (isWanted || !context.isGateway) return;
     isWanted = true;
     review.within(0);
   }
@@ -162,7 +161,7 @@ public final class ServerRoute {
         if (!each.isSuspect()
             && each.advert.leadsHome()
             && Trunk.outranks(each.from.device, first == null ? context.self() : first.device)
-            && isGateway(each.from)) first = each.from;
+            && context.isGateway(each.from.device)) first = each.from;
     }
     return first;
   }
@@ -181,7 +180,7 @@ public final class ServerRoute {
   }
 
   boolean hasLine() {
-    return isOnline || role() == Role.HOME;
+    return isOnline || context.isHome;
   }
 
   boolean leadsHome() {
@@ -286,14 +285,5 @@ public final class ServerRoute {
     for (Lane lane : known.keySet())
       if (!lane.isBroadcast()) roundTrip = Math.max(roundTrip, lane.roundTripMillis());
     return Math.min(HOLD_DOWN_MAX_MILLIS, HOLD_DOWN_MILLIS + 2 * roundTrip);
-  }
-
-  private boolean isGateway(Neighbour neighbour) {
-    return context.holdings.trustedEnrolments(neighbour.device).stream()
-        .anyMatch(enrolment -> enrolment.badge().role() == Role.GATEWAY);
-  }
-
-  private Role role() {
-    return context.device.enrolment().badge().role();
   }
 }

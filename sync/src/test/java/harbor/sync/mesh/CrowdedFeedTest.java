@@ -16,7 +16,6 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.lane.SharedChannel;
 import harbor.sync.lane.Unpacking;
-import harbor.sync.link.Attachments;
 import harbor.sync.link.Demand;
 import harbor.sync.link.Link;
 import java.util.Collections;
@@ -158,7 +157,7 @@ class CrowdedFeedTest {
   @Test
   void aListenerWhosePeersLackItsRoomLooksForMoreForAWhile() {
     bench.pass(5_000);
-    mesh.seekPeers();
+    mesh.tree.seekPeers();
     bench.pass(2_000);
     assertThat(reliance).isEqualTo(Link.Reliance.MORE_CONNECTIONS);
     bench.pass(65_000);
@@ -316,7 +315,7 @@ class CrowdedFeedTest {
   }
 
   /** It is on no faster network, and is a well while it hears a partition's broadcasts. */
-  private final class Listener implements Attachments {
+  private final class Listener extends FewAttachments {
     @Override
     public List<Integer> networksAbove(Link.Medium medium) {
       return List.of();

@@ -17,7 +17,6 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.SharedChannel;
 import harbor.sync.lane.Unpacking;
-import harbor.sync.link.Attachments;
 import harbor.sync.link.Demand;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
@@ -318,7 +317,7 @@ class PeerSendQueueTest {
     }
   }
 
-  private static final class Online implements Attachments {
+  private static final class Online extends FewAttachments {
     @Override
     public List<Integer> networksAbove(Link.Medium medium) {
       return List.of(Item.Presence.INTERNET);
