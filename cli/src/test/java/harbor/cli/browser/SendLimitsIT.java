@@ -37,6 +37,8 @@ class SendLimitsIT extends BrowserTest {
     gateway.crash();
     gateway.restart();
     ana.page().reload();
+    olga.page().reload();
+    olga.page().locator(".sights").waitFor();
     limitMessagesTo("120", olga);
     gateway.awaitText(venue.room, "Number 25.");
     Assertions.assertThat(gateway.node().texts(venue.room))
