@@ -1,23 +1,33 @@
 package harbor.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpServer;
 import harbor.cli.venue.plan.Plan;
+import harbor.cli.venue.plan.RoomPlan;
+import harbor.cli.venue.plan.Talk;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.Schedule;
 import harbor.node.folder.Bundle;
 import harbor.room.Room;
+import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -215,6 +225,149 @@ class ProgrammeTest {
       }
     }
     assertThat(refused).isBetween(100, 450);
+  }
+
+  @Test
+  void aMovedTalkKeepsItsFirstSlotAndACancelledOneStaysUntilEitherIsUndone() throws IOException {
+    String without = example.replaceAll("(?s)<day index=\"2\".*</day>", "");
+    make(0, XML, example);
+    make(0, XML, without.replace("T10:00", "T09:30"));
+    make(0, XML, without.replace("T10:00", "T09:00"));
+
+    assertThat(talk("Opening").path("was").toString()).contains("T10:00+02:00", "East hall");
+    assertThat(talk("Soldering café").has("was")).isFalse();
+    assertThat(cancelled()).singleElement().asString().contains("Closing");
+    int events = eventCount();
+    make(0, XML, without.replace("T10:00", "T09:00"));
+    assertThat(eventCount()).isEqualTo(events);
+
+    make(0, XML + "time-zone = Asia/Tokyo", example.replace("id=\"3\"", "id=\"33\""));
+    assertThat(talks().values()).hasSize(4).noneMatch(each -> each.has("was"));
+    assertThat(cancelled()).as("one has returned, and one has a new id").isEmpty();
+  }
+
+  @Test
+  void aProgrammeThatTakesAnothersPlaceHasNoMarks() throws IOException {
+    String talk =
+        "<event id='%d'><date>2027-05-08T10:00:00Z</date><duration>1:00</duration><title>%1$d</title></event>";
+    StringBuilder trial = new StringBuilder("<schedule><day><room name='Hall'>");
+    for (int i = 100; i < 130; i++) trial.append(talk.formatted(i));
+    make(0, XML, trial + "</room></day></schedule>");
+
+    make(0, XML, example);
+
+    assertThat(talks()).hasSize(4);
+    assertThat(cancelled()).isEmpty();
+  }
+
+  @Test
+  void anAbstractIsPlainTextInARoomOfItsOwnAndChangesNoVersion() throws IOException {
+    String detailed =
+        example.replace(
+            "<title>Opening</title>",
+            """
+            <title>Opening</title><language>de</language><url>https://fest.example/1</url>
+            <abstract><![CDATA[<p>Tea &amp; <a href="https://tea.example">more</a>,
+              caf&#233;.</p><ul><li>One</li><li>Two</li></ul><script>x</script>]]></abstract>
+            <description>Tea &amp; more</description>
+            <links><link href="https://fest.example/s.pdf">Slides</link>
+              <link href="javascript:alert(1)">Bad</link></links>
+            """);
+    make(0, XML, detailed);
+
+    assertThat(talk("Opening").toString()).contains("\"language\":\"de\"").doesNotContain("Tea");
+    JsonNode details = details().get(0);
+    assertThat(details.path("abstract").asText())
+        .isEqualTo("Tea & more (https://tea.example), café.\n\n• One\n• Two\n\nx");
+    assertThat(details.path("links").findValuesAsText("url"))
+        .containsExactly("https://fest.example/1", "https://fest.example/s.pdf");
+    int events = eventCount();
+    make(0, XML, detailed.replace("One", "Three"));
+    assertThat(eventCount() - events).isOne();
+  }
+
+  @Test
+  void anyAbstractFitsItsSetting() throws IOException {
+    Random random = new Random(1);
+    List<String> pieces =
+        List.of(
+            "\"",
+            "\\",
+            "<p>",
+            "<li>",
+            "<a ",
+            "&#55296;",
+            "&#0;",
+            "&#x1F600;",
+            "語",
+            "😀",
+            "$1",
+            "\n");
+    for (int run = 0; run < 60; run++) {
+      StringBuilder text = new StringBuilder("x");
+      int kinds = 1 + random.nextInt(pieces.size());
+      for (int i = random.nextInt(30_000); i > 0; i--)
+        text.append(pieces.get(random.nextInt(kinds)));
+      organiser.write(
+          "schedule.xml",
+          example.replaceFirst(
+              "<track>",
+              Matcher.quoteReplacement("<abstract><![CDATA[" + text + "]]></abstract><track>")));
+
+      Plan plan = Plan.read(organiser.write("venue.conf", XML), list, note -> {});
+
+      for (RoomPlan room : plan.rooms())
+        for (Talk each : room.talks())
+          assertThat(new Body.Setting("talk", each.details()).value()).doesNotContain("\\u0000");
+    }
+  }
+
+  @Test
+  void aScheduleIsFetchedFromItsAddressAndItsLastCopyServesWithoutIt() throws IOException {
+    AtomicReference<String> served = new AtomicReference<>("<html>Log in to the Wi-Fi</html>");
+    HttpServer site = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    site.createContext(
+        "/",
+        call -> {
+          byte[] body = requireNonNull(served.get()).getBytes(UTF_8);
+          boolean hasMoved = call.getRequestURI().getPath().equals("/old");
+          call.getResponseHeaders().add("Location", "/new");
+          call.sendResponseHeaders(hasMoved ? 301 : 200, body.length);
+          call.getResponseBody().write(body);
+          call.close();
+        });
+    site.start();
+    String venue =
+        "name = Fest\nprogramme = http://127.0.0.1:" + site.getAddress().getPort() + "/old";
+    try {
+      assertThat(organiser.make(1, venue, list)).contains("line 2", "could not be fetched");
+      served.set(example);
+      assertThat(organiser.make(0, venue, list)).doesNotContain("Note");
+      served.set(example.replace("Opening", "Welcome"));
+      organiser.make(0, venue, list);
+      served.set(example.substring(0, 500));
+      assertThat(organiser.make(0, venue, list)).contains("not XML", "The copy of");
+    } finally {
+      site.stop(0);
+    }
+
+    assertThat(organiser.make(0, venue, list)).contains("could not be fetched", "The copy of");
+    assertThat(talks()).hasSize(4).containsKey("Welcome");
+    assertThat(organiser.make(1, "name = Fest\nprogramme = ftp://127.0.0.1/x", list))
+        .contains("should be a file, or look like https://");
+  }
+
+  private Collection<String> cancelled() throws IOException {
+    return Schedule.of(room("Programme data")).cancelled().values();
+  }
+
+  private List<JsonNode> details() throws IOException {
+    Room holder = room("Programme details");
+    assertThat(room("Programme data").setting(Schedule.DETAILS)).isEqualTo(Ids.room(holder.id()));
+    List<JsonNode> all = new ArrayList<>();
+    for (String each : Schedule.of(holder).talks().values())
+      all.add(new ObjectMapper().readTree(each));
+    return all;
   }
 
   private String make(int exitCode, String venue, String schedule) throws IOException {

@@ -3,6 +3,7 @@ package harbor.cli.venue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.cli.venue.plan.RoomPlan;
 import harbor.cli.venue.plan.Talk;
 import harbor.matrix.http.Json;
@@ -21,24 +22,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Signs what has changed in the programme. Its last version says which room each talk had. */
 final class ProgrammeKeeper {
-  /** The setting that marks the room of the {@link Schedule}. */
+  /** The setting that marks the room of the {@link Schedule}, and that of its details. */
   private static final String MARK = "schedule";
 
+  private static final String OF_TALKS = "true";
+
   private final VenueFolder venue;
+  private final Schedule earlier;
   private final Map<String, String> before;
-  private @Nullable EventId room;
 
   ProgrammeKeeper(VenueFolder venue) {
     this.venue = venue;
-    Room found =
-        venue.rooms().stream().filter(ProgrammeKeeper::holdsSchedule).findFirst().orElse(null);
-    room = found == null ? null : found.id();
-    before = found == null ? Map.of() : Schedule.of(found).talks();
+    Room found = marked(OF_TALKS);
+    earlier = found == null ? new Schedule(new TreeMap<>()) : Schedule.of(found);
+    before = earlier.talks();
+  }
+
+  private @Nullable Room marked(String mark) {
+    return venue.rooms().stream()
+        .filter(each -> mark.equals(each.setting(MARK)))
+        .findFirst()
+        .orElse(null);
   }
 
   static boolean holdsSchedule(Room room) {
@@ -77,23 +87,52 @@ final class ProgrammeKeeper {
    */
   String publish(Map<Talk, EventId> talks) throws Refused {
     if (talks.isEmpty()) return "";
-    if (room == null) room = create();
-    Map<String, String> wanted = new TreeMap<>();
-    before.keySet().forEach(key -> wanted.put(key, ""));
-    talks.forEach((talk, where) -> wanted.put(keyOf(talk), jsonOf(talk, where)));
-    for (Map.Entry<String, String> each : wanted.entrySet()) {
-      if (!each.getValue().equals(before.get(each.getKey())))
-        venue.act(room, new Action.Configure(each.getKey(), each.getValue()));
+    EventId room = roomFor(OF_TALKS, "Programme data");
+    Map<String, String> details = new TreeMap<>();
+    Map<String, ObjectNode> listed = new TreeMap<>();
+    talks.forEach(
+        (talk, where) -> {
+          listed.put(keyOf(talk), jsonOf(talk, where));
+          if (!talk.details().isEmpty()) details.put(keyOf(talk), talk.details());
+        });
+    Map<String, String> marked = ScheduleChanges.marked(earlier, listed);
+    if (!details.isEmpty() || marked(Schedule.DETAILS) != null) {
+      // A room of their own, which no phone fetches for the sake of the list.
+      EventId apart = roomFor(Schedule.DETAILS, "Programme details");
+      write(room, Schedule.DETAILS, Ids.room(apart));
+      writeAll(apart, details, key -> marked.containsKey(key) && !listed.containsKey(key));
     }
-    return Ids.room(room) + " " + Schedule.of(requireNonNull(venue.history().room(room))).version();
+    writeAll(room, marked, key -> false);
+    return Ids.room(room) + " " + Schedule.of(held(room)).version();
   }
 
-  private EventId create() throws Refused {
+  /** Empties every other talk's setting, but for those that are to stay. */
+  private void writeAll(EventId room, Map<String, String> talks, Predicate<String> stays)
+      throws Refused {
+    Map<String, String> wanted = new TreeMap<>(talks);
+    for (String key : held(room).settings().keySet())
+      if (key.startsWith(Schedule.TALK) && !stays.test(key)) wanted.putIfAbsent(key, "");
+    for (Map.Entry<String, String> each : wanted.entrySet())
+      write(room, each.getKey(), each.getValue());
+  }
+
+  private void write(EventId room, String key, String value) throws Refused {
+    if (!value.equals(Objects.toString(held(room).setting(key), "")))
+      venue.act(room, new Action.Configure(key, value));
+  }
+
+  private Room held(EventId room) {
+    return requireNonNull(venue.history().room(room));
+  }
+
+  private EventId roomFor(String mark, String name) throws Refused {
+    Room found = marked(mark);
+    if (found != null) return found.id();
     PowerLevels levels = PowerLevels.USUAL.requiring(Right.POST, RoomKind.ORGANISER_LEVEL);
     EventId made = venue.act(EventId.VENUE, new Action.Create(JoinRule.PUBLIC, levels));
     venue.act(made, new Action.Configure(Setting.ARCHIVED, "true"));
-    venue.act(made, new Action.Configure(MARK, "true"));
-    venue.act(made, new Action.Configure(Setting.NAME, "Programme data"));
+    venue.act(made, new Action.Configure(MARK, mark));
+    venue.act(made, new Action.Configure(Setting.NAME, name));
     return made;
   }
 
@@ -105,15 +144,18 @@ final class ProgrammeKeeper {
     return Ids.parseRoom(Json.parse(json.getBytes(UTF_8)).text("room"));
   }
 
-  private static String jsonOf(Talk talk, EventId room) {
-    return Json.object()
-        .put("title", talk.title())
-        .put("start", talk.start().toString())
-        .put("end", talk.end().toString())
-        .put("hall", talk.hall())
-        .put("track", talk.track())
-        .put("people", talk.people())
-        .put("room", Ids.room(room))
-        .toString();
+  private static ObjectNode jsonOf(Talk talk, EventId room) {
+    ObjectNode json =
+        Json.object()
+            .put("title", talk.title())
+            .put("start", talk.start().toString())
+            .put("end", talk.end().toString())
+            .put("hall", talk.hall())
+            .put("track", talk.track())
+            .put("people", talk.people())
+            .put("room", Ids.room(room));
+    if (!talk.language().isEmpty()) json.put("language", talk.language());
+    if (!talk.details().isEmpty()) json.put("detailed", true);
+    return json;
   }
 }

@@ -1,23 +1,24 @@
 package harbor.matrix.api;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
+import harbor.matrix.http.MatrixError;
 import harbor.matrix.view.Schedule;
 import harbor.node.Replica;
 import harbor.room.Room;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the app the whole {@link Schedule}, which it keeps until the announcements name another.
  */
 final class ProgrammeApi {
+  private record Held(Schedule schedule, @Nullable String details) {}
+
   private record Edition(String version, JsonNode json) {}
 
   /** When a talk moves, a whole hall asks for the same bytes. */
@@ -29,29 +30,49 @@ final class ProgrammeApi {
         "/rooms/:room/programme",
         exchange ->
             exchange.read(
-                replica -> scheduleIn(replica, exchange.roomId()),
-                schedule -> answer(schedule, exchange.call().query("unless"))));
+                replica -> heldIn(publishedRoom(replica, exchange.roomId())),
+                held -> answer(held, exchange.call().query("unless"))));
+    api.addExtension("GET", "/rooms/:room/programme/:talk", ProgrammeApi::details);
   }
 
-  private static Schedule scheduleIn(Replica replica, EventId id) {
-    Room room = replica.room(id);
-    boolean isPublished =
-        room != null && id.author().isVenue() && room.joinRule() == JoinRule.PUBLIC;
-    return isPublished ? Schedule.of(requireNonNull(room)) : new Schedule(new TreeMap<>());
+  private static @Nullable Room publishedRoom(Replica replica, EventId id) {
+    Room room = id.author().isVenue() ? replica.room(id) : null;
+    return room != null && room.joinRule() == JoinRule.PUBLIC ? room : null;
   }
 
-  private JsonNode answer(Schedule schedule, @Nullable String unless) {
+  private static Held heldIn(@Nullable Room room) {
+    return room == null
+        ? new Held(new Schedule(new TreeMap<>()), null)
+        : new Held(Schedule.of(room), room.setting(Schedule.DETAILS));
+  }
+
+  private JsonNode answer(Held held, @Nullable String unless) {
+    Schedule schedule = held.schedule();
     String version = schedule.version();
     ObjectNode json = Json.object().put("version", version);
     if (version.equals(unless)) return json;
     Edition edition = latest;
     if (edition == null || !edition.version().equals(version)) {
-      ArrayNode talks = json.putArray("talks");
-      for (String each : schedule.talks().values()) talks.add(each);
+      schedule.talks().values().forEach(json.putArray("talks")::add);
       schedule.talks().keySet().forEach(json.putArray("keys")::add);
+      schedule.cancelled().forEach(json.putObject("cancelled")::put);
+      if (held.details() != null) json.put("details", held.details());
       edition = new Edition(version, Json.written(Json.bytes(json)));
       latest = edition;
     }
     return edition.json();
+  }
+
+  private static CompletableFuture<JsonNode> details(Exchange exchange) {
+    String key = Schedule.TALK + exchange.call().path("talk");
+    return exchange.read(
+        replica -> {
+          Room room = publishedRoom(replica, exchange.roomId());
+          String details = room == null ? null : room.setting(key);
+          if (details == null || details.isEmpty())
+            throw MatrixError.notFound("This node has no details of that talk.");
+          return details;
+        },
+        details -> Json.object().put("details", details));
   }
 }

@@ -12,7 +12,7 @@ import java.util.List;
 /** A line of one of the organiser's files, to blame for a mistake. */
 public record Place(Path file, int line) {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
-  private static final int FILE_MEGABYTES_MAX = 100;
+  static final int FILE_MEGABYTES_MAX = 100;
   private static final char UNDECODABLE = '\uFFFD';
 
   static byte[] bytesOf(Path file) throws IOException {

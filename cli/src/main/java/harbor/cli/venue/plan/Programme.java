@@ -26,6 +26,12 @@ final class Programme {
   private static final int TALKS_MAX = 5_000;
   private static final int LABEL_BYTES_MAX = 100;
   private static final int TEXT_BYTES_MAX = Plan.ROOM_NAME_BYTES_MAX;
+  private static final int LANGUAGE_BYTES_MAX = 35;
+
+  // All abstracts together take 6 MB at most, since the venue's allowance must pay for changes too.
+  private static final int LONG_ABSTRACTS_MAX = 1_500;
+  private static final int LONG_ABSTRACT_BYTES = 4_000;
+  private static final int SHORT_ABSTRACT_BYTES = 1_200;
 
   private static final DateTimeFormatter DAY_AND_TIME =
       DateTimeFormatter.ofPattern("EEE d MMM HH:mm", Locale.ENGLISH);
@@ -37,9 +43,11 @@ final class Programme {
       throws IOException {
     Section.Value line = top.get("programme");
     if (line.text().isEmpty()) return listed;
-    if (line.text().contains("://"))
-      throw line.place().mistake("download the schedule, and name the file here");
-    List<Talk> talks = talks(line.place().file().resolveSibling(line.text()), top, notes);
+    Path file =
+        line.text().contains("://")
+            ? ScheduleDownload.fetch(line, notes)
+            : line.place().file().resolveSibling(line.text());
+    List<Talk> talks = talks(file, top, notes);
     Section.Value kind = top.get("programme-rooms");
     Function<Talk, String> naming =
         switch (kind.text()) {
@@ -95,6 +103,8 @@ final class Programme {
       throw new IOException(file + " has more than " + TALKS_MAX + " talks");
     ZoneId zone = zoneOf(schedule, top.get("time-zone"));
     ScheduleTimes times = new ScheduleTimes(file, schedule, zone, notes);
+    int abstractBytesMax =
+        schedule.slots().size() > LONG_ABSTRACTS_MAX ? SHORT_ABSTRACT_BYTES : LONG_ABSTRACT_BYTES;
     Map<String, Integer> repeats = new HashMap<>();
     List<Talk> talks = new ArrayList<>();
     for (ScheduleFile.Slot slot : schedule.slots()) {
@@ -117,6 +127,7 @@ final class Programme {
       try {
         ZonedDateTime start = times.startOf(slot);
         Duration duration = times.durationOf(slot);
+        String people = Shortening.to(TEXT_BYTES_MAX, String.join(", ", slot.people()));
         talks.add(
             new Talk(
                 id + "/" + repeats.merge(id, 1, Integer::sum),
@@ -125,7 +136,9 @@ final class Programme {
                 start.plus(duration).toOffsetDateTime(),
                 Shortening.to(LABEL_BYTES_MAX, slot.hall()),
                 Shortening.to(LABEL_BYTES_MAX, slot.get("track")),
-                Shortening.to(TEXT_BYTES_MAX, String.join(", ", slot.people()))));
+                people,
+                Shortening.to(LANGUAGE_BYTES_MAX, slot.get("language")),
+                TalkDetails.of(slot, people, abstractBytesMax)));
       } catch (DateTimeException e) {
         notes.accept(
             "%s: skipped '%s', whose time cannot be read: %s."

@@ -1,5 +1,7 @@
 package harbor.cli.venue.plan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import javax.xml.XMLConstants;
 import javax.xml.parsers.DocumentBuilder;
 import javax.xml.parsers.DocumentBuilderFactory;
@@ -26,16 +29,34 @@ import org.xml.sax.helpers.DefaultHandler;
  * @param conference gives a field by its name, or ""
  */
 record ScheduleFile(UnaryOperator<String> conference, List<Slot> slots) {
-  record Slot(String day, String hall, UnaryOperator<String> fields, List<String> people) {
+  /**
+   * @param fields gives a field as it is written, or ""
+   */
+  record Slot(
+      String day,
+      String hall,
+      UnaryOperator<String> fields,
+      List<String> people,
+      List<Link> links) {
+    /** As one tidy line. */
     String get(String field) {
-      return fields.apply(field);
+      return Row.tidy(fields.apply(field));
     }
   }
 
+  record Link(String url, String title) {}
+
   static ScheduleFile read(Path file) throws IOException {
-    byte[] bytes = Place.bytesOf(file);
+    return parse(file, Place.bytesOf(file));
+  }
+
+  /** The file is only named in complaints, and an address need not say which form it gives. */
+  static ScheduleFile parse(Path file, byte[] bytes) throws IOException {
+    String start = new String(bytes, 0, Math.min(bytes.length, 100), UTF_8);
+    boolean isJson =
+        Holder.folded(file.toString()).endsWith(".json") || start.matches("(?s)\uFEFF?\\s*\\{.*");
     try {
-      return Holder.folded(file.toString()).endsWith(".json") ? ofJson(bytes) : ofXml(bytes);
+      return isJson ? ofJson(bytes) : ofXml(bytes);
     } catch (JsonProcessingException e) {
       int line = e.getLocation() == null ? 1 : e.getLocation().getLineNr();
       throw new Place(file, line).mistake("this is not JSON: " + Row.tidy(e.getOriginalMessage()));
@@ -57,9 +78,18 @@ record ScheduleFile(UnaryOperator<String> conference, List<Slot> slots) {
                   .valueStream()
                   .map(each -> text(each, each.hasNonNull("public_name") ? "public_name" : "name"))
                   .toList();
+          List<Link> links =
+              Stream.of("links", "attachments")
+                  .flatMap(list -> event.path(list).valueStream())
+                  .map(each -> new Link(text(each, "url"), text(each, "title")))
+                  .toList();
           slots.add(
               new Slot(
-                  text(day, "date"), Row.tidy(hall.getKey()), field -> text(event, field), people));
+                  text(day, "date"),
+                  Row.tidy(hall.getKey()),
+                  field -> raw(event, field),
+                  people,
+                  links));
         }
       }
     }
@@ -67,7 +97,11 @@ record ScheduleFile(UnaryOperator<String> conference, List<Slot> slots) {
   }
 
   private static String text(JsonNode object, String field) {
-    return object.hasNonNull(field) ? Row.tidy(object.path(field).asText()) : "";
+    return Row.tidy(raw(object, field));
+  }
+
+  private static String raw(JsonNode object, String field) {
+    return object.hasNonNull(field) ? object.path(field).asText() : "";
   }
 
   private static ScheduleFile ofXml(byte[] bytes) throws IOException, SAXException {
@@ -81,8 +115,21 @@ record ScheduleFile(UnaryOperator<String> conference, List<Slot> slots) {
                   .flatMap(each -> children(each, "person").stream())
                   .map(each -> Row.tidy(each.getTextContent()))
                   .toList();
+          List<Link> links =
+              Stream.of("link", "attachment")
+                  .flatMap(
+                      name ->
+                          children(event, name + "s").stream()
+                              .flatMap(list -> children(list, name).stream()))
+                  .map(each -> new Link(text(each, "href"), Row.tidy(each.getTextContent())))
+                  .toList();
           slots.add(
-              new Slot(text(day, "date"), text(hall, "name"), field -> text(event, field), people));
+              new Slot(
+                  text(day, "date"),
+                  text(hall, "name"),
+                  field -> raw(event, field),
+                  people,
+                  links));
         }
       }
     }
@@ -106,9 +153,12 @@ record ScheduleFile(UnaryOperator<String> conference, List<Slot> slots) {
   }
 
   private static String text(Element element, String field) {
+    return Row.tidy(raw(element, field));
+  }
+
+  private static String raw(Element element, String field) {
     List<Element> children = children(element, field);
-    return Row.tidy(
-        children.isEmpty() ? element.getAttribute(field) : children.get(0).getTextContent());
+    return children.isEmpty() ? element.getAttribute(field) : children.get(0).getTextContent();
   }
 
   private static List<Element> children(Element parent, String name) {

@@ -8,6 +8,8 @@ import java.time.OffsetDateTime;
  * @param id stays the same from one version of the schedule to the next
  * @param track may be empty
  * @param people the speakers, with commas between
+ * @param language as the schedule names it, such as de. May be empty
+ * @param details the JSON of {@link TalkDetails}, or empty
  */
 public record Talk(
     String id,
@@ -16,4 +18,6 @@ public record Talk(
     OffsetDateTime end,
     String hall,
     String track,
-    String people) {}
+    String people,
+    String language,
+    String details) {}
