@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +69,8 @@ public record DeskFile(
               false,
               List.of(),
               false,
-              null),
+              null,
+              Map.of()),
           badge);
     }
   }

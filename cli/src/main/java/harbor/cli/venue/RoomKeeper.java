@@ -139,6 +139,8 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
         String.join(",", venue.organisers().stream().map(UserId::toString).toList()));
     set(announcements, Setting.EVENT, plan.name());
     set(announcements, Setting.ADDRESS, Objects.toString(plan.address(), ""));
+    for (Map.Entry<String, String> rule : plan.rules().entrySet())
+      set(announcements, rule.getKey(), rule.getValue());
   }
 
   /** Its visitors land in the file's first room. */

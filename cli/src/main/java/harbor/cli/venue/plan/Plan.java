@@ -1,6 +1,7 @@
 package harbor.cli.venue.plan;
 
 import harbor.cli.words.Phrases;
+import harbor.matrix.view.HouseRules;
 import harbor.node.link.badge.BadgeLink;
 import harbor.room.event.Body;
 import harbor.room.identity.Badge;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param rooms the announcements first
  * @param listsAttendees whether servers find people by their badges' names before they sign in
  * @param poster null unless people may enter without a badge
+ * @param rules the values of the {@link HouseRules}, by their keys
  */
 public record Plan(
     String name,
@@ -45,7 +47,8 @@ public record Plan(
     boolean givesRoles,
     List<RoomPlan> rooms,
     boolean listsAttendees,
-    @Nullable PosterPlan poster) {
+    @Nullable PosterPlan poster,
+    Map<String, String> rules) {
   /** As in Matrix. */
   static final int ROOM_NAME_BYTES_MAX = 255;
 
@@ -76,6 +79,10 @@ public record Plan(
         "poster",
         "poster-cap",
         "poster-rate",
+        HouseRules.Limit.MESSAGES.key,
+        HouseRules.Limit.ROOMS.key,
+        HouseRules.CONDUCT,
+        HouseRules.PRIVACY,
         "programme",
         "programme-rooms",
         "time-zone");
@@ -105,7 +112,8 @@ public record Plan(
         attendees.givesRoles(),
         Programme.addTo(rooms(sections, attendees, notes), top, notes),
         isYes(top.get("list-attendees")),
-        poster);
+        poster,
+        RulesPlan.read(top));
   }
 
   private static boolean isYes(Section.Value value) throws IOException {
