@@ -23,6 +23,7 @@ import picocli.CommandLine.Spec;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       BenchVenueCommand.Make.class,
+      BenchVenueCommand.Fill.class,
       BenchVenueCommand.Play.class,
       BenchVenueCommand.Check.class
     })
@@ -41,6 +42,24 @@ final class BenchVenueCommand {
     @Override
     public Integer call() throws IOException, InterruptedException, Refused {
       VenueBenchmark.make(plan, folder);
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(name = "fill", description = "Store three days of talk for servers that have yet to start.")
+  static final class Fill implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "FOLDER", description = "From 'make'.")
+    Path folder;
+
+    @Parameters(index = "1..*", arity = "1..*", paramLabel = "DATA", description = "Their new folders.")
+    List<Path> data;
+
+    @Option(names = "--messages", required = true, description = "The same for every server.")
+    int messages;
+
+    @Override
+    public Integer call() throws IOException, Refused {
+      new VenueBenchmark(folder).fill(data, messages);
       return ExitCode.OK;
     }
   }

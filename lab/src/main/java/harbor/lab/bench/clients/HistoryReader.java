@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads whole rooms at one node, as a guest who is signed in there. */
+/** Reads rooms back to the start of the run at one node, as a guest who is signed in there. */
 record HistoryReader(Guest guest) {
   static final String QUERY =
       "/messages?dir=b&limit=1000&filter="
@@ -55,7 +55,10 @@ record HistoryReader(Guest guest) {
     return get("/v3/rooms/" + room + QUERY + from)
         .thenCompose(
             page -> {
-              page.required("chunk").forEach(event -> ids.add(event.required("event_id").asText()));
+              for (JsonNode event : page.required("chunk")) {
+                if (Premises.isStored(event)) return completedFuture(ids);
+                ids.add(event.required("event_id").asText());
+              }
               return page.has("end")
                   ? readBack(room, "&from=" + page.get("end").asText(), ids)
                   : completedFuture(ids);

@@ -1,5 +1,6 @@
 package harbor.lab.bench.clients;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import harbor.lab.bench.ChatText;
 import harbor.lab.setup.CredulousNotary;
 import harbor.matrix.view.Ids;
@@ -37,7 +38,7 @@ import java.util.function.Consumer;
 /** A venue made for one run. The same draws and time make the same venue, keys included. */
 final class Premises {
   /** What the stored messages begin with. */
-  static final String STORED = "Earlier: ";
+  private static final String STORED = "Earlier: ";
 
   private static final Duration AGE = Duration.ofDays(3);
   private static final int ORGANISER_LEVEL = 100;
@@ -98,8 +99,18 @@ final class Premises {
     events = folder.resolve("venue.events");
   }
 
+  static boolean isStored(JsonNode message) {
+    return message.path("content").path("body").asText().startsWith(STORED);
+  }
+
   void writeEvents() throws IOException {
     new Bundle(organiser.venue(), made).write(events);
+  }
+
+  /** Keeps so many badges' numbers for others, and returns whether those of the past still fit. */
+  boolean reserve(int count, int messages) {
+    badges += count;
+    return badges + messages / MESSAGES_PER_PERSON < UserId.RESERVED_FROM - 1;
   }
 
   /** Writes the same three days of talk into nodes' folders, by people who are not in the crowd. */

@@ -65,7 +65,7 @@ final class Reading {
   private Ledger.@Nullable Message hold(JsonNode event) {
     if (!event.path("type").asText().equals("m.room.message")) return null;
     String text = event.path("content").path("body").asText();
-    if (text.startsWith(Premises.STORED)) return null;
+    if (Premises.isStored(event)) return null;
     Ledger.Message message = ledger.find(room, text);
     if (message == null) {
       ledger.fault("never said", 1);

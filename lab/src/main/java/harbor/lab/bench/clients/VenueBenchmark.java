@@ -66,6 +66,14 @@ public final class VenueBenchmark {
         venue.write(VenuePlan.phoneName(share, i), venue.badgeOf(plan.firstPersonOf(share) + i));
   }
 
+  /** Writes three days of talk into nodes' folders. It is the same on every machine. */
+  public void fill(List<Path> folders, int messages) throws IOException, Refused {
+    int nodes = plan.homes().size() + plan.gateways().size();
+    if (!premises.reserve(plan.firstPersonOf(plan.shares().size()) + nodes, messages))
+      throw new BadFile("the crowd leaves too few badges for those who said so much");
+    premises.fill(folders, messages);
+  }
+
   private void write(String node, PrintedBadge badge) throws IOException {
     Files.writeString(premises.folder.resolve(node + ".badge"), badge.code());
   }
