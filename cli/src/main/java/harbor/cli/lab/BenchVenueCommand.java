@@ -46,12 +46,18 @@ final class BenchVenueCommand {
     }
   }
 
-  @Command(name = "fill", description = "Store three days of talk for servers that have yet to start.")
+  @Command(
+      name = "fill",
+      description = "Store three days of talk for servers that have yet to start.")
   static final class Fill implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "FOLDER", description = "From 'make'.")
     Path folder;
 
-    @Parameters(index = "1..*", arity = "1..*", paramLabel = "DATA", description = "Their new folders.")
+    @Parameters(
+        index = "1..*",
+        arity = "1..*",
+        paramLabel = "DATA",
+        description = "Their new folders.")
     List<Path> data;
 
     @Option(names = "--messages", required = true, description = "The same for every server.")

@@ -84,7 +84,7 @@ public final class HeldSet extends RoomHints {
   /** Starts afresh, after events have ceased to count. */
   void reload(Holdings holdings) {
     long cargoClock = oldestCargoClock();
-    size = 0;
+    clear();
     cargoFrom = 0;
     oldestCargoClock = Long.MAX_VALUE;
     deliveredTo = 0;
@@ -94,12 +94,12 @@ public final class HeldSet extends RoomHints {
     holdings.forEach((clock, id) -> insertListing(size, Range.positionOf(clock, id.hint()), id));
     hintSet = new HintSet(size);
     sharedHints = new HintSet();
-    for (int i = 0; i < size; i++) addUnlisted(hints[i]);
+    for (int i = 0; i < size; i++) addUnlisted(hint(i));
     sort();
     carryFrom(cargoClock);
   }
 
-  /** With arrays alone: an object for each event would double a phone's heap. */
+  /** With arrays alone: an object for each event would double a phone's heap. No page is turned. */
   private void sort() {
     long[] unsorted = Arrays.copyOf(positions, size);
     int[] oldHints = Arrays.copyOf(hints, size);
@@ -143,14 +143,11 @@ public final class HeldSet extends RoomHints {
     }
     int kept = 0;
     for (int i = 0; i < size; i++) {
-      if (gone.contains(middles[i] + hints[i])) {
-        if (stages[i] == CARGO) cargoEvictedAt = timers.now();
+      if (gone.contains(middles[slot(i)] + hint(i))) {
+        if (stages[slot(i)] == CARGO) cargoEvictedAt = timers.now();
         continue;
       }
-      positions[kept] = positions[i];
-      hints[kept] = hints[i];
-      middles[kept] = middles[i];
-      stages[kept++] = stages[i];
+      move(slot(i), slot(kept++));
     }
     evictedCount += size - kept;
     size = kept;
@@ -265,10 +262,12 @@ public final class HeldSet extends RoomHints {
     stepCount += Math.max(0, to - from);
     long key = SplitMix.of(salt + 1L);
     long sum = 0;
-    for (int i = from; i < to; i++)
+    for (int i = from; i < to; i++) {
+      int slot = slot(i);
       sum +=
-          (SplitMix.of((middles[i] ^ key) + hints[i] * key) << 32)
-              + Integer.toUnsignedLong(hints[i]);
+          (SplitMix.of((middles[slot] ^ key) + hints[slot] * key) << 32)
+              + Integer.toUnsignedLong(hints[slot]);
+    }
     return sum;
   }
 
@@ -302,14 +301,14 @@ public final class HeldSet extends RoomHints {
     int index = indexOf(event);
     if (index < 0) return Stage.DELIVERED;
     raise(index, (byte) stage.ordinal());
-    return STAGES[stages[index]];
+    return STAGES[stages[slot(index)]];
   }
 
   /** Below 0 if it is not listed. */
   private int indexOf(Event event) {
     long position = Range.positionOf(event.clock(), event.id().hint());
-    for (int i = indexAfter(position - 1); i < size && positions[i] == position; i++)
-      if (middles[i] == event.id().middle()) return i;
+    for (int i = indexAfter(position - 1); i < size && position(i) == position; i++)
+      if (middles[slot(i)] == event.id().middle()) return i;
     return -1;
   }
 
@@ -326,7 +325,7 @@ public final class HeldSet extends RoomHints {
     awaitWordOf(event.id());
     int index = indexOf(event);
     if (index < 0) return;
-    stages[index] = (byte) Stage.HELD.ordinal();
+    stages[slot(index)] = (byte) Stage.HELD.ordinal();
     deliveredTo = Math.min(deliveredTo, index);
     raise(index, CARGO);
   }
@@ -358,7 +357,7 @@ public final class HeldSet extends RoomHints {
 
   private long findOldestCargoClock() {
     for (int i = Math.max(firstCargo(), indexAfter(Range.positionOf(0, -1))); i < size; i++)
-      if (stages[i] == CARGO) return Range.clockOf(positions[i]);
+      if (stages[slot(i)] == CARGO) return Range.clockOf(position(i));
     return Long.MAX_VALUE;
   }
 
@@ -366,7 +365,7 @@ public final class HeldSet extends RoomHints {
   public @Nullable Range rangeOfCargo(long newsMillis) {
     Set<Long> news = addedWithin(newsMillis);
     for (int i = size - 1, first = firstCargo(); i >= first; i--)
-      if (stages[i] == CARGO && !news.contains(positions[i])) return new Range(0, positions[i]);
+      if (stages[slot(i)] == CARGO && !news.contains(position(i))) return new Range(0, position(i));
     return null;
   }
 
@@ -374,7 +373,7 @@ public final class HeldSet extends RoomHints {
     List<Integer> found = new ArrayList<>();
     for (int i = Math.max(firstCargo(), indexOf(range)), end = indexAfter(range.to());
         i < end;
-        i++, stepCount++) if (stages[i] == CARGO) found.add(hints[i]);
+        i++, stepCount++) if (stages[slot(i)] == CARGO) found.add(hint(i));
     stepCount += (long) STEPS_PER_LISTED * found.size();
     return found;
   }
@@ -385,21 +384,21 @@ public final class HeldSet extends RoomHints {
     delivered.forEach(set::add);
     delivered.forEach(awaitingWord::remove);
     for (int i = firstCargo(); i < size; i++, stepCount++)
-      if (stages[i] == CARGO && set.contains(hints[i])) raise(i, DELIVERED);
+      if (stages[slot(i)] == CARGO && set.contains(hint(i))) raise(i, DELIVERED);
   }
 
   /** A server has the first so many events of the range. */
   public void deliver(Range range, int count) {
     int end = indexOf(range) + Math.min(count, count(range));
     for (int i = Math.max(firstUndelivered(), indexOf(range)); i < end; i++, stepCount++)
-      if (stages[i] != CARGO || !awaitingWord.contains(hints[i])) raise(i, DELIVERED);
+      if (stages[slot(i)] != CARGO || !awaitingWord.contains(hint(i))) raise(i, DELIVERED);
   }
 
   /** How many of the first events of the range a server is known to have. */
   public int deliveredCount(Range range) {
     int end = indexAfter(range.to());
     int i = Math.max(firstUndelivered(), indexOf(range));
-    while (i < end && stages[i] == DELIVERED) i++;
+    while (i < end && stages[slot(i)] == DELIVERED) i++;
     return Math.min(i, end) - indexOf(range);
   }
 
@@ -421,22 +420,22 @@ public final class HeldSet extends RoomHints {
   }
 
   private void raise(int index, byte stage) {
-    if (stages[index] >= stage) return;
-    long clock = Range.clockOf(positions[index]);
+    if (stages[slot(index)] >= stage) return;
+    long clock = Range.clockOf(position(index));
     if (stage == CARGO && clock > 0) oldestCargoClock = Math.min(oldestCargoClock, clock);
     else if (clock == oldestCargoClock) oldestCargoClock = UNKNOWN;
-    stages[index] = stage;
+    stages[slot(index)] = stage;
     if (stage == CARGO) cargoFrom = Math.min(cargoFrom, index);
     else deliveryAt = timers.now();
   }
 
   private int firstCargo() {
-    while (cargoFrom < size && stages[cargoFrom] != CARGO) cargoFrom++;
+    while (cargoFrom < size && stages[slot(cargoFrom)] != CARGO) cargoFrom++;
     return cargoFrom;
   }
 
   private int firstUndelivered() {
-    while (deliveredTo < size && stages[deliveredTo] == DELIVERED) deliveredTo++;
+    while (deliveredTo < size && stages[slot(deliveredTo)] == DELIVERED) deliveredTo++;
     return deliveredTo;
   }
 
@@ -446,26 +445,27 @@ public final class HeldSet extends RoomHints {
   }
 
   private void insertListing(int index, long position, EventId id) {
-    if (size == positions.length) {
-      int capacity = size + Math.min(size / 4, GROWTH_MAX) + 64;
-      positions = Arrays.copyOf(positions, capacity);
-      hints = Arrays.copyOf(hints, capacity);
-      middles = Arrays.copyOf(middles, capacity);
-      stages = Arrays.copyOf(stages, capacity);
-    }
-    System.arraycopy(positions, index, positions, index + 1, size - index);
-    System.arraycopy(hints, index, hints, index + 1, size - index);
-    System.arraycopy(middles, index, middles, index + 1, size - index);
-    System.arraycopy(stages, index, stages, index + 1, size - index);
-    stages[index] = 0;
+    if (size == capacity()) growTo(size + Math.min(size / 4, GROWTH_MAX) + 64);
+    int slot = insert(index, position, id.hint());
+    middles[slot] = id.middle();
+    stages[slot] = 0;
     if (index <= cargoFrom) cargoFrom++;
     deliveredTo = Math.min(deliveredTo, index);
-    positions[index] = position;
-    hints[index] = id.hint();
-    middles[index] = id.middle();
-    size++;
     forgetSums(position);
-
     blocksSummed = Math.min(blocksSummed, index / BLOCK);
+  }
+
+  @Override
+  void growTo(int capacity) {
+    super.growTo(capacity);
+    middles = Arrays.copyOf(middles, capacity);
+    stages = Arrays.copyOf(stages, capacity);
+  }
+
+  @Override
+  void move(int fromSlot, int toSlot) {
+    super.move(fromSlot, toSlot);
+    middles[toSlot] = middles[fromSlot];
+    stages[toSlot] = stages[fromSlot];
   }
 }

@@ -3,7 +3,6 @@ package harbor.sync.held;
 import harbor.sync.frame.Range;
 import harbor.sync.sketch.PowerSums;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,7 +13,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The hints of one topic's held events, by {@link Range#positionOf position}. */
-public class RoomHints {
+public class RoomHints extends TieredHints {
   private static final int BLOCK_EVENTS = 512;
 
   /** A block keeps so many sums, which is enough for most comparisons, until more are asked for. */
@@ -26,32 +25,18 @@ public class RoomHints {
   /** By where they start. Each is made when it is first of use. */
   private final NavigableMap<Long, Block> blocks = new TreeMap<>();
 
-  long[] positions = new long[0];
-  int[] hints = new int[0];
-  int size;
-
   RoomHints() {}
 
   void add(long position, int hint) {
-    if (size == hints.length) {
-      hints = Arrays.copyOf(hints, size + size / 2 + 8);
-      positions = Arrays.copyOf(positions, hints.length);
-    }
-    int at = indexAfter(position);
-    System.arraycopy(hints, at, hints, at + 1, size - at);
-    System.arraycopy(positions, at, positions, at + 1, size - at);
-    hints[at] = hint;
-    positions[at] = position;
-    size++;
+    if (size == capacity()) growTo(size + size / 2 + 8);
+    insert(indexAfter(position), position, hint);
     forgetSums(position);
   }
 
   void remove(long position, int hint) {
     int at = indexAfter(position) - 1;
-    while (hints[at] != hint) at--;
-    size--;
-    System.arraycopy(hints, at + 1, hints, at, size - at);
-    System.arraycopy(positions, at + 1, positions, at, size - at);
+    while (hint(at) != hint) at--;
+    delete(at);
     forgetSums(position);
   }
 
@@ -77,7 +62,7 @@ public class RoomHints {
   public List<Integer> in(Range range) {
     List<Integer> found = new ArrayList<>();
     for (int i = indexAfter(range.to()) - 1, first = indexOf(range); i >= first; i--)
-      found.add(hints[i]);
+      found.add(hint(i));
     return found;
   }
 
@@ -88,7 +73,7 @@ public class RoomHints {
     Set<Integer> found = new LinkedHashSet<>();
     for (int i = indexAfter(range.to()) - 1, first = indexOf(range);
         i >= first && found.size() < candidates.size();
-        i--) if (sought.contains(hints[i])) found.add(hints[i]);
+        i--) if (sought.contains(hint(i))) found.add(hint(i));
     List<Integer> inOrder = new ArrayList<>(found);
     Collections.reverse(inOrder);
     return inOrder;
@@ -100,14 +85,14 @@ public class RoomHints {
   public Range head(Range range, int count) {
     int first = indexOf(range);
     if (first + count >= indexAfter(range.to())) return range;
-    long next = positions[first + count];
+    long next = position(first + count);
     return new Range(range.from(), next > range.from() ? next - 1 : next);
   }
 
   /** The end of a range that holds so many events, at least one; more if they share a position. */
   public Range tail(Range range, int count) {
     int first = indexAfter(range.to()) - count;
-    return first <= indexOf(range) ? range : new Range(positions[first], range.to());
+    return first <= indexOf(range) ? range : new Range(position(first), range.to());
   }
 
   /** A sketch of a range, with so many sums. */
@@ -119,7 +104,7 @@ public class RoomHints {
         all.toggleAll(block.sums);
         i += block.count;
       } else {
-        all.toggle(hints[i++]);
+        all.toggle(hint(i++));
       }
     }
     return all;
@@ -132,21 +117,21 @@ public class RoomHints {
 
   /** The block that starts with this event, unless the event is in the middle of one. */
   private @Nullable Block blockFrom(int first, int sumCount) {
-    if (first > 0 && positions[first - 1] == positions[first]) return null;
-    Block known = blockAt(positions[first]);
-    if (known != null && known.range.from() < positions[first]) return null;
+    if (first > 0 && position(first - 1) == position(first)) return null;
+    Block known = blockAt(position(first));
+    if (known != null && known.range.from() < position(first)) return null;
     if (known != null && known.sums.size() >= sumCount) return known;
-    Long next = blocks.higherKey(positions[first]);
+    Long next = blocks.higherKey(position(first));
     int gapEnd = next == null ? size : indexAfter(next - 1);
     // Up to the next block if that is near, so that no scraps are left between them.
     int end =
         next != null && gapEnd - first < 2 * BLOCK_EVENTS
             ? gapEnd
-            : indexAfter(positions[first + BLOCK_EVENTS - 1]);
+            : indexAfter(position(first + BLOCK_EVENTS - 1));
     PowerSums sums = new PowerSums(sumCount <= SUMS_KEPT ? SUMS_KEPT : PowerSums.SIZE_MAX);
-    for (int i = first; i < end; i++) sums.toggle(hints[i]);
-    Block block = new Block(new Range(positions[first], positions[end - 1]), end - first, sums);
-    blocks.put(positions[first], block);
+    for (int i = first; i < end; i++) sums.toggle(hint(i));
+    Block block = new Block(new Range(position(first), position(end - 1)), end - first, sums);
+    blocks.put(position(first), block);
     return block;
   }
 
@@ -157,15 +142,5 @@ public class RoomHints {
 
   final int indexOf(Range range) {
     return indexAfter(range.from() - 1);
-  }
-
-  final int indexAfter(long position) {
-    int low = 0;
-    for (int high = size; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (positions[middle] <= position) low = middle + 1;
-      else high = middle;
-    }
-    return low;
   }
 }
