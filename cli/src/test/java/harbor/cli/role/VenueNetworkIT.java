@@ -93,6 +93,14 @@ class VenueNetworkIT {
   }
 
   @Test
+  void andOneThatDropsThemOnlyOnTheWayBack() throws Exception {
+    Shell laptop = network.host(3, "ip saddr 192.0.2.2 meta length > 1000");
+
+    assertThat(check(laptop).output())
+        .contains("LIMITED  The line to the home server at 192.0.2.2:8428 drops large packets");
+  }
+
+  @Test
   void theCheckNoticesWhenSomethingElseAnswersAtTheBadgesAddress() throws Exception {
     Shell laptop = network.host(3);
     Process portal = laptop.builder(List.of("python3", "-m", "http.server", "8080")).start();

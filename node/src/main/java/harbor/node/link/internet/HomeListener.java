@@ -28,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +36,9 @@ import org.slf4j.LoggerFactory;
 
 /** The home server's end of the internet link: every enrolled device that dials is a peer. */
 public final class HomeListener extends InternetLink {
+  /** A caller that asks for this name gets a handshake that fills packets, to test its line. */
+  public static final SNIHostName FULL_PACKETS = new SNIHostName("full-packets.invalid");
+
   static final int STREAMS_PER_BADGE_MAX = 8;
   private static final Logger LOG = LoggerFactory.getLogger(HomeListener.class);
   private static final int STREAMS_MAX = 4_096;

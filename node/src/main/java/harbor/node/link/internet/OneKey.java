@@ -4,6 +4,8 @@ import java.net.Socket;
 import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.util.Collections;
+import javax.net.ssl.ExtendedSSLSession;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedKeyManager;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 /** Always offers the same key. A key store would do, but spends a start's time encrypting it. */
 final class OneKey extends X509ExtendedKeyManager {
   private static final String ALIAS = "device";
+  private static final String PADDED_ALIAS = "padded";
+
+  /** So many certificates fill two packets. */
+  private static final int PADDED_COPIES = 5;
 
   private final PrivateKey key;
   private final X509Certificate certificate;
@@ -27,7 +33,8 @@ final class OneKey extends X509ExtendedKeyManager {
 
   @Override
   public X509Certificate[] getCertificateChain(String alias) {
-    return new X509Certificate[] {certificate};
+    int copies = alias.equals(PADDED_ALIAS) ? PADDED_COPIES : 1;
+    return Collections.nCopies(copies, certificate).toArray(new X509Certificate[0]);
   }
 
   @Override
@@ -43,7 +50,11 @@ final class OneKey extends X509ExtendedKeyManager {
   @Override
   public @Nullable String chooseEngineServerAlias(
       String type, Principal[] issuers, SSLEngine engine) {
-    return type.equals(key.getAlgorithm()) ? ALIAS : null;
+    if (!type.equals(key.getAlgorithm())) return null;
+    return engine.getHandshakeSession() instanceof ExtendedSSLSession session
+            && session.getRequestedServerNames().contains(HomeListener.FULL_PACKETS)
+        ? PADDED_ALIAS
+        : ALIAS;
   }
 
   @Override
