@@ -83,6 +83,7 @@ final class Guest implements Roaming.Client {
   private String since = "";
   private final Map<String, Reading> readings = new HashMap<>();
   private final Set<String> roomsWithGaps = new HashSet<>();
+  private final Set<String> roomsToReadAgain = new HashSet<>();
   private final Supplier<Tally> tally;
   private final Ledger ledger;
 
@@ -361,7 +362,10 @@ final class Guest implements Roaming.Client {
       if (reading == null) continue;
       reading.takeTimeline(timeline.path("events"), limited);
       // Who has only just come has missed nothing, and does not scroll.
-      if (limited && (!first || hasSynced)) readBack(room.getKey(), timeline.path("prev_batch"));
+      if (limited && (!first || hasSynced)) {
+        roomsToReadAgain.add(room.getKey());
+        readBack(room.getKey(), timeline.path("prev_batch"));
+      }
       noteGap(room.getKey(), room.getValue().path("chat.harbor.gap"), limited);
     }
     hasSynced |= first;
@@ -375,6 +379,18 @@ final class Guest implements Roaming.Client {
       tally.get().failures.merge("a phone's room had a gap", 1, Integer::sum);
     if ((gap.isNull() || (limited && gap.isMissingNode())) && roomsWithGaps.remove(room))
       readAgain(room, "");
+  }
+
+  /**
+   * A limited timeline says that anything before it may have changed, as when a backlog lies among
+   * what was read. Where something is missing from such a room, it reads that to its start.
+   */
+  void scrollBack(Map<String, BitSet> owed) {
+    loop.execute(
+        () -> {
+          for (String room : roomsToReadAgain)
+            if (requireNonNull(readings.get(room)).countMissing(owed) > 0) readAgain(room, "");
+        });
   }
 
   private void readAgain(String room, String from) {

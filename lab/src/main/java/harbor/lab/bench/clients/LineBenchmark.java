@@ -27,6 +27,9 @@ public final class LineBenchmark {
   private static final int SHARES = 2;
   private static final int HUBS = 2;
 
+  /** Or the last stage's talk that is still on the line would time this stage's fault. */
+  private static final int KILL_AFTER_SECONDS = 3;
+
   /** While people sign in, and after the last stage. */
   private static final int AMPLE_KBIT = 100_000;
 
@@ -100,12 +103,14 @@ public final class LineBenchmark {
     Instant end = first;
     long[] before = bytesByGateway(line);
     for (ThinLine.Stage stage : story.stages()) {
-      if (stage.killsCarrier()) killTheBusiest(before, bytesByGateway(line), processes);
       line.kbit = stage.kbit();
-      before = bytesByGateway(line);
       long up = line.up.totalBytes();
       long down = line.down.totalBytes();
       Map<String, Double> used = processes.processorSeconds();
+      if (stage.killsCarrier()) {
+        sleepUntil(end.plusSeconds(Math.min(KILL_AFTER_SECONDS, stage.seconds() / 2)));
+        killTheBusiest(before, bytesByGateway(line), processes);
+      }
       end = end.plusSeconds(stage.seconds());
       sleepUntil(end);
 

@@ -151,7 +151,10 @@ final class ShareCrowd implements AutoCloseable {
               : guest.say(message, stage.tally));
     }
 
-    sleepUntil(startNanos + timetable.endNanos + SECONDS.toNanos(venue.plan.settleSeconds()));
+    sleepUntil(startNanos + timetable.endNanos);
+    awaitQuiet(messages);
+    Map<String, BitSet> owed = ledger.owed();
+    for (Guest guest : guests.values()) guest.scrollBack(owed);
     for (int i = 0; i < DRAIN_SECONDS && isWaiting(answers); i++) SECONDS.sleep(1);
     answers.removeIf(each -> each.isDone() && !each.isCompletedExceptionally());
     ledger.fault("never answered", answers.size());
@@ -162,6 +165,18 @@ final class ShareCrowd implements AutoCloseable {
         sightings(messages),
         readHistories(),
         ledger.faults());
+  }
+
+  /** A share learns of another's messages only by reading them, and a backlog may be on its way. */
+  private void awaitQuiet(List<Ledger.Message> messages) throws InterruptedException {
+    long known = 0;
+    long newsAt = System.nanoTime();
+    while (System.nanoTime() - newsAt < SECONDS.toNanos(venue.plan.settleSeconds())) {
+      long count = messages.stream().filter(Ledger.Message::isOwed).count();
+      if (count > known) newsAt = System.nanoTime();
+      known = count;
+      SECONDS.sleep(1);
+    }
   }
 
   private boolean isWaiting(List<CompletableFuture<?>> answers) {
