@@ -31,7 +31,10 @@ public record ThinLine(
   private static final int PEOPLE_PER_ROOM = 10;
   private static final int SIGN_INS_PER_SECOND = 50;
   private static final int START_SECONDS = 5;
-  private static final int SETTLE_SECONDS = 10;
+
+  /** Well beyond the time for which the line stays thin after the last stage. */
+  private static final int SETTLE_SECONDS = 25;
+
   private static final int OUTAGE_RATE = 500;
   private static final int OUTAGE_SECONDS_MIN = 15;
 
