@@ -8,6 +8,7 @@ import harbor.node.replication.ShortId;
 import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
+import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
@@ -259,6 +260,11 @@ final class GatewayLogs {
   /** At a gateway, the other end of its stream. */
   @Nullable Neighbour home() {
     return dialled != null && dialled.neighbour().lane.isOpen() ? dialled.neighbour() : null;
+  }
+
+  /** At a gateway, an arrival number all of whose events its home server has said that it holds. */
+  long acknowledgedByHome() {
+    return dialled == null ? ArrivalOrder.START : dialled.logs().source.acknowledged();
   }
 
   Collection<Peer> peers() {

@@ -29,8 +29,9 @@ import org.jspecify.annotations.Nullable;
  * tells its browsers that, and an organiser's desk leaves such events out of a revocation's file.
  * Attendees' phones do not keep track.
  *
- * <p>It goes through the events in the order of their arrival. Each either came from a home server
- * or gets its receipt, so one arrival number is all that has to be stored.
+ * <p>It goes through the events in the order of their arrival. Each came from a home server, gets
+ * its receipt, or is covered by its mark in a gateway's log, so one arrival number is all that has
+ * to be stored.
  */
 public final class HeldAtHome implements BackgroundWriter {
   private static final String NOTE = "home.holds";
@@ -41,6 +42,7 @@ public final class HeldAtHome implements BackgroundWriter {
 
   private final StoredHistory storage;
   private final Sync sync;
+  private final GatewayLogs logs;
   private final Clock clock;
   private final boolean keepsTrack;
   private final ReceiptEvents oldReceipts;
@@ -50,10 +52,12 @@ public final class HeldAtHome implements BackgroundWriter {
   private final Map<EventId, Long> pending = new LinkedHashMap<>();
 
   private long readUpTo;
+  private long acknowledged = ArrivalOrder.START;
   private long noted;
   private long notedAt = Timers.LONG_AGO;
 
-  HeldAtHome(StoredHistory storage, Role role, Sync sync, Clock clock) {
+  HeldAtHome(StoredHistory storage, Role role, Sync sync, GatewayLogs logs, Clock clock) {
+    this.logs = logs;
     this.storage = storage;
     this.sync = sync;
     this.clock = clock;
@@ -127,7 +131,27 @@ public final class HeldAtHome implements BackgroundWriter {
     if (storage.isHome || !keepsTrack) return;
     for (Arrival each : group.stored)
       if (each.cameBy(Link.Medium.INTERNET)) cameFromHome.put(each.event().id(), true);
+    takeMark();
     if (mayRead()) read(PAGE_EVENTS + group.placed.size());
+  }
+
+  /** Receipts would cost the line some bytes for each event and each gateway. */
+  private void takeMark() {
+    if (acknowledged == logs.acknowledgedByHome()) return;
+    acknowledged = logs.acknowledgedByHome();
+    for (Iterator<Map.Entry<EventId, Long>> all = pending.entrySet().iterator(); all.hasNext(); ) {
+      Map.Entry<EventId, Long> each = all.next();
+      if (each.getValue() >= acknowledged) return;
+      Placed placed = storage.store.events().placed(each.getKey());
+      if (placed == null || !isUnderTheMark(placed)) continue;
+      all.remove();
+      sync.noteHeldAtHome(placed.id());
+    }
+  }
+
+  private boolean isUnderTheMark(Placed placed) {
+    return hasArrivedBy(acknowledged, placed.event(), storage.store)
+        && !storage.linkGaps.isAnyBefore(placed);
   }
 
   private boolean mayRead() {
@@ -147,8 +171,10 @@ public final class HeldAtHome implements BackgroundWriter {
               && placed.event().needs().stream().noneMatch(pending::containsKey)
               && !storage.linkGaps.isAnyBefore(placed);
       if (isThere || !(placed.event() instanceof RoomEvent)) continue;
+      if (isUnderTheMark(placed)) continue;
       pending.put(placed.id(), readUpTo);
-      sync.awaitHomeReceipt(placed.id(), page.size() == limit);
+      if (storage.isHost) sync.awaitHomeLog(placed.id());
+      else sync.awaitHomeReceipt(placed.id(), page.size() == limit);
     }
     readUpTo =
         page.size() < limit

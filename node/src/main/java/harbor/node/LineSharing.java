@@ -107,6 +107,9 @@ final class LineSharing {
   /** For each group, once it is committed. */
   void note(Group group) {
     if (!storage.isHost || storage.isHome || group.stored.isEmpty()) return;
+    // What is lacking may be in that queue, and a second carrier would only fill the line.
+    if (group.stored.stream().anyMatch(each -> each.bulk() && each.cameBy(Link.Medium.WIFI)))
+      excusedAt = timers.now();
     events.add(group.stored.size());
     if (events.count() < BUSY_EVENTS) return;
     if (!isBusy()) review.within(0);

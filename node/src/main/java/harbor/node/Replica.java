@@ -138,7 +138,7 @@ public final class Replica {
     requests = new RequestQueue(readiness, clock);
     deliveries = new Deliveries(storage, isHome(device), marks);
     deliveries.countFilesBy(readers::withFileOnlyHere);
-    heldAtHome = new HeldAtHome(storage, device.enrolment().badge().role(), sync, clock);
+    heldAtHome = new HeldAtHome(storage, device.enrolment().badge().role(), sync, logs, clock);
     rulesVersion = new RulesVersion(storage, device, readiness, clock);
     eraser = new Eraser(storage, device.id(), missingTexts, clock);
     storeWiper = new StoreWiper(storage, device, clock);
@@ -721,6 +721,11 @@ public final class Replica {
   /** As {@link #isAtHome}, for a mark, which must not go back after a restart. */
   public boolean hasReachedHome(Placed placed) {
     return isHome(device) || heldAtHome.includesForGood(placed);
+  }
+
+  /** The time that the venue's nodes agree on, even if this machine's clock is wrong. */
+  public long venueMillis() {
+    return storage.time.venueMillis();
   }
 
   /** The time in the order for an event that this node drafts now. */

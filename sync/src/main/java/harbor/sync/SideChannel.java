@@ -32,7 +32,10 @@ public final class SideChannel {
     /** Whether this gateway's does. */
     STANDBY(72, Priority.CONTROL),
     /** A server asks another for what new talk rests on. */
-    NEEDS(71, Priority.CONTROL);
+    NEEDS(71, Priority.CONTROL),
+
+    /** On how many pages and phones an urgent announcement was shown. */
+    SIGHTINGS(80, Priority.CONTROL);
 
     private final int kind;
     private final Priority priority;
@@ -92,6 +95,11 @@ public final class SideChannel {
 
   public static int datagramBytesMax(Lane lane) {
     return lane.room() - OVERHEAD_BYTES;
+  }
+
+  /** For {@link Topic#FILES}, which must not hold up talk on a thin line. */
+  public static int bulkDatagramBytesMax(Lane lane) {
+    return lane.bulkItemBytesMax() - OVERHEAD_BYTES;
   }
 
   public static int queuedBytes(Lane lane) {

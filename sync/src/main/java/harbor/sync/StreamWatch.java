@@ -97,7 +97,10 @@ final class StreamWatch {
   private long restMillis(Lane lane) {
     Neighbour peer = lane.neighbourTable.lastHeard();
     if (peer == null || lane.link.joinsHomes()) return 0;
-    if (context.isServer) return peer.saysServer() || isGateway() ? 0 : SERVERS_REST_MILLIS;
+    if (context.isServer)
+      return peer.saysServer() || peer.standing().isOnTheLine || isGateway()
+          ? 0
+          : SERVERS_REST_MILLIS;
     if (port.mesh.isSought(lane)) return 0;
     if (!context.power().listens()) return REST_MILLIS;
     return context.hasInbox() ? REST_ON_SCREEN_MILLIS : 0;

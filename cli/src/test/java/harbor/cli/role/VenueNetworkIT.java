@@ -94,7 +94,7 @@ class VenueNetworkIT {
 
   @Test
   void andOneThatDropsThemOnlyOnTheWayBack() throws Exception {
-    Shell laptop = network.host(3, "ip saddr 192.0.2.2 meta length > 1000");
+    Shell laptop = network.host(3, "ip saddr 192.0.2.2 meta length > 1200");
 
     assertThat(check(laptop).output())
         .contains("LIMITED  The line to the home server at 192.0.2.2:8428 drops large packets");

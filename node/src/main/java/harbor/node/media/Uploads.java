@@ -26,6 +26,9 @@ final class Uploads {
   private static final int QUEUE_FRAMES = 2;
   private static final int QUICK_QUEUE_BYTES = 32 << 10;
 
+  /** Behind a stream's backlog a file gets one datagram so often, so that its asker waits on. */
+  private static final long TRICKLE_GAP_MILLIS = 2_000;
+
   /** In the long run, files get a quarter of a radio of 100 kbit/s, whoever asks for them. */
   private static final int BLUETOOTH_BYTES_MAX = 1 << 20;
 
@@ -37,6 +40,7 @@ final class Uploads {
   private static final class Request {
     final BitSet blocks = new BitSet();
     long heardAt;
+    long servedAt = Timers.LONG_AGO;
   }
 
   private final Timers timers;
@@ -75,17 +79,18 @@ final class Uploads {
 
   private void sendAll() {
     requests.values().removeIf(each -> timers.since(each.heardAt) > REQUEST_MILLIS);
-    requests.forEach((key, request) -> send(key.lane(), key.blob(), request.blocks));
+    requests.forEach((key, request) -> send(key.lane(), key.blob(), request));
     requests.values().removeIf(each -> each.blocks.isEmpty());
   }
 
-  private void send(Lane lane, BlobId blob, BitSet wanted) {
+  private void send(Lane lane, BlobId blob, Request request) {
+    BitSet wanted = request.blocks;
     Download partial = underway.apply(blob);
     BitSet ready = (BitSet) wanted.clone();
     if (partial != null) ready.and(partial.blocks);
-    int blocksMax = (SideChannel.datagramBytesMax(lane) - 8) / BLOCK_BYTES;
+    int blocksMax = (SideChannel.bulkDatagramBytesMax(lane) - 8) / BLOCK_BYTES;
     for (int first = ready.nextSetBit(0); first >= 0; ) {
-      if (!hasRoom(lane)) {
+      if (!hasRoom(lane) || yieldsToBacklog(lane, request)) {
         poll.within(Math.max(POLL_MILLIS, lane.roundTripMillis() / 64));
         return;
       }
@@ -104,9 +109,16 @@ final class Uploads {
         return;
       }
       if (RouteDiscovery.isBluetooth(lane)) bluetoothBytes.add(to - from);
+      request.servedAt = timers.now();
       wanted.clear(first, end);
       first = ready.nextSetBit(end);
     }
+  }
+
+  private boolean yieldsToBacklog(Lane lane, Request request) {
+    return lane.isStream()
+        && lane.isGivingCatchUp()
+        && timers.since(request.servedAt) < TRICKLE_GAP_MILLIS;
   }
 
   private boolean hasRoom(Lane lane) {

@@ -7,7 +7,6 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
-import harbor.sync.frame.Item;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Priority;
 import harbor.sync.time.BoundedMap;
@@ -27,7 +26,7 @@ import java.util.Set;
  * Answers the {@link NeedsFetcher}s on one lane. The shortest answers go first, so on a thin line
  * only those wait long who have said much during a split.
  */
-public final class NeedsServer {
+public final class NeedsServer implements Lane.Backlog {
   /** Of one answer. The asker goes on from where it ends. */
   private static final int EVENTS_MAX = 1_024;
 
@@ -36,7 +35,7 @@ public final class NeedsServer {
   private static final int SENT_MAX = 65_536;
   private static final int OPEN_MAX = 8_192;
 
-  /** What is given to the lane can no longer be overtaken. */
+  /** Of urgent answers. The lane takes the others when it has room. */
   private static final int LANE_BYTES_MAX = 16_000;
 
   private static final long POLL_MILLIS = 2;
@@ -102,10 +101,29 @@ public final class NeedsServer {
       Order order = orders.remove();
       for (Placed each : past.events().placedWithHint(order.need().hint())) prepare(order, each);
     }
-    while (!answers.isEmpty() && lane.queuedBytes(priorityOf(answers.element())) < LANE_BYTES_MAX)
-      sendNextOf(answers.element());
-    if (!answers.isEmpty() || !orders.isEmpty())
+    while (hasUrgentAnswer() && lane.queuedBytes(Priority.URGENT) < LANE_BYTES_MAX) refill();
+    lane.drainFirst(this);
+    if (hasUrgentAnswer() || !orders.isEmpty())
       serve.after(Math.min(POLL_MILLIS_MAX, POLL_MILLIS + idleMillis() / 4));
+  }
+
+  private boolean hasUrgentAnswer() {
+    return !answers.isEmpty() && answers.element().order().isUrgent();
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return answers.isEmpty();
+  }
+
+  @Override
+  public boolean isLong() {
+    return false;
+  }
+
+  @Override
+  public void refill() {
+    sendNextOf(answers.element());
   }
 
   private static Priority priorityOf(Answer answer) {
@@ -118,7 +136,7 @@ public final class NeedsServer {
     activeAt = timers.now();
     boolean isLast = answer.events().isEmpty();
     if (sent.put(event.id().hint(), true) == null || isLast)
-      lane.sendEvent(priorityOf(answer), event, true, false, Item.Slice.HOPS_MAX);
+      lane.sendAhead(priorityOf(answer), event);
     if (!isLast) return;
     answers.remove();
     open.remove(answer.order().need().hint());

@@ -360,7 +360,8 @@ class FileCustodyTest extends FileStory {
     List<Sent> sent = new ArrayList<>();
     long dueBytes = 0;
 
-    for (int step = 0; step < 60; step++) {
+    // Some draws keep the senders full or stopped for most of that.
+    for (int step = 0; step < (sent.size() > 5 ? 60 : 120); step++) {
       Peer node = pick(nodes);
       switch (conference.random.nextInt(10)) {
         case 0 -> kill(node);

@@ -23,6 +23,7 @@ final class SharedLine {
   private static final int TLS_AND_LENGTH_BYTES = 24;
   private static final int LOCAL_MTU = 1_400;
   private static final int HUBS = 2;
+  private static final int FILES = 64;
 
   /** One direction. */
   static final class Way {
@@ -30,6 +31,12 @@ final class SharedLine {
     long bytes;
 
     long events;
+
+    /** How many events the servers' receipts have named. */
+    long receipted;
+
+    long fileBytes;
+
     private double idleAt;
   }
 
@@ -47,7 +54,8 @@ final class SharedLine {
   private record Stream(End gateway, Set<End> stuck) {}
 
   private final Conference venue;
-  private final End home;
+  private final Peer firstHome;
+  private final Map<Peer, End> listeners = new HashMap<>();
   private final Map<Long, Stream> streams = new HashMap<>();
   private final List<Local> locals = new ArrayList<>();
   private final Set<Peer> withoutLine = new HashSet<>();
@@ -60,12 +68,25 @@ final class SharedLine {
     this.venue = venue;
     this.bitsPerSecond = bitsPerSecond;
     this.roundTripMillis = roundTripMillis;
-    this.home = new End(home);
-    home.plugIn(this.home);
+    this.firstHome = home;
+    listenerOf(home);
+  }
+
+  private End listenerOf(Peer home) {
+    if (!listeners.containsKey(home)) {
+      End end = new End(home, null);
+      listeners.put(home, end);
+      home.plugIn(end);
+    }
+    return requireNonNull(listeners.get(home));
   }
 
   void connect(Peer gateway) {
-    gateway.plugIn(new End(gateway));
+    connect(gateway, firstHome);
+  }
+
+  void connect(Peer gateway, Peer home) {
+    gateway.plugIn(new End(gateway, listenerOf(home)));
     Local local = new Local(gateway, locals.size());
     gateway.plugIn(local);
     locals.add(local);
@@ -110,7 +131,11 @@ final class SharedLine {
   private final class End implements Link {
     private final Peer owner;
 
-    End(Peer owner) {
+    /** Whom it dials. None at a home server. */
+    private final @Nullable End home;
+
+    End(Peer owner, @Nullable End home) {
+      this.home = home;
       this.owner = owner;
     }
 
@@ -135,26 +160,31 @@ final class SharedLine {
       if (stream == null) return;
       if (frame.length > frameBytesMax) stream.stuck.add(this);
       if (stream.stuck.contains(this)) return;
-      Way way = this == home ? down : up;
+      Way way = home == null ? down : up;
       long events =
           Frame.decode(frame).items().stream().filter(Item.Slice.class::isInstance).count();
       way.events += events;
-      if (events > 0 && this == home) carrier = stream.gateway.owner;
+      for (Item each : Frame.decode(frame).items())
+        if (each instanceof Item.ServerReceipt receipt)
+          way.receipted += receipt.ids().hints().size();
+        else if (each instanceof Item.Extension it && it.kind() == FILES)
+          way.fileBytes += it.body().length;
+      if (events > 0 && home == null) carrier = stream.gateway.owner;
       int payload = frame.length + TLS_AND_LENGTH_BYTES;
       int segments = 1 + payload / SEGMENT_BYTES;
-      End other = this == home ? stream.gateway : home;
+      End other = home == null ? stream.gateway : home;
       venue.after(
           carry(way, payload + segments * IP_AND_TCP_BYTES),
           () -> {
             if (!streams.containsKey(id)) return;
-            carry(this == home ? up : down, (segments + 1) / 2 * IP_AND_TCP_BYTES);
+            carry(home == null ? up : down, (segments + 1) / 2 * IP_AND_TCP_BYTES);
             other.owner.tell(replica -> replica.heard(other, id, frame));
           });
     }
 
     @Override
     public void dial() {
-      if (this == home || isCut || withoutLine.contains(owner)) return;
+      if (home == null || isCut || withoutLine.contains(owner)) return;
       if (streams.values().stream().anyMatch(each -> each.gateway == this)) return;
       long id = opened++;
       streams.put(id, new Stream(this, new HashSet<>()));

@@ -97,6 +97,14 @@ public final class AwaitedReceipts {
     round.within(ROUND_MILLIS);
   }
 
+  /** For a home server's, which is needed only if another way to know has long failed. */
+  public void addAsLastResort(EventId id) {
+    long now = context.timers.now();
+    Wait wait = new Wait(id.hint(), now, now + CARRIERS_PATIENCE_MILLIS);
+    waits.computeIfAbsent(id, same -> wait).needsHome = true;
+    round.within(ROUND_MILLIS);
+  }
+
   public void remove(EventId id) {
     waits.remove(id);
   }

@@ -471,6 +471,11 @@ public final class FetchServer implements Lane.Backlog {
   }
 
   @Override
+  public void cancel(EventId id) {
+    bulk.remove(id);
+  }
+
+  @Override
   public void refill() {
     if (roster != null && !roster.isEmpty() && (isDone() || isRostersTurn())) {
       roster.refill();

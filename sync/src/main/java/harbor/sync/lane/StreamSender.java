@@ -17,6 +17,10 @@ final class StreamSender extends Sender {
 
   private final StreamWindow window;
 
+  // The last stretch in which talk has waited without a break.
+  private long talkWaitsSince = Timers.LONG_AGO;
+  private long talkWaitedUntil = Timers.LONG_AGO;
+
   StreamSender(Lane lane, SyncContext context) {
     super(lane, context);
     this.window = new StreamWindow(timers);
@@ -27,6 +31,7 @@ final class StreamSender extends Sender {
     boolean hasTalk = itemQueue.queuedBytes(Priority.LIVE) > 0;
     boolean hasCatchUp =
         itemQueue.queuedBytes(Priority.RECONCILIATION) + itemQueue.queuedBytes(Priority.BULK) > 0;
+    noteWait(hasTalk);
     if (hasTalk) watch(window.talk);
     if (hasCatchUp) watch(window.catchUp);
     long dueAt = itemQueue.dueAt(lane.room(), Priority.URGENT);
@@ -39,6 +44,24 @@ final class StreamSender extends Sender {
     // A pong shows that the other end has had the name.
     emit(!lane.knowsRoundTrip(), payload.bytes.toBytes());
     return 0;
+  }
+
+  private void noteWait(boolean hasTalk) {
+    if (hasTalk == (talkWaitedUntil == Timers.NEVER)) return;
+    if (hasTalk && timers.since(talkWaitedUntil) > lane.roundTripMillis())
+      talkWaitsSince = timers.now();
+    talkWaitedUntil = hasTalk ? Timers.NEVER : timers.now();
+  }
+
+  /** A stream has no pace. Whatever was queued in that stretch may be on its way still. */
+  @Override
+  int liveQueueMillis() {
+    long until = Math.min(talkWaitedUntil, timers.now());
+    return timers.since(until) > lane.roundTripMillis() ? 0 : (int) (until - talkWaitsSince);
+  }
+
+  int bulkItemBytes() {
+    return window.catchUp.itemBytes();
   }
 
   private void watch(StreamWindow.Flow flow) {

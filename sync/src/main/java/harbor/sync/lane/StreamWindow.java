@@ -35,6 +35,9 @@ final class StreamWindow {
 
   private static final long REST_MILLIS_MAX = 10_000;
 
+  /** About one packet. It is also the least window of catch-up on a stream that stands by. */
+  private static final int PACKET_BYTES = 1_000;
+
   /** A flow's bytes at the time of a ping. */
   private record Count(long sent, long inFlight) {}
 
@@ -52,6 +55,7 @@ final class StreamWindow {
     private long bytesConfirmed;
     private Count marked = new Count(0, 0);
     private boolean isLate;
+    private boolean isOneOfMany;
 
     /** Its window is never less than so many bytes a millisecond, for a round trip and so long. */
     private Flow(double leastRate, long leastMillis, long queueAimMillis) {
@@ -66,10 +70,20 @@ final class StreamWindow {
     }
 
     void sent(int more) {
-      // What the line carried before a pause says little of what it carries now.
-      if (timers.since(sentAt) > PAUSE_MILLIS) bytes = Math.min(bytes, bytesFirst());
+      forgetAfterAPause();
       sentAt = timers.now();
       bytesSent += more;
+    }
+
+    /** A window is overrun by its last item. */
+    int itemBytes() {
+      forgetAfterAPause();
+      return (int) Math.max(PACKET_BYTES, bytes / 4);
+    }
+
+    /** What the line carried before a pause says little of what it carries now. */
+    private void forgetAfterAPause() {
+      if (timers.since(sentAt) > PAUSE_MILLIS) bytes = Math.min(bytes, bytesFirst());
     }
 
     boolean wantsPing() {
@@ -103,10 +117,11 @@ final class StreamWindow {
     }
 
     private double bytesFirst() {
-      return Math.max(bytesMin(), 2 * leastRate * leastMillis);
+      return isOneOfMany ? bytesMin() : Math.max(bytesMin(), 2 * leastRate * leastMillis);
     }
 
     private double bytesMin() {
+      if (isOneOfMany) return PACKET_BYTES;
       return leastRate * (leastMillis + (baseMillis == Timers.NEVER ? 0 : baseMillis));
     }
 
@@ -149,6 +164,7 @@ final class StreamWindow {
       baseSeenAt = timers.now();
       stale = false;
     }
+    catchUp.isOneOfMany = isStandby;
     talk.confirm(mark.talk(), roundTripMillis);
     long lateMillis = catchUp.confirm(mark.catchUp(), roundTripMillis);
     if (isStandby && lateMillis > 0 && mark.catchUp().inFlight() > 0)

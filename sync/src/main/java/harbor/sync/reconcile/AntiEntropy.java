@@ -143,6 +143,7 @@ public final class AntiEntropy {
     if (server.isStandby() && !isStandby && server.standing().isOnTheLine)
       for (int hint : held.newsWithin(TAKEOVER_MILLIS))
         server.lane.mentionWithin(0, Item.Tone.LIVE, hint);
+    if (isStandby && !server.isStandby()) server.lane.dropQueuedTalk();
     server.standing().isStandby = isStandby;
   }
 
