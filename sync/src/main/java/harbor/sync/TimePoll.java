@@ -77,6 +77,8 @@ final class TimePoll {
   void checkWith(Neighbour gateway) {
     long answeredAt = provisionalAt.getOrDefault(gateway.device, Timers.LONG_AGO);
     if (context.timers.since(answeredAt) < GAP_MILLIS_MAX) return;
+    // What phones have left unanswered must not use up the tries for the first gateway.
+    if (lastGateway == null) unanswered = 0;
     long gap = Math.max(GAP_MILLIS_MIN, 2L * gateway.lane.roundTripMillis());
     if (context.timers.since(askedAt) >= gap && isDue(gateway.lane) && !askAnew(gateway)) return;
     lastGateway = gateway;
