@@ -1,6 +1,9 @@
 // matrix-js-sdk as a puppet. What it shows is the SDK's own live timeline, as in Element.
 import "./webcrypto.js";
 import { createClient, Filter } from "matrix-js-sdk";
+import { PollEndEvent } from "matrix-js-sdk/lib/extensible_events_v1/PollEndEvent.js";
+import { PollResponseEvent } from "matrix-js-sdk/lib/extensible_events_v1/PollResponseEvent.js";
+import { PollStartEvent } from "matrix-js-sdk/lib/extensible_events_v1/PollStartEvent.js";
 import { logger } from "matrix-js-sdk/lib/logger.js";
 import { obey } from "./puppet.js";
 
@@ -29,6 +32,18 @@ const messages = () =>
   (room()?.getLiveTimeline().getEvents() ?? []).filter((each) => each.getType() === "m.room.message");
 const find = (text) => messages().find((each) => each.getContent().body === text);
 
+const pollAsking = (question) => [...room().polls.values()].find(({ pollEvent }) => pollEvent.question.text === question);
+const sendPollEvent = ({ type, content }) => client.sendEvent(roomId, type, content).then(() => []);
+
+/** As Element counts: each person's last response. */
+async function describePoll(poll) {
+  const { question, answers, kind, maxSelections } = poll.pollEvent;
+  const responses = (await poll.getResponses()).getRelations().sort((a, b) => a.getTs() - b.getTs());
+  const last = new Map(responses.map((each) => [each.getSender(), each.unstableExtensibleEvent.answerIds]));
+  const counts = answers.map(({ id, text }) => `${text} ${[...last.values()].filter((ids) => ids.includes(id)).length}`);
+  return [question.text, kind.altName, maxSelections, ...counts, poll.isEnded ? "ended" : "open"].join(", ");
+}
+
 function describe(event) {
   if (event.isRedacted()) return `(deleted: ${event.getRedactionEvent().content.reason ?? ""})`;
   const reactions = room().relations.getChildEventsForEvent(event.getId(), "m.annotation", "m.reaction");
@@ -49,7 +64,8 @@ await obey({
       password,
     });
     const { user_id: userId, device_id: deviceId, access_token: accessToken } = login;
-    client = createClient({ baseUrl, userId, deviceId, accessToken });
+    const asElement = (url, options) => fetch(url, { ...options, headers: { ...options.headers, "User-Agent": "Element" } });
+    client = createClient({ baseUrl, userId, deviceId, accessToken, fetchFn: crypto && asElement });
     // Element always starts with encryption, and shows nothing until its keys have been asked for.
     if (crypto) await client.initRustCrypto({ useIndexedDB: false });
     await client.startClient(crypto ? { threadSupport: true, lazyLoadMembers: true } : {});
@@ -135,6 +151,14 @@ await obey({
       .getThreads()
       .flatMap((thread) => thread.events.filter((each) => each.getType() === "m.room.message"))
       .map((each) => each.getContent().body),
+  startPoll: (question, ...answers) => sendPollEvent(PollStartEvent.from(question, answers, "org.matrix.msc3381.poll.disclosed").serialize()),
+  vote(question, ...texts) {
+    const { pollEvent, pollId } = pollAsking(question);
+    const ids = pollEvent.answers.filter(({ text }) => texts.includes(text)).map(({ id }) => id);
+    return sendPollEvent(PollResponseEvent.from(ids, pollId).serialize());
+  },
+  endPoll: (question) => sendPollEvent(PollEndEvent.from(pollAsking(question).pollId, "Ended").serialize()),
+  polls: () => Promise.all([...room().polls.values()].map(describePoll)),
   // Matrix takes an empty topic for none.
   topic: () => [room().currentState.getStateEvents("m.room.topic", "")?.getContent().topic || "(none)"],
   removeTopic: () => client.redactEvent(roomId, room().currentState.getStateEvents("m.room.topic", "").getId()),

@@ -301,6 +301,24 @@ class ExportTest {
   }
 
   @Test
+  void aClosedPollHasTheVotesFromBeforeItsClosing() throws Exception {
+    String text = "📊 Lunch?\n1️⃣ Soup\n2️⃣ Pie\n#harbor talk=0123456789ab max=2 hidden";
+    EventId poll = act(ana, new Action.Post(text, null));
+    act(ben, new Action.React(poll, "🔒 0,0"));
+    act(ana, new Action.React(poll, "1️⃣2️⃣"));
+    act(ben, new Action.React(poll, "2️⃣"));
+    act(ana, new Action.React(poll, "🔒 1,1"));
+    act(ben, new Action.React(poll, "1️⃣"));
+    fillANode();
+
+    export(0, "Lobby", "a.txt");
+
+    assertThat(desk.resolve("a.txt"))
+        .content()
+        .endsWith("Pie (closed, and the result has changed since) [1️⃣ 1] [2️⃣ 2]\n");
+  }
+
+  @Test
   void aPictureOfTooManyPixelsIsInTheArchiveButIsNotShown() throws Exception {
     byte[] wideScreen = picture(16, "gif");
     Arrays.fill(wideScreen, 6, 10, (byte) 0x40);

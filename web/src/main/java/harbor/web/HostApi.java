@@ -66,6 +66,8 @@ public record HostApi(
         "GET",
         PATH + "/fitness",
         call -> completedFuture(homes.isEmpty() ? fitness() : fitness().put("name", name)));
+    // For a hall's screen, which has no session. Every page's security policy names them too.
+    routes.add("GET", PATH + "/others", call -> completedFuture(withHosts(Json.object())));
   }
 
   private ObjectNode fitness() {
@@ -80,7 +82,10 @@ public record HostApi(
   }
 
   private JsonNode describe() {
-    ObjectNode json = condition().put("name", name);
+    return withHosts(condition().put("name", name));
+  }
+
+  private JsonNode withHosts(ObjectNode json) {
     ArrayNode addresses = json.putArray("hosts");
     for (URI host : hosts) addresses.add(host.toString());
     for (URI home : homes) json.withArrayProperty("homes").add(home.toString());

@@ -125,6 +125,7 @@ final class ArchivePages {
 
   private String article(Item item, int place, String quote) throws IOException {
     StringBuilder notes = new StringBuilder(item.edited() ? " · edited" : "");
+    if (item.closing() != null) notes.append(" · ").append(item.closing());
     item.reactions()
         .forEach((key, count) -> notes.append(" · <bdi>" + escaped(key) + "</bdi> " + count));
     return """

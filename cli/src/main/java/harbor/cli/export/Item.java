@@ -1,5 +1,6 @@
 package harbor.cli.export;
 
+import harbor.matrix.stage.Tally;
 import harbor.room.event.Attachment;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param removed why a message has no text: "deleted", or the verdict that withdrew it
  * @param unwitnessed whether only its sender vouches that it was written while she could post
  * @param reactions how many people gave each
+ * @param closed set if it is a poll that is closed
  */
 record Item(
     EventId id,
@@ -28,11 +30,18 @@ record Item(
     @Nullable String removed,
     boolean unwitnessed,
     Map<String, Integer> reactions,
+    Tally.@Nullable Drift closed,
     @Nullable Attachment attachment) {
   static final String DELETED = "deleted";
 
   boolean isMessage() {
     return kind == Kind.MESSAGE;
+  }
+
+  /** What is to be said of a closed poll. */
+  @Nullable String closing() {
+    if (closed == null) return null;
+    return closed == Tally.Drift.NONE ? "closed" : "closed, and the result has changed since";
   }
 
   boolean isWithdrawn() {

@@ -27,6 +27,7 @@ final class JsonLines implements Format {
     if (item.edited()) json.put("edited", true);
     if (item.unwitnessed()) json.put("unwitnessed", true);
     if (item.removed() != null) json.put("removed", item.removed());
+    if (item.closed() != null) json.put("closed", true).put("drift", Ids.word(item.closed()));
     if (!item.reactions().isEmpty()) item.reactions().forEach(json.putObject("reactions")::put);
     return json.toString();
   }

@@ -42,6 +42,7 @@ final class PlainText implements Format {
     if (item.unwitnessed()) line.append(", unconfirmed");
     line.append(item.isMessage() ? ": " : " ").append(bodyOf(item));
     if (item.edited()) line.append(" (edited)");
+    if (item.closing() != null) line.append(" (").append(item.closing()).append(')');
     item.reactions().forEach((key, count) -> line.append(" [" + oneLine(key) + " " + count + "]"));
     return line.toString();
   }

@@ -1,5 +1,11 @@
 package harbor.cli.export;
 
+import harbor.matrix.stage.Chairs;
+import harbor.matrix.stage.Mark;
+import harbor.matrix.stage.Poll;
+import harbor.matrix.stage.Reaction;
+import harbor.matrix.stage.StageItem;
+import harbor.matrix.stage.Tally;
 import harbor.matrix.view.Ids;
 import harbor.room.Entry;
 import harbor.room.History;
@@ -59,8 +65,8 @@ final class Transcript {
     if (!entry.isShown()) return item(entry, null, Ids.word(entry.verdict()));
     if (entry.redaction() != null) return item(entry, null, Item.DELETED);
     Placed edit = entry.edit();
-    return item(
-        entry, edit == null ? first.text() : ((Body.Edit) edit.roomEvent().body()).text(), null);
+    String text = edit == null ? first.text() : ((Body.Edit) edit.roomEvent().body()).text();
+    return item(entry, StageItem.withoutTags(text), null);
   }
 
   private @Nullable String inWords(Body body, boolean isDeleted) {
@@ -82,6 +88,7 @@ final class Transcript {
   private Item item(Entry entry, @Nullable String text, @Nullable String removed) {
     Placed placed = entry.placed();
     RoomEvent event = placed.roomEvent();
+    Tally tally = text == null ? null : tallyOf(entry);
     return new Item(
         placed.id(),
         placed.kind(),
@@ -93,30 +100,36 @@ final class Transcript {
         text != null && entry.edit() != null,
         removed,
         text != null && entry.isUnwitnessed(),
-        text == null ? Map.of() : reactionsTo(entry),
+        text == null ? Map.of() : reactionsTo(entry, tally),
+        tally == null || tally.closing() == null ? null : tally.drift(),
         text != null && event.body() instanceof Body.Message message
             ? message.options().attachment()
             : null);
   }
 
-  /** In a poll, only each person's last vote counts. */
-  private Map<String, Integer> reactionsTo(Entry message) {
+  private @Nullable Tally tallyOf(Entry message) {
     Poll poll = Poll.in(message);
-    Map<UserId, String> votes = new HashMap<>();
+    if (poll == null) return null;
+    return Tally.of(
+        poll, message.placed(), new Chairs(history, room, poll.tags().talk()), it -> it);
+  }
+
+  /** A poll's ballots are given as its result, and its closing not at all. */
+  private Map<String, Integer> reactionsTo(Entry message, @Nullable Tally tally) {
+    Poll poll = Poll.in(message);
     Map<String, Set<UserId>> people = new HashMap<>();
     for (Placed each : Pages.related(store, Relation.REACTION, message.placed().id())) {
-      if (!each.room().equals(room.id())) continue;
-      if (!(each.roomEvent().body() instanceof Body.Reaction reaction)) continue;
-      Entry entry = room.entry(each);
-      if (!entry.verdict().isAccepted() || entry.redaction() != null) continue;
-      UserId sender = each.roomEvent().sender();
-      String vote = poll.voteIn(reaction.key());
-      if (vote != null) votes.put(sender, vote);
-      else people.computeIfAbsent(reaction.key(), key -> new HashSet<>()).add(sender);
+      Reaction reaction = each.room().equals(room.id()) ? Reaction.in(room.entry(each)) : null;
+      if (reaction == null) continue;
+      String key = reaction.key();
+      if (poll != null && (poll.choicesIn(key) != null || Tally.isClosing(key))) continue;
+      people.computeIfAbsent(Mark.shortened(key), same -> new HashSet<>()).add(reaction.sender());
     }
     Map<String, Integer> counts = new TreeMap<>();
     people.forEach((key, users) -> counts.put(key, users.size()));
-    for (String vote : votes.values()) counts.merge(vote, 1, Integer::sum);
+    List<Integer> result = tally == null ? List.of() : tally.counts();
+    for (int choice = 0; choice < result.size(); choice++)
+      if (result.get(choice) > 0) counts.put(Poll.keycapOf(choice), result.get(choice));
     return counts;
   }
 

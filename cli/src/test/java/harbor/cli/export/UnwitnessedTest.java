@@ -66,6 +66,7 @@ class UnwitnessedTest {
         null,
         unwitnessed,
         Map.of(),
+        null,
         null);
   }
 

@@ -2,10 +2,12 @@ package harbor.cli.role;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import harbor.room.identity.PrintedBadge;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,6 +49,46 @@ class ElementFeaturesIT {
   void stopAll() throws Exception {
     venue.killAll();
     client.stop();
+  }
+
+  @Test
+  void pollsAreReadAndWrittenAndCountedAsTheNodeCountsThem() throws Exception {
+    client.does("startPoll", "Tea?", "Green", "Black");
+    client.awaits("polls", List.of("Tea?, m.poll.disclosed, 1, Green 0, Black 0, open"));
+    assertThat(home.texts(room)).containsExactly("📊 Tea?\n1️⃣ Green\n2️⃣ Black");
+    client.does("vote", "Tea?", "Green");
+    client.does("vote", "Tea?", "Black");
+    reactToThePoll("1\\u20e3");
+    client.does("endPoll", "Tea?");
+    reactToThePoll("2\\u20e3");
+    String text =
+        "\\ud83d\\udcca Cake?\\n1\\ufe0f\\u20e3 Yes\\n2\\ufe0f\\u20e3 More\\n#harbor max=2 hidden";
+    home.say(room, text);
+    String tea = "Tea?, m.poll.disclosed, 1, Green 1, Black 1, ended";
+    client.awaits("polls", List.of(tea, "Cake?, m.poll.undisclosed, 2, Yes 0, More 0, open"));
+    client.does("vote", "Cake?", "Yes", "More");
+    reactToThePoll("\\ud83d\\udd12 1,1");
+
+    client.awaits("polls", List.of(tea, "Cake?, m.poll.undisclosed, 2, Yes 1, More 1, ended"));
+    assertThat(polls().findValues("counts")).map(String::valueOf).containsExactly("[1,1]", "[1,1]");
+    assertThat(polls().findValuesAsText("drift")).containsOnly("none");
+    assertThat(client.tries("startPoll", "Alone?", "Yes").path("error").asText())
+        .isEqualTo("M_UNRECOGNIZED");
+  }
+
+  private JsonNode polls() throws Exception {
+    String path = "unstable/chat.harbor/rooms/" + RunningNode.id(room) + "/stage";
+    return home.call("GET", path, "").path("polls");
+  }
+
+  /** To the latest. */
+  private void reactToThePoll(String key) throws Exception {
+    home.call(
+        "PUT",
+        "v3/rooms/" + RunningNode.id(room) + "/send/m.reaction/" + UUID.randomUUID(),
+        """
+        {"m.relates_to": {"event_id": "%s", "key": "%s"}}"""
+            .formatted(polls().path(0).path("event_id").asText(), key));
   }
 
   /** One story, since starting the node and the client takes longer than all of its steps. */

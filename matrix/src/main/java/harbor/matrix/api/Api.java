@@ -15,6 +15,7 @@ import harbor.matrix.session.AccountData;
 import harbor.matrix.session.BadgeSignIn;
 import harbor.matrix.session.Session;
 import harbor.matrix.session.Sessions;
+import harbor.matrix.stage.Stages;
 import harbor.matrix.view.ReadCache;
 import harbor.node.Answer;
 import harbor.node.Node;
@@ -131,6 +132,9 @@ public final class Api {
     new RestoreApi(node).addTo(api);
     new SearchApi().addTo(api);
     AlertsApi.addTo(api);
+    Stages stages = new Stages(node);
+    StageApi.addTo(api, stages);
+    new ScreenApi(node, cache, stages, routes::describeHost).addTo(api);
     if (media != null) new MediaApi(media).addTo(api);
     return api.routes;
   }
@@ -223,7 +227,8 @@ public final class Api {
     return call ->
         sessions
             .authenticate(call.accessToken())
-            .thenComposeAsync(session -> answer(endpoint, call, session), call.loop());
+            .thenComposeAsync(
+                session -> answer(endpoint, call, session.usedBy(call.userAgent())), call.loop());
   }
 
   private CompletableFuture<JsonNode> answer(Endpoint endpoint, Call call, Session session) {

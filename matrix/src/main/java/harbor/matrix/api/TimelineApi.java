@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.feed.Syncs;
 import harbor.matrix.http.Call;
+import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.json.Actions;
@@ -66,6 +67,13 @@ final class TimelineApi {
     Session session = exchange.session();
     shedder.admit(session.user(), session.device().enrolment().badge().role());
     String type = exchange.call().path("type");
+    if (PollAnswers.include(type)) {
+      Fields content = exchange.call().body();
+      return exchange
+          .node()
+          .ask(replica -> PollAnswers.actionOf(type, content, exchange, replica))
+          .thenCompose(answer -> submitOnce(exchange, type, answer));
+    }
     Action action = Actions.ofTalk(type, exchange.call().body());
     Attachment file = action instanceof Action.Post post ? post.options().attachment() : null;
     Supplier<CompletableFuture<JsonNode>> submit =

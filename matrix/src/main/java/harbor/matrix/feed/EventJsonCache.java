@@ -47,12 +47,16 @@ final class EventJsonCache {
   ArrayNode print(List<ClientEvent> lines, Session reader) {
     ArrayNode events = Json.array();
     for (ClientEvent line : lines) {
-      events.add(
-          line.own() == null && line.thread() == null && !line.isSealed()
-              ? copyOf(line, reader)
-              : EventJson.of(line, reader));
+      events.add(isAlikeForAll(line, reader) ? copyOf(line, reader) : EventJson.of(line, reader));
     }
     return events;
+  }
+
+  private static boolean isAlikeForAll(ClientEvent line, Session reader) {
+    return line.own() == null
+        && line.thread() == null
+        && !line.isSealed()
+        && !(reader.drawsPolls() && line.poll() != null);
   }
 
   private JsonNode copyOf(ClientEvent line, Session reader) {

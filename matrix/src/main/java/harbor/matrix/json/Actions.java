@@ -26,13 +26,23 @@ public final class Actions {
     Fields relation = content.object("m.relates_to");
     return switch (type) {
       case "m.room.message" -> ofMessage(content, relation);
+      case PollJson.START -> ofPoll(content, relation);
       case "m.reaction" -> ofReaction(relation);
       case "m.room.redaction" ->
           new Action.Redact(Ids.parseEvent(content.text("redacts")), reason(content));
       case "m.room.encrypted" -> throw noEncryption();
       default ->
-          throw MatrixError.unsupported("Harbor carries only text, reactions and redactions.");
+          throw MatrixError.unsupported(
+              "Harbor carries only text, polls, reactions and redactions.");
     };
+  }
+
+  private static Action ofPoll(Fields content, Fields relation) {
+    String text = PollJson.pollIn(content).text();
+    Limits.text(text, Body.TEXT_BYTES_MAX);
+    EventId root = relation.text("rel_type", "").equals(Relations.THREAD) ? target(relation) : null;
+    return new Action.Post(
+        text, root, new MessageOptions(MessageOptions.Type.TEXT, root, new ArrayList<>(), false));
   }
 
   private static Action ofReaction(Fields relation) {

@@ -36,6 +36,7 @@ public final class EventJson {
     ObjectNode unsigned = (ObjectNode) event.path("unsigned");
     if (line.isSealed() && reader.keyInBrowser())
       ContentJson.leaveSealed(event.withObjectProperty("content"), line.placed());
+    if (reader.drawsPolls()) PollJson.recast(event, line);
     if (line.own() != null) describeOwn(line.own(), reader, unsigned);
     if (line.previous() != null) {
       unsigned.put("replaces_state", line.previous().matrixId());

@@ -6,6 +6,7 @@ import harbor.room.identity.DeviceId;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +16,25 @@ import org.jspecify.annotations.Nullable;
  * @param client what Matrix calls the device id: the scope of the client's transaction ids
  * @param firstDevice the user's first on this node, or else the browser's own. Transaction ids are
  *     kept under it, so that they hold across sign-ins
+ * @param drawsPolls whether polls are given to it as Element has them, and not as text
  */
-public record Session(Device device, String client, DeviceId firstDevice) {
+public record Session(Device device, String client, DeviceId firstDevice, boolean drawsPolls) {
   public static final int TRANSACTION_LENGTH_MAX = 255;
+
+  /** The Matrix devices that Harbor's own app uses. */
+  private static final Set<String> APPS = Set.of("APP", Sessions.PASSWORD_CLIENT);
+
+  public Session(Device device, String client, DeviceId firstDevice) {
+    this(device, client, firstDevice, false);
+  }
+
+  /** No request says what a client can draw, and Element in a browser has the browser's name. */
+  public Session usedBy(String userAgent) {
+    boolean mayBeElement = userAgent.startsWith("Mozilla") || userAgent.startsWith("Element");
+    return mayBeElement && !keyInBrowser() && !APPS.contains(client)
+        ? new Session(device, client, firstDevice, true)
+        : this;
+  }
 
   /** A device whose key is in a browser, and not on this node. */
   static Device browserDevice(Venue venue, Enrolment enrolment) {

@@ -47,7 +47,7 @@ public final class Sessions {
   public static final int PER_DEVICE_MAX = 32;
 
   private static final long RETRY_MILLIS = 1_000;
-  private static final String PASSWORD_CLIENT = "OWNER";
+  static final String PASSWORD_CLIENT = "OWNER";
   private static final Pattern TOKEN = Pattern.compile("u([0-9]{1,9})(?:\\.([0-9a-f]{1,6}))?_.+");
 
   /** What a login gives. */

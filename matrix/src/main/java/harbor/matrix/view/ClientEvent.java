@@ -2,6 +2,7 @@ package harbor.matrix.view;
 
 import static java.util.Objects.requireNonNull;
 
+import harbor.matrix.stage.Poll;
 import harbor.node.store.OwnEvent;
 import harbor.room.Entry;
 import harbor.room.event.Body;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param hidesRedactionReason it was redacted after the reader lost the right to read on
  * @param isRestored a cut withdrew it, and it counts because a {@code KEEP} lists it, or that was
  *     lifted
+ * @param poll the one that it is, or may be a ballot or a closing of
  */
 public record ClientEvent(
     Entry entry,
@@ -46,7 +48,8 @@ public record ClientEvent(
     @Nullable ThreadSummary thread,
     long editMillis,
     boolean hidesRedactionReason,
-    boolean isRestored) {
+    boolean isRestored,
+    @Nullable Poll poll) {
   static final int ENVELOPE_BYTES = 400;
 
   /** A folded text comes once more as HTML, in which it can be five times as long. */
@@ -89,7 +92,8 @@ public record ClientEvent(
         thread,
         editMillis,
         hidesRedactionReason,
-        isRestored);
+        isRestored,
+        poll);
   }
 
   public Placed placed() {

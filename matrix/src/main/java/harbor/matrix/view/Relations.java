@@ -25,6 +25,9 @@ public final class Relations {
   public static final String EDIT = "m.replace";
   public static final String REACTION = "m.annotation";
 
+  /** How a ballot or a closing relates to its poll, for a client that draws polls. */
+  public static final String REFERENCE = "m.reference";
+
   private final RoomView view;
   private final History history;
   private final Map<EventId, NavigableMap<OrderKey, UserId>> threads;
@@ -81,6 +84,18 @@ public final class Relations {
    * @param relation empty for any, as is {@code type}
    */
   public Page children(EventId parent, String relation, String type, Page.Query query) {
+    if (relation.equals(REFERENCE)) return answersTo(parent, query);
+    return page(childrenOf(parent, relation, type), query, entry -> entry.redaction() == null);
+  }
+
+  private Page answersTo(EventId poll, Page.Query query) {
+    return page(
+        childrenOf(poll, REACTION, ""),
+        query,
+        entry -> entry.redaction() == null && view.line(entry).poll() != null);
+  }
+
+  private NavigableMap<OrderKey, EventId> childrenOf(EventId parent, String relation, String type) {
     NavigableMap<OrderKey, EventId> children = new TreeMap<>();
     if (matches(relation, THREAD) && matches(type, "m.room.message")) {
       for (OrderKey key : replies(parent)) children.put(key, key.id());
@@ -94,7 +109,7 @@ public final class Relations {
             && history.verdict(child).isAccepted()) children.put(child.key(), child.id());
       }
     }
-    return page(children, query, entry -> entry.redaction() == null);
+    return children;
   }
 
   /** The roots of threads, by the key of their latest reply. */

@@ -1,0 +1,155 @@
+package harbor.matrix.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.matrix.account.UrgentAnnouncement;
+import harbor.matrix.http.Call;
+import harbor.matrix.http.Fields;
+import harbor.matrix.http.Json;
+import harbor.matrix.http.MatrixError;
+import harbor.matrix.json.StageJson;
+import harbor.matrix.stage.Chairs;
+import harbor.matrix.stage.HallTalks;
+import harbor.matrix.stage.Reaction;
+import harbor.matrix.stage.Stage;
+import harbor.matrix.stage.Stages;
+import harbor.matrix.view.Ids;
+import harbor.matrix.view.ReadCache;
+import harbor.matrix.view.RoomView;
+import harbor.matrix.view.Schedule;
+import harbor.node.Node;
+import harbor.node.Replica;
+import harbor.room.Room;
+import harbor.room.event.Body.Setting;
+import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.graph.Placed;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a hall's screen shows, for whoever has its link. The link is no session: it opens this
+ * one reading, at any node that holds the setting which has its digest.
+ */
+final class ScreenApi {
+  private static final String PREFIX = "screen.";
+  private static final int SEEN_MAX = 64;
+
+  private record Link(EventId room, String settingKey, List<EventId> seen) {}
+
+  private final Node node;
+  private final ReadCache cache;
+  private final Stages stages;
+  private final Supplier<JsonNode> host;
+
+  // Fifty screens ask twice a second, and the programme has a thousand talks.
+  private @Nullable EventId programmeDigest;
+  private HallTalks halls = new HallTalks(new Schedule(new TreeMap<>()));
+
+  ScreenApi(Node node, ReadCache cache, Stages stages, Supplier<JsonNode> host) {
+    this.host = host;
+    this.node = node;
+    this.cache = cache;
+    this.stages = stages;
+  }
+
+  void addTo(Api api) {
+    api.addOpenExtension("POST", "/screen", this::read);
+  }
+
+  private CompletableFuture<JsonNode> read(Call call) {
+    Link link = linkIn(call.body());
+    return Stages.<JsonNode>untilRead(() -> node.ask(replica -> screenFor(link, replica)));
+  }
+
+  private static Link linkIn(Fields body) {
+    String text = body.text("link");
+    if (!text.matches("[0-9a-f]{40}\\.[0-9a-f]{32}")) throw unknownLink();
+    if (body.texts("seen").size() > SEEN_MAX) throw MatrixError.tooLarge("Too many events.");
+    List<EventId> seen = new ArrayList<>();
+    for (String id : body.texts("seen")) seen.add(Ids.parseEvent(id));
+    String digest = EventId.hashOf(text.getBytes(UTF_8)).toString().substring(0, 32);
+    return new Link(EventId.parse(text.substring(0, 40)), PREFIX + digest, seen);
+  }
+
+  private static MatrixError unknownLink() {
+    return MatrixError.notFound("This node knows no such link for a screen.");
+  }
+
+  private @Nullable ObjectNode screenFor(Link link, Replica replica) {
+    if (replica.history().end() != null)
+      throw new MatrixError(401, "CHAT.HARBOR_ENDED", "The event is over.");
+    Room issuer = link.room().equals(EventId.VENUE) ? null : replica.room(link.room());
+    String hall = issuer == null ? null : issuer.setting(link.settingKey());
+    if (issuer == null || hall == null) throw unknownLink();
+    if (hall.isEmpty() || issuer.joinRule() != JoinRule.PUBLIC)
+      throw MatrixError.forbidden("This link has been withdrawn.");
+
+    ObjectNode json = Json.object().put("fitness", host.get().path("fitness").asInt());
+    ArrayNode restsOn = json.putArray("rests_on");
+    boolean isRead =
+        RoomView.isAnnouncements(issuer, replica)
+            ? addHall(hall, issuer, json, replica)
+            : addStage(issuer, "", json.put("title", issuer.shownSetting(Setting.NAME)), replica);
+    if (!isRead) return null;
+    ArrayNode urgent = json.putArray("urgent");
+    for (Room news : replica.history().publicRooms().announcements()) {
+      if (!json.hasNonNull("address")) json.put("address", news.setting(Setting.ADDRESS));
+      for (UrgentAnnouncement each : UrgentAnnouncement.allIn(news, replica))
+        urgent.addObject().put("pin", Ids.event(each.pin().id())).put("body", each.text());
+      List<Placed> pins = news.writesUnder("pin.");
+      if (!pins.isEmpty()) restsOn.add(Ids.event(pins.get(pins.size() - 1).id()));
+    }
+    ArrayNode lacks = json.putArray("lacks");
+    for (EventId id : link.seen())
+      if (replica.history().placed(id) == null) lacks.add(Ids.event(id));
+    return json;
+  }
+
+  private boolean addHall(String hall, Room announcements, ObjectNode json, Replica replica) {
+    long nowMillis = replica.orderTime(announcements.id());
+    HallTalks.Talk talk = hallsOf(announcements, replica).shownIn(hall, nowMillis);
+    json.put("hall", hall);
+    if (talk == null) return true;
+    json.put("talk", talk.id()).put("title", talk.title()).put("people", talk.people());
+    if (nowMillis < talk.startMillis()) json.put("starts", talk.start());
+    Room room = replica.room(talk.room());
+    return room == null
+        || room.joinRule() != JoinRule.PUBLIC
+        || addStage(room, talk.id(), json, replica);
+  }
+
+  private boolean addStage(Room room, String talk, ObjectNode json, Replica replica) {
+    Chairs chairs = new Chairs(replica.history(), room, talk);
+    Stage stage = stages.of(chairs);
+    if (stage == null) return false;
+    json.put("room_id", Ids.room(room.id()));
+    json.setAll(new StageJson(stage, chairs, cache.names()).forScreen());
+    ArrayNode restsOn = json.withArrayProperty("rests_on");
+    Reaction mark = stage.lastMark();
+    if (mark != null) restsOn.add(Ids.event(mark.id()));
+    Reaction closing = stage.polls().isEmpty() ? null : stage.polls().get(0).tally().closing();
+    if (closing != null) restsOn.add(Ids.event(closing.id()));
+    return true;
+  }
+
+  private HallTalks hallsOf(Room announcements, Replica replica) {
+    String pointer = Objects.toString(announcements.setting(Schedule.POINTER), "");
+    Room programme =
+        pointer.startsWith("!") ? replica.room(Ids.parseRoom(pointer.split(" ", 2)[0])) : null;
+    if (programme == null) return new HallTalks(new Schedule(new TreeMap<>()));
+    if (!programme.stateDigest().equals(programmeDigest)) {
+      halls = new HallTalks(Schedule.of(programme));
+      programmeDigest = programme.stateDigest();
+    }
+    return halls;
+  }
+}

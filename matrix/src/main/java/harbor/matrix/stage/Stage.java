@@ -1,0 +1,75 @@
+package harbor.matrix.stage;
+
+import harbor.matrix.stage.Mark.Status;
+import harbor.matrix.stage.StageItem.Question;
+import harbor.matrix.stage.StageItem.TalliedPoll;
+import harbor.room.graph.OrderKey;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One talk's questions and polls, and which of them its screens show. */
+public final class Stage {
+  private final List<Question> questions = new ArrayList<>();
+  private final List<TalliedPoll> polls = new ArrayList<>();
+  private @Nullable StageItem questionUp;
+  private @Nullable StageItem pollUp;
+  private @Nullable Reaction lastMark;
+
+  /** Only the one that was put up last can be up, so that no earlier one comes back by itself. */
+  Stage(List<StageItem> items) {
+    OrderKey questionUpSince = null;
+    OrderKey pollUpSince = null;
+    for (StageItem item : items) {
+      Mark mark = item.mark();
+      if (mark != null && isLater(mark.reaction().order(), orderOf(lastMark)))
+        lastMark = mark.reaction();
+      if (item instanceof Question question) {
+        questions.add(question);
+        if (!isLater(question.lastPutUp(), questionUpSince)) continue;
+        questionUpSince = question.lastPutUp();
+        questionUp = mark != null && mark.status() == Status.UP ? item : null;
+      } else if (item instanceof TalliedPoll poll) {
+        polls.add(poll);
+        if (!isLater(poll.lastPutUp(), pollUpSince)) continue;
+        pollUpSince = poll.lastPutUp();
+        pollUp = item;
+      }
+    }
+    questions.sort(
+        Comparator.<Question, Status>comparing(this::statusOf)
+            .thenComparing(each -> -each.votes().size())
+            .thenComparing(Question::order));
+    polls.sort(Comparator.comparing(TalliedPoll::order).reversed());
+  }
+
+  private static @Nullable OrderKey orderOf(@Nullable Reaction reaction) {
+    return reaction == null ? null : reaction.order();
+  }
+
+  private static boolean isLater(@Nullable OrderKey one, @Nullable OrderKey other) {
+    return one != null && (other == null || one.compareTo(other) > 0);
+  }
+
+  /** By status, then the most votes first, and then the earliest. */
+  public List<Question> questions() {
+    return questions;
+  }
+
+  /** The latest first. */
+  public List<TalliedPoll> polls() {
+    return polls;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An item's votes are too many to compare.
+  public Status statusOf(StageItem item) {
+    boolean isUp = item == questionUp || item == pollUp;
+    return isUp && item.status() == Status.APPROVED ? Status.UP : item.status();
+  }
+
+  /** A node that lacks it is behind the chair. */
+  public @Nullable Reaction lastMark() {
+    return lastMark;
+  }
+}
