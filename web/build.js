@@ -12,6 +12,8 @@ import { basename } from "node:path";
 
 const SOURCES = "src/main/ts";
 const STATIC = "src/main/static";
+/** The pages that read the app's catalogues. */
+const SHARING_WORDS = ["scan", "screen"];
 const SITE = "target/classes/harbor/web/site";
 
 const changed = (file) => fs.statSync(file, { throwIfNoEntry: false })?.mtimeMs ?? 0;
@@ -40,7 +42,7 @@ const scriptOf = (page) => ({ in: `${SOURCES}/${page}/main.tsx`, out: page });
 const others = await build({
   ...options,
   entryPoints: [
-    ...pages.filter((page) => page !== "chat" && page !== "scan").map(scriptOf),
+    ...pages.filter((page) => page !== "chat" && !SHARING_WORDS.includes(page)).map(scriptOf),
     ...pages.map((page) => ({ in: `${SOURCES}/${page}/style.css`, out: page })),
     ...fs
       .readdirSync(`${SOURCES}/lazy`)
@@ -58,14 +60,13 @@ const chatOptions = {
   chunkNames: "chat",
 };
 
-// The words that only the later screens have come last, and in a file of their own.
+// The words that only the later screens and a hall's screen have come last, and in a file of their own.
 const trial = await build({ ...chatOptions, plugins: [], metafile: true });
 const laterSources = trial.metafile.outputs[`${SITE}/screens-HASH.js`].inputs;
+const isLater = (file) => `${SOURCES}/${file}` in laterSources || file.startsWith("screen/");
 const [first, later] = [[], []];
 for (const message of allMessages().values())
-  ([...message.files].every((file) => `${SOURCES}/${file}` in laterSources) ? later : first).push(
-    message,
-  );
+  ([...message.files].every(isLater) ? later : first).push(message);
 const places = new Map([...first, ...later].map((message, place) => [keyOf(message), place]));
 const languages = ["en", ...translations()];
 const catalogues = new Map(
@@ -83,9 +84,13 @@ const translated = {
   plugins: [messagesPlugin((message) => places.get(keyOf(message)))],
   define: { LANGUAGES: JSON.stringify(languages), WORDS_HASH: `"${wordsHash}"` },
 };
-const scan = await build({ ...options, ...translated, entryPoints: [scriptOf("scan")] });
+const sharing = await build({
+  ...options,
+  ...translated,
+  entryPoints: SHARING_WORDS.map(scriptOf),
+});
 const chat = await build({ ...chatOptions, ...translated });
-const outputFiles = [...others.outputFiles, ...scan.outputFiles, ...chat.outputFiles].filter(
+const outputFiles = [...others.outputFiles, ...sharing.outputFiles, ...chat.outputFiles].filter(
   ({ path }) => basename(path) !== "empty.js",
 );
 const hash = createHash("sha256");

@@ -10,7 +10,7 @@ import * as fs from "node:fs";
  */
 
 /** The pages for staff, such as the desk's, are in English only. */
-const TRANSLATED = ["chat", "common", "scan"].map((folder) => `src/main/ts/${folder}`);
+const TRANSLATED = ["chat", "common", "scan", "screen"].map((folder) => `src/main/ts/${folder}`);
 
 /** @type {(path: string) => string[]} */
 const scriptsIn = (path) =>

@@ -5,7 +5,6 @@ import { rowsOf } from "../../../main/ts/chat/conversation/rows";
 import { asWithdrawn, type RoomEvent } from "../../../main/ts/chat/model/events";
 import type { Room } from "../../../main/ts/chat/model/Room";
 import type { Removals } from "../../../main/ts/chat/model/Screening";
-import { byVotes } from "../../../main/ts/chat/rooms/ranking";
 import { pollIn } from "../../../main/ts/chat/stage/polls";
 import { Refusal } from "../../../main/ts/common/api";
 import { MEMBERS, open, whole } from "./app";
@@ -143,7 +142,7 @@ const unwitnessed = (event: RoomEvent, more = {}): RoomEvent => ({
   unsigned: { ...event.unsigned, "chat.harbor.unwitnessed": true, ...more },
 });
 
-test("a folded message is no preview, quote, question, poll, mention or news", async () => {
+test("a folded message is no preview, quote, poll, mention or news", async () => {
   const { session, room, sync } = await open([eventAt(10)]);
   const told: string[] = [];
   session.onMessage((_, { id }) => told.push(id));
@@ -155,8 +154,8 @@ test("a folded message is no preview, quote, question, poll, mention or news", a
   assert.equal(message.folded!.text, body);
   assert.doesNotMatch(shownIn(room), /walrus/);
   assert.deepEqual(
-    [room.latest.value!.id, byVotes([message]), pollIn(message), room.mentionsUser(message), told],
-    ["$10", [], undefined, false, []],
+    [room.latest.value!.id, pollIn(message), room.mentionsUser(message), told],
+    ["$10", undefined, false, []],
   );
   assert.equal(room.reading.unread.value, 1);
   session.stop();

@@ -2,7 +2,7 @@ import { sentences, t } from "../../common/i18n";
 import { FileMark, useWhereabouts } from "../files/FileMark";
 import { deliveryWith } from "../files/Files";
 import { FileView } from "../files/FileView";
-import { PollView } from "../stage/Poll";
+import { PollMessage } from "../stage/Poll";
 import { pollIn } from "../stage/polls";
 import { isReadable, type Message } from "../model/messages";
 import { replacementOf } from "../model/pins";
@@ -101,7 +101,7 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
           )}
           {file && <FileView key={file.hash} session={session} file={file} text={text} />}
           {whereabouts && <FileMark session={session} where={whereabouts} />}
-          {poll && <PollView room={room} message={message} poll={poll} />}
+          {poll && <PollMessage room={room} message={message} poll={poll} />}
           <div class="words">
             {!poll && file?.name !== "" && <Content room={room} message={message} />}
             <span class="meta">

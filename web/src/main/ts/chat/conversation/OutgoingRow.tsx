@@ -2,6 +2,7 @@ import { sentences, t } from "../../common/i18n";
 import { FileView } from "../files/FileView";
 import { type Deed, fileOf, type Outgoing } from "../model/Outbox";
 import type { Room } from "../model/Room";
+import { shownOf } from "../stage/tags";
 import { Icon } from "../ui/Icon";
 import { toast } from "../ui/Toasts";
 import { nodeOf } from "./DeliveryMark";
@@ -15,7 +16,7 @@ function textOf(deed: Deed, room: Room): string {
     const key = room.timeline.get(deed.target)?.content["m.relates_to"]?.key;
     return key ? t("Taking back {emoji}", { emoji: key }) : t("Your deletion");
   }
-  return deed.kind === "edit" ? t("Your edit: {text}", { text: deed.text }) : deed.text;
+  return deed.kind === "edit" ? t("Your edit: {text}", { text: deed.text }) : shownOf(deed.text);
 }
 
 /** Something of the user's that is not in the history yet. */

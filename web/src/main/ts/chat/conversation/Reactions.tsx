@@ -1,6 +1,7 @@
 import { numeral, series, t } from "../../common/i18n";
-import { ownVoteOn } from "../stage/ownVote";
-import { choiceOf, pollIn } from "../stage/polls";
+import { isVersionedMark } from "../stage/chairs";
+import { ownVoteOn, type Target } from "../stage/ownVote";
+import { choicesIn, isClosing, pollIn } from "../stage/polls";
 import type { RoomEvent } from "../model/events";
 import type { Message } from "../model/messages";
 import type { Deed } from "../model/Outbox";
@@ -17,7 +18,7 @@ export function attempt(room: Room, deed: Deed) {
 
 const keyOf = (reaction: RoomEvent) => reaction.content["m.relates_to"]?.key ?? "";
 
-export async function toggleReaction(room: Room, message: Message, key: string) {
+export async function toggleReaction(room: Room, message: Target, key: string) {
   const { sent, unsent, takingBack } = ownVoteOn(room, message, (each) => each === key);
   const react = () => attempt(room, { kind: "react", key, target: message.id });
   // The outbox takes a second tap on what it has not sent for a change of mind.
@@ -32,13 +33,11 @@ export async function toggleReaction(room: Room, message: Message, key: string) 
 
 export function Reactions({ room, message }: { room: Room; message: Message }) {
   const senders = new Map<string, Set<string>>();
-  const isPoll = pollIn(message) !== undefined;
+  const poll = pollIn(message);
   for (const reaction of message.reactions ?? []) {
-    if (isPoll && choiceOf(keyOf(reaction)) >= 0) continue;
-    senders.set(
-      keyOf(reaction),
-      (senders.get(keyOf(reaction)) ?? new Set<string>()).add(reaction.sender),
-    );
+    const key = keyOf(reaction);
+    if (isVersionedMark(key) || (poll && (choicesIn(key, poll) || isClosing(key)))) continue;
+    senders.set(key, (senders.get(key) ?? new Set<string>()).add(reaction.sender));
   }
   const commonest = [...senders].sort(([, a], [, b]) => b.size - a.size).slice(0, SHOWN_MAX);
   return (

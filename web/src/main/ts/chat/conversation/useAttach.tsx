@@ -4,7 +4,7 @@ import { android } from "../../common/android";
 import { t } from "../../common/i18n";
 import { SendFile } from "../later/later";
 import { isAnnouncements, type Room } from "../model/Room";
-import { NewPoll } from "../stage/Poll";
+import { NewPoll } from "../later/later";
 import { Icon } from "../ui/Icon";
 import { Menu } from "../ui/Menu";
 
@@ -74,7 +74,9 @@ export function useAttach(room: Room, chosen: Signal<File[]>, onSent: () => void
           onClose={() => (chosen.value = chosen.value.filter((each) => each !== first))}
         />
       )}
-      {isPolling && <NewPoll room={room} onSent={onSent} onClose={() => setPolling(false)} />}
+      {isPolling && (
+        <NewPoll room={room} talk="" onSent={onSent} onClose={() => setPolling(false)} />
+      )}
     </>
   );
   return { button, dialogs };

@@ -178,7 +178,12 @@ function powersAt(level: number, levels: Levels): string {
 }
 
 /** The levels are put whole, so they are read just before: a stale copy would undo another's change. */
-async function setLevel({ id, session }: Room, user: string, level: number | undefined, more = {}) {
+export async function setLevel(
+  { id, session }: Pick<Room, "id" | "session">,
+  user: string,
+  level: number | undefined,
+  more = {},
+) {
   const path = roomPath(id, "state", "m.room.power_levels");
   const levels = await session.request<Levels>("GET", path);
   await session.request("PUT", path, {

@@ -1,5 +1,6 @@
 import { type Attachment, attachmentIn } from "../files/attachment";
 import { t } from "../../common/i18n";
+import { shownOf } from "../stage/tags";
 import { isEdit, orderOf, UNREADABLE, verdictOf, type RoomEvent } from "./events";
 
 /** A message as it reads now, after its edits, reactions and deletion. */
@@ -91,7 +92,10 @@ function messageOf(event: RoomEvent, deletion: RoomEvent | undefined): Message {
   const withdrawn = verdictOf(event);
   const content = deletion || withdrawn ? {} : event.content;
   const { body = "", "m.relates_to": relation, "m.mentions": mentions } = content;
-  const words = { text: whyUnreadable(content[UNREADABLE]) ?? body, file: attachmentIn(content) };
+  const words = {
+    text: whyUnreadable(content[UNREADABLE]) ?? shownOf(body),
+    file: attachmentIn(content),
+  };
   const isFolded = event.unsigned["chat.harbor.unwitnessed"] && !deletion && !withdrawn;
   return {
     id: event.event_id,

@@ -39,7 +39,7 @@ export const clockOf = (time: string) =>
   });
 
 const dateOf = ({ start }: Talk) => start.slice(0, 10);
-const dayOf = (talk: Talk) =>
+export const dayOf = (talk: Talk) =>
   new Date(dateOf(talk)).toLocaleDateString(locale, {
     weekday: "long",
     day: "numeric",

@@ -16,7 +16,7 @@ import { RoomAvatar } from "../rooms/RoomAvatar";
 import { StaffMark } from "../members/StaffMark";
 import { OfficialJoin } from "./OfficialJoin";
 import { UrgentButton } from "./Urgent";
-import { Projector, ReportDialog, RoomDetails, Search, Votes } from "../later/later";
+import { ReportDialog, RoomDetails, Search, StagePane } from "../later/later";
 import { BlockedNote } from "../conversation/BlockedNote";
 import { Reported } from "../reports/Reported";
 
@@ -31,14 +31,14 @@ interface Props {
   rest: string[];
 }
 
-/** A room's conversation, with its members, its votes or its search beside it if the screen allows. */
-export function RoomPane({ session, id, rest: [part, eventId] }: Props) {
+/** A room's conversation, with its members, its questions or its search beside it if the screen allows. */
+export function RoomPane({ session, id, rest: [part, detail] }: Props) {
   const room = session.room(id);
   if (!room || room.membership.value === "invite") return <Doorstep session={session} id={id} />;
   const aside =
     room.membership.value === "join" &&
     ((part === "members" && <RoomDetails room={room} />) ||
-      (part === "votes" && <Votes room={room} />) ||
+      (part === "stage" && <StagePane room={room} talkId={detail} />) ||
       (part === "search" && <Search session={session} room={room} />));
   return (
     <>
@@ -52,11 +52,10 @@ export function RoomPane({ session, id, rest: [part, eventId] }: Props) {
           <PrivacyNotes room={room} />
           <BlockedNote room={room} />
           {room.reporter.value === session.user && <Reported room={room} />}
-          <Conversation room={room} focus={part === "event" ? eventId : undefined} />
+          <Conversation room={room} focus={part === "event" ? detail : undefined} />
         </section>
       )}
       {aside}
-      {part === "projector" && <Projector room={room} />}
     </>
   );
 }
@@ -87,8 +86,12 @@ function Heading({ room }: { room: Room }) {
           {t("Join")}
         </ActionButton>
       )}
-      {joined && !isAnnouncements(room) && !partner.value && (
-        <IconLink icon="votes" label={t("By votes")} href={hrefOf("room", room.id, "votes")} />
+      {joined && !isAnnouncements(room) && !partner.value && !room.readers.isSealed.value && (
+        <IconLink
+          icon="votes"
+          label={t("Questions and polls")}
+          href={hrefOf("room", room.id, "stage")}
+        />
       )}
       <UrgentButton room={room} />
       {joined && (

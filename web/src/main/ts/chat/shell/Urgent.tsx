@@ -31,18 +31,12 @@ export function UrgentBanners({ session }: { session: Session }) {
   );
 }
 
-/** A view that covers the whole screen draws them again. One that `isForAll` has each language. */
-export function Banners({ session, isForAll }: { session: Session; isForAll?: boolean }) {
+export function Banners({ session }: { session: Session }) {
   return (
     <>
       {session.urgent.shown.value.map((each) => (
         // A new wording is a new alert, to a screen reader too.
-        <Banner
-          key={each.event_id + each.body}
-          session={session}
-          announcement={each}
-          isForAll={isForAll}
-        />
+        <Banner key={each.event_id + each.body} session={session} announcement={each} />
       ))}
     </>
   );
@@ -51,12 +45,11 @@ export function Banners({ session, isForAll }: { session: Session; isForAll?: bo
 interface BannerProps {
   session: Session;
   announcement: Announcement;
-  isForAll?: boolean;
 }
 
-function Banner({ session, announcement, isForAll }: BannerProps) {
+function Banner({ session, announcement }: BannerProps) {
   const { event_id: id, body, origin_server_ts: time, sender_name } = announcement;
-  const text = isForAll ? body : versionFor(usersLanguages(), body);
+  const text = versionFor(usersLanguages(), body);
   const isCorrected = announcement.edit || (announcement.wordings?.[0] ?? id) !== id;
   const room = session.room(announcement.room_id);
   useEffect(() => notifyUrgently({ id, text }), []);

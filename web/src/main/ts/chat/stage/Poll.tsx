@@ -1,82 +1,97 @@
-import { numeral, t } from "../../common/i18n";
+import { useState } from "preact/hooks";
+import { numeral, sentences, t } from "../../common/i18n";
 import { attempt } from "../conversation/Reactions";
-import { lettersTooMany } from "../model/Draft";
 import type { Message } from "../model/messages";
-import { notStored } from "../model/requests";
 import type { Room } from "../model/Room";
-import { isBlank } from "../text/scripts";
-import { FormDialog, Mistake, mustShow } from "../ui/FormDialog";
+import { FormDialog } from "../ui/FormDialog";
 import { Icon } from "../ui/Icon";
-import { ownVoteOn } from "./ownVote";
-import { choiceOf, CHOICES_MAX, type Poll, textOf, voteFor, votesIn } from "./polls";
+import { isChair } from "./chairs";
+import { ownVoteOn, type Target } from "./ownVote";
+import { ballotFor, choicesIn, closingWith, type Poll, type Result, tallyOf } from "./polls";
+import { resultInWords } from "./resultInWords";
 
-export function PollView({ room, message, poll }: { room: Room; message: Message; poll: Poll }) {
-  const { user, outbox } = room.session;
-  const own = ownVoteOn(room, message, (key) => choiceOf(key) >= 0);
-  const votes = votesIn(message, poll);
+/** In the conversation, where the page counts the votes by itself. */
+export function PollMessage({ room, message, poll }: { room: Room; message: Message; poll: Poll }) {
+  const { user } = room.session;
+  const mayClose = (each: string) => each === message.sender || isChair(room, poll.talk, each);
+  const tally = tallyOf(poll, message, mayClose);
+  const isHidden = poll.hidden && !tally.closed && !mayClose(user);
+  return (
+    <PollView
+      room={room}
+      target={message}
+      poll={poll}
+      result={isHidden ? { ...tally, counts: undefined } : tally}
+      counted={tally.ballots.get(user) ?? []}
+      mayClose={mayClose(user)}
+    />
+  );
+}
+
+interface Props {
+  room: Room;
+  target: Target;
+  poll: Omit<Poll, "talk">;
+  result: Result;
+  /** The user's choices in that result. */
+  counted: number[];
+  mayClose: boolean;
+}
+
+export function PollView({ room, target, poll, result, counted, mayClose }: Props) {
+  const [isClosing, setClosing] = useState(false);
+  const own = ownVoteOn(room, target, (key) => !!choicesIn(key, poll));
   // What waits in the outbox is shown as if it had gone.
-  if (own.isTakenBack) votes.delete(user);
-  for (const { key } of own.unsent) votes.set(user, choiceOf(key));
-  const vote = async (choice: number) => {
-    for (const { id } of own.unsent) await outbox.cancel(id);
-    for (const target of own.sent) attempt(room, { kind: "redact", target });
-    if (choice !== votes.get(user))
-      attempt(room, { kind: "react", key: voteFor(choice), target: message.id });
+  const unsent = result.closed ? undefined : own.unsent[own.unsent.length - 1];
+  const chosen = unsent ? choicesIn(unsent.key, poll)! : counted;
+  const voters = result.voters - Math.sign(counted.length) + Math.sign(chosen.length);
+  const isOpen = !result.closed && room.mayPost.value;
+  const react = (key: string) => attempt(room, { kind: "react", key, target: target.id });
+  const toggle = async (choice: number) => {
+    const others = poll.max > 1 ? chosen.filter((each) => each !== choice) : [];
+    for (const { id } of own.unsent) await room.session.outbox.cancel(id);
+    react(ballotFor(chosen.includes(choice) ? others : [...others, choice].sort()));
   };
   return (
-    <div
-      class="poll"
-      role="group"
-      aria-label={t("Poll")}
-      style={{ "--choices": `${poll.choices.length}` }}
-    >
+    <div class="poll" role="group" aria-label={t("Poll")}>
       <strong dir="auto">{poll.question}</strong>
       {poll.choices.map((words, choice) => {
-        const count = [...votes.values()].filter((each) => each === choice).length;
+        const isChosen = chosen.includes(choice);
+        const count = (result.counts?.[choice] ?? 0) - +counted.includes(choice) + +isChosen;
         return (
           <button
-            aria-pressed={votes.get(user) === choice}
-            disabled={!room.mayPost.value}
-            style={{ "--share": `${(100 * count) / (votes.size || 1)}%` }}
+            aria-pressed={isChosen}
+            disabled={!isOpen || (poll.max > 1 && !isChosen && chosen.length >= poll.max)}
+            style={{ "--share": `${result.counts ? (100 * count) / (voters || 1) : 0}%` }}
             // The second half of a double tap would take the vote back.
-            onClick={(event) => event.detail < 2 && vote(choice)}
+            onClick={(event) => event.detail < 2 && toggle(choice)}
           >
-            <bdi>{words}</bdi> {votes.get(user) === choice && <Icon name="check" size={16} />}
-            <span>{numeral(count)}</span>
+            <bdi>{words}</bdi> {isChosen && <Icon name="check" size={16} />}
+            {result.counts && <span>{numeral(count)}</span>}
           </button>
         );
       })}
       <span class="quiet">
-        {t("{count, plural, one {# vote} other {# votes}}.", { count: votes.size })}{" "}
-        {own.warning || t("Votes are not secret.")}
+        {sentences(
+          resultInWords(poll, { ...result, voters }),
+          !result.closed && (own.warning || t("Votes are not secret.")),
+        )}
       </span>
+      {isOpen && mayClose && (
+        <button class="pill" onClick={() => setClosing(true)}>
+          {t("Close the poll")}
+        </button>
+      )}
+      {isClosing && (
+        <FormDialog
+          title={t("Close the poll")}
+          verb={t("Close the poll")}
+          onSubmit={() => react(closingWith(result.counts!))}
+          onClose={() => setClosing(false)}
+        >
+          <p>{t("Later votes will not count, and everyone sees the result.")}</p>
+        </FormDialog>
+      )}
     </div>
-  );
-}
-
-export function NewPoll(props: { room: Room; onSent(): void; onClose(): void }) {
-  const send = async (fields: Record<string, string>) => {
-    const question = mustShow(fields.question, t("The question needs something that can be seen."));
-    const choices = fields
-      .choices!.split("\n")
-      .flatMap((line) => (isBlank(line) ? [] : line.trim()));
-    if (choices.length < 2 || choices.length > CHOICES_MAX)
-      throw new Mistake(t("A poll has 2 to {max, number} choices.", { max: CHOICES_MAX }));
-    const text = textOf({ question, choices });
-    if (lettersTooMany(text) > 0) throw new Mistake(t("That is too long."));
-    if (!(await props.room.send({ kind: "post", text }))) throw notStored();
-    props.onSent();
-  };
-  return (
-    <FormDialog title={t("New poll")} verb={t("Ask")} onSubmit={send} onClose={props.onClose}>
-      <label class="field">
-        {t("Question")}
-        <input name="question" dir="auto" autocomplete="off" required />
-      </label>
-      <label class="field">
-        {t("Choices, one on each line")}
-        <textarea name="choices" dir="auto" rows={4} required />
-      </label>
-    </FormDialog>
   );
 }

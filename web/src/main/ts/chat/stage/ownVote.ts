@@ -1,10 +1,16 @@
 import { t } from "../../common/i18n";
 import { nodeOf } from "../conversation/DeliveryMark";
-import type { Message } from "../model/messages";
+import type { RoomEvent } from "../model/events";
 import type { Room } from "../model/Room";
 
+/** What is voted on. Of its reactions, only the user's own matter. */
+export interface Target {
+  id: string;
+  reactions?: Pick<RoomEvent, "event_id" | "sender" | "content">[];
+}
+
 /** The user's votes on a message, with what still waits in the outbox. */
-export function ownVoteOn(room: Room, message: Message, isVote: (key: string) => boolean) {
+export function ownVoteOn(room: Room, message: Target, isVote: (key: string) => boolean) {
   const { session } = room;
   const sent = (message.reactions ?? [])
     .filter(

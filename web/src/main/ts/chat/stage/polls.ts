@@ -1,40 +1,85 @@
-/** A poll is a message of a certain shape, and a vote is a reaction. So any Matrix client has both. */
+/**
+ * A poll is a message of a certain shape, and ballots and closings are reactions. Nodes have the
+ * same rules in `Poll.java` and `Tally.java`, and both pass docs/poll-vectors.json.
+ */
 import type { Message } from "../model/messages";
+import { type Tags, tagsIn, withoutTags, withTags } from "./tags";
 
-const MARK = "📊 ";
+export const POLL = "📊 ";
 export const CHOICES_MAX = 9;
 
-export const voteFor = (choice: number) => `${choice + 1}\ufe0f\u20e3`;
+/** The ballot that takes a vote back. */
+const BLANK = "∅";
+const CLOSING = /^🔒(?: (\d{1,5}(?:,\d{1,5})*))?$/u;
 
-export interface Poll {
+export interface Poll extends Omit<Tags, "unnamed"> {
   question: string;
   choices: string[];
 }
 
-export const textOf = ({ question, choices }: Poll) =>
-  [MARK + question, ...choices.map((choice, i) => `${voteFor(i)} ${choice}`)].join("\n");
+/** How a result compares with the counts that its closing names. */
+export type Drift = "none" | "late" | "missing";
+
+export interface Result {
+  /** None while they are hidden. */
+  counts?: number[];
+  voters: number;
+  closed: boolean;
+  drift: Drift;
+}
+
+const keycapOf = (choice: number) => `${choice + 1}\ufe0f\u20e3`;
+
+export const ballotFor = (chosen: number[]) => chosen.map(keycapOf).join("") || BLANK;
+
+export const closingWith = (counts: number[]) => `🔒 ${counts}`;
+
+export const isClosing = (key: string) => CLOSING.test(key);
+
+const linesOf = (question: string, choices: string[]) =>
+  [POLL + question, ...choices.map((choice, i) => `${keycapOf(i)} ${choice}`)].join("\n");
+
+export const textOf = (poll: Poll) => withTags(linesOf(poll.question, poll.choices), poll);
 
 /** One that was edited is no poll any more, since its votes were for other words. */
 export function pollIn({ text, edit, file }: Message): Poll | undefined {
-  if (!text.startsWith(MARK) || edit || file) return undefined;
-  const [first, ...lines] = text.split("\n");
-  const poll = {
-    question: first!.slice(MARK.length),
-    choices: lines.map((line) => line.slice(`${voteFor(0)} `.length)),
-  };
-  const fits = lines.length >= 2 && lines.length <= CHOICES_MAX && textOf(poll) === text;
-  return fits ? poll : undefined;
+  if (!text.startsWith(POLL) || edit || file) return undefined;
+  const [first, ...lines] = withoutTags(text).split("\n");
+  const question = first!.slice(POLL.length);
+  const choices = lines.map((line) => line.slice(`${keycapOf(0)} `.length));
+  const fits = lines.length >= 2 && lines.length <= CHOICES_MAX;
+  return fits && linesOf(question, choices) === withoutTags(text)
+    ? { question, choices, ...tagsIn(text) }
+    : undefined;
 }
 
-/** The choice that a reaction stands for, or -1. Some keyboards leave out the variation selector. */
-export const choiceOf = (key = "") => (/^[1-9]\ufe0f?\u20e3$/.test(key) ? parseInt(key) - 1 : -1);
+/** Undefined if it is no ballot of this poll. Some keyboards leave out the variation selector. */
+export function choicesIn(key: string, { choices, max }: Omit<Poll, "talk">): number[] | undefined {
+  if (key === BLANK) return [];
+  if (!/^([1-9]\ufe0f?\u20e3)+$/.test(key)) return undefined;
+  const chosen = key.match(/\d/g)!.map((digit) => Number(digit) - 1);
+  const fits = chosen.every((choice, i) => choice < choices.length && chosen.indexOf(choice) === i);
+  return fits && chosen.length <= max ? chosen : undefined;
+}
 
-/** Each person's last vote, on whichever device and whichever side of a split it was cast. */
-export function votesIn(message: Message, { choices }: Poll): Map<string, number> {
-  const votes = new Map<string, number>();
+const sum = (counts: number[]) => counts.reduce((all, count) => all + count);
+
+/** Each person's last ballot that is ordered before the first closing, wherever it was cast. */
+export function tallyOf(poll: Poll, message: Message, mayClose: (user: string) => boolean) {
+  const ballots = new Map<string, number[]>();
+  let closing: RegExpExecArray | null = null;
   for (const { sender, content } of message.reactions ?? []) {
-    const choice = choiceOf(content["m.relates_to"]?.key);
-    if (choice >= 0 && choice < choices.length) votes.set(sender, choice);
+    const key = content["m.relates_to"]?.key ?? "";
+    const chosen = choicesIn(key, poll);
+    if (chosen?.length) ballots.set(sender, chosen);
+    else if (chosen) ballots.delete(sender);
+    else if (isClosing(key) && mayClose(sender)) closing = CLOSING.exec(key);
+    if (closing) break;
   }
-  return votes;
+  const counts = poll.choices.map(() => 0);
+  for (const chosen of ballots.values()) for (const choice of chosen) counts[choice]!++;
+  const named = closing?.[1] ?? `${counts}`;
+  const isShort = sum(counts) < sum(named.split(",").map(Number));
+  const drift: Drift = named === `${counts}` ? "none" : isShort ? "missing" : "late";
+  return { ballots, counts, voters: ballots.size, closed: !!closing, drift };
 }

@@ -28,8 +28,9 @@ class EverydayIT extends BrowserTest {
   }
 
   @Test
-  void aLongRoomIsSearchedWholeAndTheProjectorHasItsBestQuestion() throws Exception {
-    String best = send("m.room.message", text("The best question is long. ".repeat(14) + "End."));
+  void aLongRoomIsSearchedWholeAndItsBestQuestionComesFirst() throws Exception {
+    send("m.room.message", text("❓ An earlier one"));
+    String best = send("m.room.message", text("❓ The best question is long. ".repeat(9) + "End."));
     send("m.reaction", Map.of("m.relates_to", relation("m.annotation", best, "👍")));
     String edited = send("m.room.message", text("A tpyo"));
     send(
@@ -60,13 +61,8 @@ class EverydayIT extends BrowserTest {
     assertThat(ana.page().getByText(Pattern.compile("^36 results$"))).isVisible();
 
     Chat ben = arrive(gateway, "u4");
-    ben.page().setViewportSize(1024, 576);
-    go(ben, "room/" + room() + "/projector");
-    Locator projector = ben.tab().find(DIALOG, "Projector");
-    assertThat(projector.locator("li").first()).containsText("End.");
-    assertThat(projector).not().containsText("on their way");
-    assertThat(projector.evaluate("it => it.scrollHeight <= it.clientHeight")).isEqualTo(true);
-    ben.tab().photograph("projector-fitted");
+    go(ben, "room/" + room() + "/stage");
+    assertThat(ben.page().locator(".question").first()).containsText("End.");
   }
 
   @Test

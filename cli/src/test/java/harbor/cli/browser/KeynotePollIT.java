@@ -1,6 +1,7 @@
 package harbor.cli.browser;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.microsoft.playwright.options.AriaRole;
 import harbor.cli.role.Shell;
@@ -13,20 +14,19 @@ class KeynotePollIT extends CrowdTest {
   private static final String POLL = "📊 Tea?\n1️⃣ Yes\n2️⃣ No";
 
   @Test
-  void aProjectorThatIsOpenedAfterAWholeHallHasVotedShowsThePollAndTheQuestions() throws Exception {
-    crowd.host.does(new Action.React(crowd.host.says("Will there be cake?"), "👍"));
+  void aScreenThatIsOpenedAfterAWholeHallHasVotedShowsThePollAndTheQuestions() throws Exception {
+    String link = crowd.room + "." + "a".repeat(32);
+    String digest = EventId.hashOf(link.getBytes(UTF_8)).toString().substring(0, 32);
+    crowd.host.does(new Action.Configure("screen." + digest, "room"));
+    crowd.host.does(new Action.React(crowd.host.says("❓ Will there be cake?"), "🆗"));
     EventId poll = crowd.host.says(POLL);
     for (int i = 0; i < 1_500; i++)
       crowd.member("Guest " + i).does(new Action.React(poll, i % 3 == 0 ? "2️⃣" : "1️⃣"));
     for (int i = 0; i < 80; i++) crowd.host.says("Remark " + i);
-    Tab tab = signIn(startAna());
-    tab.find(AriaRole.LINK, "Browse rooms").waitFor();
 
-    tab.page()
-        .evaluate(
-            "id => { location.hash = `#/room/!${id}:harbor/projector` }", crowd.room.toString());
+    Tab screen = browsers.open(startAna().localAddress() + "/screen#" + link);
 
-    assertThat(tab.find(AriaRole.DIALOG, "Projector"))
+    assertThat(screen.page().locator("main"))
         .containsText(Pattern.compile("Yes 1,000No 500.*cake"));
   }
 

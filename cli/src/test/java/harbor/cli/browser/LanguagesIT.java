@@ -249,10 +249,32 @@ class LanguagesIT extends BrowserTest {
     olga.tab.page().keyboard().press("Escape");
   }
 
+  private static void lookAtAStage(Reader olga) {
+    olga.goTo("#/browse");
+    olga.tab.button("Keynotes").click();
+    olga.press("Questions and polls");
+    olga.goTo(olga.tab.page().url().replaceAll(".*#(.*/stage).*", "#$1/talks"));
+    olga.look("talks", "For which talk?");
+    olga.tab.find(LINK, "^Opening$").click();
+    olga.press("Ask a question");
+    olga.find(TEXTBOX, "Question").fill("Why?");
+    olga.tab.page().getByRole(DIALOG).locator("[type=checkbox]").check();
+    olga.look("ask", "Leave my name off the screen");
+    olga.press("Ask");
+    olga.press("Approve");
+    olga.look("stage", "Put up");
+    olga.press("Screen");
+    olga.press("Make a link");
+    olga.look("screen-link", "Copy it now. It is not shown again.");
+    olga.tab.page().keyboard().press("Escape");
+    olga.press("Chair and speakers");
+    olga.tab.page().getByRole(DIALOG).getByRole(SEARCHBOX).fill("Ben");
+    olga.look("appoint", "Make chair");
+    olga.tab.page().keyboard().press("Escape");
+  }
+
   private static void lookAtARoom(Reader olga, String lobby) {
-    olga.press("By votes");
-    olga.look("votes", "Answered");
-    olga.peek("projector", "Projector", "Votes are not secret.");
+    lookAtAStage(olga);
     olga.goTo(lobby + "/search");
     olga.look("search", "Looks through the whole history of this room. It needs no internet.");
     olga.tab.page().getByRole(SEARCHBOX).fill("now");

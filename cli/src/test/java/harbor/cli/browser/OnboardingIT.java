@@ -6,8 +6,6 @@ import static com.microsoft.playwright.options.AriaRole.ARTICLE;
 import static com.microsoft.playwright.options.AriaRole.HEADING;
 import static com.microsoft.playwright.options.AriaRole.IMG;
 import static com.microsoft.playwright.options.AriaRole.LINK;
-import static com.microsoft.playwright.options.AriaRole.LIST;
-import static com.microsoft.playwright.options.AriaRole.LISTITEM;
 import static com.microsoft.playwright.options.AriaRole.TEXTBOX;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +19,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
+import java.util.regex.Pattern;
 import javax.imageio.ImageIO;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -256,12 +256,13 @@ class OnboardingIT extends BrowserTest {
     ben.button("Start chatting").click();
     assertThat(ben.find(HEADING, "^Keynotes$")).isVisible();
     ben.button("^Join$").click();
-    ben.find(LINK, "By votes").click();
-    Locator questions = ben.find(LIST, "Questions").getByRole(LISTITEM);
-    assertThat(questions).containsText(new String[] {"Why this?", "really"});
+    ben.find(LINK, "Questions and polls").click();
+    for (String each : List.of("Why this?", "Is it safe?")) StageIT.ask(ben, each, false);
+    Locator questions = ben.page().locator(".question");
+    assertThat(questions).containsText(new String[] {"Why this?", "safe"});
     questions.last().getByTitle("Vote").click();
-    assertThat(questions.first()).containsText("1Is `rm -rf` really _safe_?");
-    ben.audit("votes");
+    assertThat(questions.first()).containsText(Pattern.compile("safe.*👍 1"));
+    ben.audit("questions");
   }
 
   /** A script stands for the Android app's bridge. This is desktop Chromium, and no WebView. */
@@ -325,7 +326,7 @@ class OnboardingIT extends BrowserTest {
             .setPath(Path.of("target/screens/badge-photo.jpg")));
   }
 
-  private static String textOf(Locator code) throws Exception {
+  static String textOf(Locator code) throws Exception {
     String paint =
         """
         async image => {

@@ -174,10 +174,10 @@ class ScreeningIT extends BrowserTest {
       go(tab, "room/" + room);
       look.at("conversation", "[role=log]");
       if (room.equals(left)) continue;
-      go(tab, "room/" + room + "/votes");
-      look.at("votes", "[aria-label='By votes'] .scroll");
-      go(tab, "room/" + room + "/projector");
-      look.at("projector", ".projector");
+      if (room.equals(main)) {
+        go(tab, "room/" + room + "/stage");
+        look.at("questions", ".stage .question, .stage .footnote");
+      }
       go(tab, "room/" + room + "/members");
       look.at("members", ".members li");
     }

@@ -2,19 +2,22 @@ package harbor.cli.browser;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static com.microsoft.playwright.options.AriaRole.DIALOG;
+import static com.microsoft.playwright.options.AriaRole.GROUP;
 import static com.microsoft.playwright.options.AriaRole.IMG;
 import static com.microsoft.playwright.options.AriaRole.LINK;
 import static com.microsoft.playwright.options.AriaRole.MENUITEM;
+import static com.microsoft.playwright.options.AriaRole.REGION;
 import static com.microsoft.playwright.options.AriaRole.TEXTBOX;
 
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Route;
 import com.microsoft.playwright.options.FilePayload;
 import harbor.cli.role.SmallVenue;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Polls, questions, the projector, any emoji and muting, with no internet. */
+/** Polls, questions, a room's screen, any emoji and muting, with no internet. */
 class SpeakersIT extends BrowserTest {
   private Host phone;
   private String room;
@@ -33,10 +36,10 @@ class SpeakersIT extends BrowserTest {
   }
 
   @Test
-  void aPollCountsEachPersonOnceAndTheProjectorShowsWhatIsOpen() throws Exception {
+  void aPollCountsEachPersonOnceAndTheScreenShowsWhatIsOpen() throws Exception {
     speaker.tab().button("Attach").click();
     speaker.tab().find(MENUITEM, "Poll").click();
-    speaker.page().getByLabel("Question").fill("Tabs or <spaces>?");
+    speaker.tab().find(TEXTBOX, "^Question$").fill("Tabs or <spaces>?");
     speaker.page().getByLabel("Choices").fill("Tabs");
     speaker.tab().button("^Ask$").click();
     assertThat(speaker.page().getByText("2 to 9 choices")).isVisible();
@@ -51,33 +54,35 @@ class SpeakersIT extends BrowserTest {
     phone.enterHall();
     assertThat(ben.tab().button("^Spaces 2")).isVisible();
     assertThat(speaker.tab().button("^Tabs 0")).isVisible();
-    ben.send("Why not both?");
-    ben.send("Will the slides be online?");
+    ben.send("❓ Why not both?");
+    ben.send("❓ Will the slides be online?");
     ben.tab().audit("poll");
 
-    speaker.tab().find(LINK, "By votes").click();
-    Locator.FilterOptions both = new Locator.FilterOptions().setHasText("Why not both");
-    speaker.page().locator(".question").filter(both).getByText("Answered").click();
-    assertThat(speaker.tab().button("Reopen")).isVisible();
+    speaker.tab().find(LINK, "Questions and polls").click();
+    Tab screen = browsers.open(phone.localAddress() + StageIT.linkMadeBy(speaker.tab()));
+    for (String each : List.of("Why not both", "Will the slides")) {
+      StageIT.press(speaker.tab(), each, "Approve");
+      StageIT.press(speaker.tab(), each, "Put up");
+      assertThat(speaker.tab().find(REGION, "Being answered")).containsText(each);
+    }
+    assertThat(speaker.tab().find(REGION, "^Answered")).containsText("Why not both");
     speaker.tab().audit("questions-answered");
-    ben.tab().find(LINK, "By votes").click();
-    ben.tab().find(LINK, "Projector").click();
 
-    Locator projector = ben.tab().find(DIALOG, "Projector");
-    assertThat(projector).containsText("Will the slides");
-    assertThat(projector).containsText("Tabs or <spaces>?");
-    assertThat(projector).not().containsText("Why not both");
-    ben.tab().audit("projector");
+    assertThat(screen.page().locator("li"))
+        .hasText(new String[] {"Will the slides be online?Being answered · Ben · 👍 0"});
+    assertThat(screen.find(REGION, "Poll")).containsText("Tabs or <spaces>?Tabs 0Spaces 2");
+    speaker.tab().button("Take off the screen").click();
+    assertThat(screen.find(REGION, "Poll")).hasCount(0);
   }
 
   @Test
-  void aVoteSaysHowFarItHasComeAndAnEditedQuestionSaysSo() throws Exception {
-    ben.send("Why tabs?");
+  void aVoteSaysHowFarItHasCome() throws Exception {
+    ben.send("❓ Why tabs?");
     ben.choose(ben.message("Why tabs"), "Edit");
     ben.composer().fill("Why spaces?");
     ben.tab().button("^Save$").click();
     assertThat(speaker.message("Why spaces")).isVisible();
-    ben.tab().find(LINK, "By votes").click();
+    ben.tab().find(LINK, "Questions and polls").click();
     phone.leaveHall();
     ben.page().route("**/send/**", Route::abort);
 
@@ -88,16 +93,15 @@ class SpeakersIT extends BrowserTest {
     assertThat(ben.tab().button("👍 1")).isVisible();
     ben.page().unroute("**/send/**");
     assertThat(question).containsText("Your vote is only on this gateway");
-    assertThat(ben.tab().button("Answered")).isVisible();
+    assertThat(ben.tab().button("Approve")).hasCount(0);
     ben.tab().audit("questions-held-up");
     phone.enterHall();
     assertThat(question).not().containsText("Your vote");
-    ben.tab().find(LINK, "Projector").click();
-    assertThat(ben.tab().find(DIALOG, "Projector")).containsText("edited");
+    assertThat(question).containsText("Why spaces?");
   }
 
   @Test
-  void theProjectorShowsAllOfNineChoicesAndAVoteCanBeChangedOffline() throws Exception {
+  void aVoteAmongNineChoicesCanBeChangedOffline() throws Exception {
     ben.composer().fill("word ".repeat(3_000));
     ben.tab().button("^Send$").click();
     assertThat(ben.page().getByText("That is too long")).isVisible();
@@ -105,23 +109,20 @@ class SpeakersIT extends BrowserTest {
     assertThat(ben.page().getByText("That is too long")).hasCount(0);
     speaker.tab().button("Attach").click();
     speaker.tab().find(MENUITEM, "Poll").click();
-    speaker.page().getByLabel("Question").fill("Which letter?");
+    speaker.tab().find(TEXTBOX, "^Question$").fill("Which letter?");
     speaker.page().getByLabel("Choices").fill("A\nB\nC\nD\nE\nF\nG\nH\nI");
     speaker.tab().button("^Ask$").click();
     ben.tab().button("^A 0").click();
     assertThat(speaker.tab().button("^A 1")).isVisible();
     assertThat(ben.row("Your reaction")).hasCount(0);
-    ben.page().route("**/redact/**", Route::abort);
+    ben.page().route("**/send/**", Route::abort);
 
     ben.tab().button("^B 0").click();
 
-    assertThat(ben.row("Taking back")).isVisible();
+    assertThat(ben.row("Your reaction")).isVisible();
     ben.tab().audit("poll-changed-offline");
-    ben.tab().find(LINK, "By votes").click();
-    ben.tab().find(LINK, "Projector").click();
-    ben.page().setViewportSize(1280, 720);
-    assertThat(ben.page().locator(".projector .poll > .quiet")).isInViewport();
-    ben.tab().audit("projector-nine");
+    ben.page().unroute("**/send/**");
+    assertThat(speaker.tab().find(GROUP, "^Poll")).containsText("A 0B 1");
   }
 
   @Test
@@ -129,17 +130,17 @@ class SpeakersIT extends BrowserTest {
     FilePayload file = new FilePayload("graph.pdf", "application/pdf", new byte[99]);
     ben.page().locator("input[type=file][multiple]").setInputFiles(file);
     Locator form = ben.page().getByRole(DIALOG);
-    form.getByRole(TEXTBOX).fill("Why the dip?");
+    form.getByRole(TEXTBOX).fill("❓ Why the dip?");
     form.locator(ben.tab().button("^Send$")).click();
 
-    speaker.tab().find(LINK, "By votes").click();
+    speaker.tab().find(LINK, "Questions and polls").click();
 
     assertThat(speaker.page().locator(".question")).containsText("Why the dip?");
   }
 
   @Test
   void anyEmojiIsAReactionButOnlyAModeratorsTickClosesAnothersQuestion() throws Exception {
-    speaker.send("Any thoughts?");
+    speaker.send("❓ Any thoughts?");
     ben.openMenuOf(ben.message("thoughts"));
     ben.tab().audit("emoji-menu");
     ben.tab().button("Another emoji").click();
@@ -155,8 +156,8 @@ class SpeakersIT extends BrowserTest {
 
     assertThat(speaker.tab().button("🇳🇿 1")).isVisible();
     assertThat(speaker.tab().button("✅ 1")).isVisible();
-    speaker.tab().find(LINK, "By votes").click();
-    assertThat(speaker.tab().button("Answered")).isVisible();
+    speaker.tab().find(LINK, "Questions and polls").click();
+    assertThat(speaker.tab().find(REGION, "Waiting")).containsText("Any thoughts?");
   }
 
   @Test

@@ -70,18 +70,15 @@ class UrgentIT extends BrowserTest {
   }
 
   @Test
-  void twoCorrectionsLeaveOneBannerAlsoOnTheProjector() throws Exception {
+  void twoCorrectionsLeaveOneBannerAlsoOnAHallsScreen() throws Exception {
     venue.addOrganiser("Olga");
     venue.addAnnouncements();
     Host gateway = start(SmallVenue.GATEWAY);
-    Tab stage = browsers.open(linkOf(gateway, "u3"));
-    stage.button("Start chatting").click();
-    stage.find(LINK, "^Members$").waitFor();
-    stage.page().evaluate("() => { location.hash = '#/browse' }");
-    stage.button("Join Hall").click();
-    stage.find(LINK, "By votes").click();
-    stage.find(LINK, "Projector").click();
-    Locator banner = stage.find(DIALOG, "Projector").locator(".urgent-banner");
+    String room = gateway.createRoom("Stage");
+    Tab chair = Chat.open(signIn(gateway), room).tab();
+    chair.find(LINK, "Questions and polls").click();
+    Tab stage = browsers.open(gateway.publicAddress() + StageIT.linkMadeBy(chair));
+    Locator banner = stage.page().locator(".alarm");
     Tab phone = browsers.open(linkOf(gateway, "u6"));
     Tab laptop = browsers.open(linkOf(gateway, "u6"));
     for (Tab each : List.of(phone, laptop)) each.button("Start chatting").click();
@@ -97,9 +94,9 @@ class UrgentIT extends BrowserTest {
     announce(laptop, "Use the WEST exit");
 
     assertThat(banner.locator("p[dir]")).hasText(new String[] {"Use the WEST exit"});
-    assertThat(banner).containsText("Urgent, corrected");
+    assertThat(phone.page().locator(".urgent-banner")).containsText("Urgent, corrected");
     assertThat(phone.page().getByText("Replaced by a correction")).hasCount(2);
-    stage.audit("projector-urgent");
+    stage.audit("screen-urgent");
     phone.audit("urgent-replaced");
   }
 

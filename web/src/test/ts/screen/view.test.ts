@@ -1,0 +1,44 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { HOLD_MILLIS, Shown, type View } from "../../../main/ts/screen/view";
+
+/** A host that holds these events: "q" approves a question, "-q" sets it aside, "!a" raises an alarm, and "-!a" ends it. */
+function answerOf(held: string[], seen: string[]): View {
+  const standing = held.filter((id) => !id.startsWith("-") && !held.includes(`-${id}`));
+  return {
+    fitness: 3,
+    questions: standing
+      .filter((id) => !id.startsWith("!"))
+      .map((id) => ({ event_id: id, text: id, status: "approved", votes: 0 })),
+    urgent: standing.filter((id) => id.startsWith("!")).map((pin) => ({ pin, body: pin })),
+    rests_on: held.slice(-1),
+    lacks: seen.filter((id) => !held.includes(id)),
+  };
+}
+
+function screen() {
+  const shown = new Shown();
+  return (millis: number, ...held: string[]) => {
+    shown.take(answerOf(held, shown.seen), millis);
+    const { urgent, questions } = shown.view!;
+    return [...urgent.map(({ body }) => body), ...questions!.map(({ text }) => text)];
+  };
+}
+
+test("a host that is behind brings back no question at once, and does not freeze the screen", () => {
+  const at = screen();
+  assert.deepEqual(at(0, "q", "-q"), []);
+  assert.deepEqual(at(1, "q"), []);
+  assert.deepEqual(at(2, "q", "-q", "r"), ["r"]);
+  assert.deepEqual(at(3, "q", "-q", "s"), ["r"]);
+  assert.deepEqual(at(3 + HOLD_MILLIS, "q", "-q", "s"), ["s"]);
+});
+
+test("it neither ends an alarm nor brings one back, and its own shows at once", () => {
+  const at = screen();
+  assert.deepEqual(at(0, "!a"), ["!a"]);
+  assert.deepEqual(at(1, "!a", "!b", "-!a"), ["!b"]);
+  assert.deepEqual(at(2, "!a", "!c"), ["!b", "!c"]);
+  assert.deepEqual(at(9 * HOLD_MILLIS, "!a", "!c"), ["!b", "!c"]);
+  assert.deepEqual(at(10 * HOLD_MILLIS, "!a", "!b", "-!a", "!c", "-!b"), ["!c"]);
+});
