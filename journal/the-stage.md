@@ -1,0 +1,42 @@
+# A talk's questions, polls and screen
+
+## The problem
+
+Every message counted as a question, so an insult with no votes went to the top of the projector. A poll could not be closed. With the default rooms, 56 of a real programme's 138 talks shared a list with another that ran at the same time. The projector needed someone's badge, and loaded the whole room into the browser to rank it.
+No new kind of event and no new verdict was allowed.
+
+## A chair's decisions
+
+| Option | |
+| --- | --- |
+| A setting for each question | The rules would check the right, and a demotion's cut would keep earlier ones. But a setting weighs 64 times its bytes, about 12 kB, so an attendee's badge has some 430: under a day of chairing. Each would stay in the state that every phone and browser fetches |
+| **A reaction** | About 2,200 for a badge. It goes through the outbox, follows its target, and any client can send one. The reader must check the right |
+
+The reader checks the *present* right, as Element does for a poll's end. A browser knows no earlier levels, so nothing else could be the same in Java and TypeScript. The price is that a demotion takes a chair's marks and closings back.
+
+A mark names the edit that the chair read, and a digest of the asker's name. Comparing order keys was the first idea, and fails twice: an edit from beyond a split can be ordered before the approval that never saw it, and a name has no place in the room's order at all.
+
+## Who is a chair
+
+| Option | |
+| --- | --- |
+| One setting in the announcements for each chair of a hall | It would follow the programme. But a phone without the programme would not count her closing, and moving a talk would reopen its polls |
+| **A moderator of each room of the hall; a speaker by a setting in the talk's room** | A room's own events decide. One tap signs a join and new levels in each room. It does not follow a later change of the programme |
+
+## Where it is counted
+
+The node counts, in an index that reads a room once in slices of 512 events and then follows its changes. A list that was folded in the browser would have been live for nothing, and would have worked in encrypted rooms. But whoever scans the code at a track's fifth talk would load every vote since its first question, about 1.5 MB of JSON for each poll of 3,000.
+The conversation still counts its own polls, since it holds their reactions anyway and a node cannot read a sealed one. So that rule alone is written twice, with one file of vectors.
+
+A screen asks twice a second. Fifty screens make 100 small requests a second, which did not seem worth a second kind of stream, and the same request notices the clock and a dead host.
+
+## Closing
+
+A ballot is one reaction with all its choices, and the last replaces the others. The app used to change a vote by a deletion and a new reaction. With closings that would lose a vote: the deletion counts whenever it is made, and the new one may come after the close.
+
+A closing carries the counts that its author saw. So "a late vote has changed this" is a function of the events, and every screen and the archive say it alike. Remembering what a screen had shown would differ with each screen's reload.
+
+## Element
+
+Giving every stock client MSC3381's types would have taken polls from nheko and from bots, which read them as text. Nothing in a request says what a client can draw, so the `User-Agent` decides. Hydrogen and Cinny run in browsers, and lose: they now show no poll.
+Element's own ids for answers would have cost up to 330 bytes in each poll's text. They are replaced by numbers, and matrix-js-sdk takes its poll from the copy that comes back.
