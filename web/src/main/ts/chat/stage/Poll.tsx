@@ -41,9 +41,8 @@ interface Props {
 export function PollView({ room, target, poll, result, counted, mayClose }: Props) {
   const [isClosing, setClosing] = useState(false);
   const own = ownVoteOn(room, target, (key) => !!choicesIn(key, poll));
-  // What waits in the outbox is shown as if it had gone.
-  const unsent = result.closed ? undefined : own.unsent[own.unsent.length - 1];
-  const chosen = unsent ? choicesIn(unsent.key, poll)! : counted;
+  // A ballot that is in the outbox, or later than the result, is shown as if it had been counted.
+  const chosen = own.lastKey && !result.closed ? choicesIn(own.lastKey, poll)! : counted;
   const voters = result.voters - Math.sign(counted.length) + Math.sign(chosen.length);
   const isOpen = !result.closed && room.mayPost.value;
   const react = (key: string) => attempt(room, { kind: "react", key, target: target.id });

@@ -1,6 +1,7 @@
 import type { ComponentChildren } from "preact";
 import { dotted, numeral, t } from "../../common/i18n";
 import { attempt, toggleReaction } from "../conversation/Reactions";
+import { verdictOf } from "../model/events";
 import type { Room } from "../model/Room";
 import { MARKS } from "./chairs";
 import { ownVoteOn } from "./ownVote";
@@ -47,32 +48,48 @@ const isListed = (room: Room, stage: Stage, { sender, status }: Item) =>
   !room.session.screening.hidesWordsOf(sender) ||
   (stage.is_chair && (status === "up" || status === "approved"));
 
-export function Polls({ room, stage }: Props) {
+/** The user's reactions that the page has loaded, which may be later than the node's last answer. */
+function ownReactionsTo(room: Room, id: string) {
+  const own = room.timeline.events.value.filter(({ sender }) => sender === room.session.user);
+  const deleted = own.map(({ redacts }) => redacts);
+  const reactions = own.filter(
+    (each) =>
+      each.content["m.relates_to"]?.event_id === id &&
+      !deleted.includes(each.event_id) &&
+      !verdictOf(each),
+  );
+  return { reactions, deleted };
+}
+
+/** The one that is up goes above the questions, and the others below. */
+export function Polls({ room, stage, areUp }: Props & { areUp: boolean }) {
+  const polls = stage.polls.filter(
+    (poll) => (poll.status === "up") === areUp && isListed(room, stage, poll),
+  );
+  if (polls.length === 0) return null;
   const mayMark = stage.is_chair && room.mayPost.value;
   return (
     <ul class="rows" aria-label={t("Polls")}>
-      {stage.polls
-        .filter((poll) => isListed(room, stage, poll))
-        .map((poll) => (
-          <li key={poll.event_id} class={`stage-part ${poll.status}`}>
-            <PollView
-              room={room}
-              target={{ id: poll.event_id }}
-              poll={poll}
-              result={poll}
-              counted={poll.own}
-              mayClose={poll.may_close}
-            />
-            {isMarkUnsent(room, poll) && <p class="quiet">{t("Not sent yet.")}</p>}
-            {mayMark && (
-              <div class="stage-buttons">
-                <Deed act={() => mark(room, poll, poll.status === "up" ? "aside" : "up")}>
-                  {poll.status === "up" ? t("Take off the screen") : t("Put up")}
-                </Deed>
-              </div>
-            )}
-          </li>
-        ))}
+      {polls.map((poll) => (
+        <li key={poll.event_id} class={`stage-part ${poll.status}`}>
+          <PollView
+            room={room}
+            target={{ id: poll.event_id, ...ownReactionsTo(room, poll.event_id) }}
+            poll={poll}
+            result={poll}
+            counted={poll.own}
+            mayClose={poll.may_close}
+          />
+          {isMarkUnsent(room, poll) && <p class="quiet">{t("Not sent yet.")}</p>}
+          {mayMark && (
+            <div class="stage-buttons">
+              <Deed act={() => mark(room, poll, poll.status === "up" ? "aside" : "up")}>
+                {poll.status === "up" ? t("Take off the screen") : t("Put up")}
+              </Deed>
+            </div>
+          )}
+        </li>
+      ))}
     </ul>
   );
 }
@@ -124,7 +141,11 @@ function QuestionRow({ room, stage, question }: Props & { question: Question }) 
   const { event_id: id, status, text, approved_text, name, votes, own_votes = [] } = question;
   const content = { "m.relates_to": { key: VOTE } };
   const sender = room.session.user;
-  const target = { id, reactions: own_votes.map((event_id) => ({ event_id, sender, content })) };
+  const { reactions, deleted } = ownReactionsTo(room, id);
+  const earlier = own_votes
+    .filter((vote) => !deleted.includes(vote) && !room.timeline.get(vote))
+    .map((event_id) => ({ event_id, sender, content }));
+  const target = { id, reactions: [...earlier, ...reactions] };
   // What waits in the outbox is shown as if it had gone.
   const { sent, unsent, isTakenBack, warning } = ownVoteOn(room, target, (key) => key === VOTE);
   const hasVoted = unsent.length > 0 || (sent.length > 0 && !isTakenBack);
@@ -151,7 +172,7 @@ function QuestionRow({ room, stage, question }: Props & { question: Question }) 
           disabled={!room.mayPost.value}
           onClick={(event) => event.detail < 2 && toggleReaction(room, target, VOTE)}
         >
-          {VOTE} {numeral(votes - Math.sign(sent.length) + Number(hasVoted))}
+          {VOTE} {numeral(votes - Math.sign(own_votes.length) + Number(hasVoted))}
         </button>
         {stage.is_chair && room.mayPost.value && (
           <ChairsButtons room={room} stage={stage} question={question} />

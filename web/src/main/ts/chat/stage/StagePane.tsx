@@ -116,8 +116,9 @@ function OneStage({ room, id, talk, all }: { room: Room; id: string; talk?: Talk
           </a>
         </p>
       )}
-      {stage && <Polls room={room} stage={stage} />}
+      {stage && <Polls room={room} stage={stage} areUp />}
       {stage && <Questions room={room} stage={stage} talk={id} />}
+      {stage && <Polls room={room} stage={stage} areUp={false} />}
       {dialog === "ask" && <Ask room={room} talk={id} onClose={onClose} />}
       {dialog === "poll" && <NewPoll room={room} talk={id} onClose={onClose} />}
       {dialog === "screen" && issuer && (

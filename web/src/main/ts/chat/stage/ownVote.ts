@@ -12,12 +12,11 @@ export interface Target {
 /** The user's votes on a message, with what still waits in the outbox. */
 export function ownVoteOn(room: Room, message: Target, isVote: (key: string) => boolean) {
   const { session } = room;
-  const sent = (message.reactions ?? [])
-    .filter(
-      ({ sender, content }) =>
-        sender === session.user && isVote(content["m.relates_to"]?.key ?? ""),
-    )
-    .map((each) => each.event_id);
+  const keyOf = ({ content }: Pick<RoomEvent, "content">) => content["m.relates_to"]?.key ?? "";
+  const own = (message.reactions ?? []).filter(
+    (each) => each.sender === session.user && isVote(keyOf(each)),
+  );
+  const sent = own.map((each) => each.event_id);
   const outgoing = room.outgoing.value.filter(({ refusal }) => !refusal);
   const unsent = outgoing.flatMap(({ id, deed }) =>
     deed.kind === "react" && deed.target === message.id && isVote(deed.key)
@@ -37,5 +36,6 @@ export function ownVoteOn(room: Room, message: Target, isVote: (key: string) => 
           "Your vote is only on this {node, select, device {device} server {server} other {gateway}}.",
           { node: nodeOf(session) },
         );
-  return { sent, unsent, takingBack, isTakenBack, warning };
+  const lastKey = [...own.map(keyOf), ...unsent.map(({ key }) => key)].pop();
+  return { sent, lastKey, unsent, takingBack, isTakenBack, warning };
 }

@@ -221,8 +221,9 @@ class EverydayIT extends BrowserTest {
     assertThat(olga.tab().button("^😁 1$")).isVisible();
 
     olga.page().setViewportSize(320, 568);
-    go(olga, "room/" + room() + "/votes");
-    assertThat(olga.page().locator(".question .text").boundingBox().width).isGreaterThan(150);
+    olga.send("❓ Why?");
+    go(olga, "room/" + room() + "/stage");
+    assertThat(olga.page().locator(".question p[dir]").boundingBox().width).isGreaterThan(150);
     olga.tab().photograph("questions-320");
   }
 

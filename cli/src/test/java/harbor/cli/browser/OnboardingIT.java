@@ -261,7 +261,8 @@ class OnboardingIT extends BrowserTest {
     Locator questions = ben.page().locator(".question");
     assertThat(questions).containsText(new String[] {"Why this?", "safe"});
     questions.last().getByTitle("Vote").click();
-    assertThat(questions.first()).containsText(Pattern.compile("safe.*👍 1"));
+    tab.page().evaluate("route => { location.hash = route }", ben.page().evaluate("location.hash"));
+    assertThat(tab.page().locator(".question").first()).containsText(Pattern.compile("safe.*👍 1"));
     ben.audit("questions");
   }
 
