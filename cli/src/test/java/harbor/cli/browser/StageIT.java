@@ -77,6 +77,7 @@ class StageIT extends BrowserTest {
     olga.button("^Mint 1$").click();
     assertThat(chair.button("^Mint 2$")).isVisible();
     chair.audit("stage-chair");
+    assertThat(chair.button("Close the poll")).hasCount(1);
     chair.button("Close the poll").click();
     chair.button("Close the poll").last().click();
     press(chair, "You fool", "Set aside");
