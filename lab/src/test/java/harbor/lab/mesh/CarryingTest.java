@@ -62,6 +62,27 @@ class CarryingTest {
         .isLessThan(quiet.airBytes("floor", 520, 1_000) * 3 / 2);
   }
 
+  /** Before their tree reaches the gateway, they may have taken each other for keepers. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void phonesThatStartTogetherDoNotGoOnVouchingForEachOther(int seed) {
+    Plan plan = new Plan(150, seed);
+    List<String> home = plan.nodes("home", "home", 1);
+    List<String> gateway = plan.nodes("g", "gateway", 1, 0, 0);
+    List<String> phones = plan.nodes("p", "phone", 24, 6, 10);
+    plan.cell("net", Plan.INTERNET, gateway);
+    plan.cell("floor", Plan.ANDROID, all(gateway, phones));
+    plan.otherRooms(home, 5, 35, 10);
+    plan.room("session", all(home, phones));
+    plan.talk("session", home, 5, 35, 1);
+    plan.befall(1, "kill", phones);
+    plan.befall(60, "start", phones);
+    plan.befall(61, "pocket", phones.subList(0, 16));
+    plan.expectCaughtUp(62, 40);
+
+    plan.assertHolds();
+  }
+
   private static Plan morningAfter(int othersPerSecond, boolean inPockets) {
     Plan plan = new Plan(1_300);
     plan.nodes("home", "home", 1);

@@ -146,9 +146,8 @@ final class FetchJob {
   /**
    * A relay may have passed on another event with the same hint. Nobody sends that one's enrolment,
    * and it would stand in for the right one for as long as orphans are kept. Many are no twins, and
-   * the first search for their signers has been given up. If something has failed to come, it may
-   * be their enrolment, which a relay gives only by its hint. So they count as missed, and stay at
-   * hand for the next round, which has it named again.
+   * their sender is asked who signed them. But a relay gives an enrolment only by its hint. So they
+   * count as missed, and stay at hand for the next round, which has their enrolments named.
    */
   private void seeToOrphansIfStuck() {
     boolean isStuck = !awaited.isEmpty() && awaited.stream().allMatch(pullContext::isAtHand);
@@ -156,10 +155,13 @@ final class FetchJob {
     long patience = missed > 0 ? PATIENCE_AFTER_LOSS_MILLIS : ORPHAN_PATIENCE_MILLIS;
     if (!isStuck || context.timers.since(stuckAt) <= patience) return;
     stuckAt = context.timers.now();
-    if (awaited.size() <= ORPHANS_DROPPED_MAX) awaited.forEach(pullContext::dropOrphan);
-    else if (missed > 0) {
-      missed += awaited.size();
-      awaited.clear();
-    } else if (lastSource != null) pullContext.askWhoSigned(awaited, lastSource);
+    if (awaited.size() <= ORPHANS_DROPPED_MAX) {
+      awaited.forEach(pullContext::dropOrphan);
+      return;
+    }
+    if (lastSource != null) pullContext.askWhoSigned(awaited, lastSource);
+    if (missed == 0 && context.roster.isAwaited()) return;
+    missed += awaited.size();
+    awaited.clear();
   }
 }

@@ -85,6 +85,8 @@ final class RoomSweep extends Sweep {
       // A page's events pass for held if their hints are, but a creation is known by its whole id.
       if (room != null && context.held.hasHint(topic) && !context.holdings.holds(room))
         fetchJob.add(topic, source, true, false);
+      // The page opens its gap with the next commit. Until then the backfill would pass for urgent.
+      if (!hasFailed()) return false;
     }
     fetchJob.review();
     leftHistory = !hasFailed() && !isAsking() && isBackfilling() && hasBetterSource();
@@ -198,6 +200,7 @@ final class RoomSweep extends Sweep {
   boolean wantsNeeds(Stretch stretch, int count) {
     return room == null
         || followsLostOrphans
+        || context.holdings.paging().hasGap(room)
         || stretch.differences() > REPAIR_MAX
         || count < FRESH_BELOW;
   }

@@ -57,6 +57,40 @@ class GapClosingTest {
     assertThat(phone.shelf.gaps).isEmpty();
   }
 
+  @Test
+  void oneThatOpensAfterALongQuietIsClosedAtOnce() {
+    Rig phone = row.add(Samples.BEN, PullTest.withRoom(TALK), ROOM);
+    row.add(Samples.GATEWAY, PullTest.withRoom(TALK));
+    row.start();
+    row.pass(600_000);
+
+    phone.shelf.gaps.add(ROOM);
+    row.pass(5_000);
+
+    assertThat(phone.shelf.gaps).isEmpty();
+  }
+
+  @Test
+  void oneThatOutlastsTheKeepersWordIsSweptAgainSoonAndThenOnceAMinute() {
+    Rig phone = row.add(Samples.BEN, PullTest.withRoom(TALK), ROOM);
+    row.add(Samples.GATEWAY, PullTest.withRoom(TALK));
+    phone.shelf.gaps.add(ROOM);
+    List<Boolean> words = new ArrayList<>();
+    phone.shelf.paging =
+        new NoPages(phone.shelf.gaps) {
+          @Override
+          public void whole(EventId room, boolean byKeeper) {
+            words.add(byKeeper);
+          }
+        };
+    row.start();
+
+    row.pass(25_000);
+    assertThat(words).hasSizeGreaterThanOrEqualTo(3);
+    row.pass(600_000);
+    assertThat(words).hasSizeBetween(14, 20);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aKeepersCountOutlastsTheKeeper(boolean neighbourIsMember) {

@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.event.Device;
 import harbor.room.event.Event;
+import harbor.room.graph.OrderKey;
+import harbor.room.window.Page;
+import harbor.room.window.PageEnd;
+import harbor.room.window.PageQuery;
+import harbor.sync.NoPages;
 import harbor.sync.Rig;
 import harbor.sync.Samples;
 import harbor.sync.Tap;
@@ -21,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +57,27 @@ class HoldersTest {
     pass(40_000);
     assertThat(radio.rooms.pagesSought()).isEmpty();
     assertThat(radio.rooms.historiesOffered()).containsExactly(ROOM.hint());
+  }
+
+  @Test
+  void inACrowdOnlyThePageComesThoughItsGapOpensAMomentLater() {
+    connect(Samples.CY, TALK);
+    servePages(connectAsHolder(TALK.subList(0, 130)));
+    List<PageQuery> fetched = new ArrayList<>();
+    phone.shelf.paging =
+        new NoPages(phone.shelf.gaps) {
+          @Override
+          public void fetched(PageQuery query, PageEnd end, boolean byKeeper) {
+            fetched.add(query);
+          }
+        };
+
+    for (int step = 0; step < 100; step++) {
+      pass(STEP_MILLIS);
+      if (!fetched.isEmpty()) phone.shelf.gaps.add(ROOM);
+    }
+
+    assertThat(TALK.size() - lacking() - STALE.size()).isEqualTo(PageQuery.OPENING_MESSAGES);
   }
 
   @Test
@@ -161,6 +188,19 @@ class HoldersTest {
     rig.shelf.joined.add(ROOM);
     rig.shelf.arePublic = true;
     return rig;
+  }
+
+  private static void servePages(Peer holder) {
+    List<Event> talk = TALK.stream().filter(each -> holder.rig.shelf.holds(each.id())).toList();
+    holder.rig.shelf.paging =
+        new NoPages(Set.of()) {
+          @Override
+          public Page page(PageQuery query) {
+            List<Event> newest =
+                talk.subList(talk.size() - ((PageQuery.Newest) query).messages(), talk.size());
+            return new Page(newest, PageEnd.at(new OrderKey(0, ROOM)), 1);
+          }
+        };
   }
 
   private Peer connectAsHolder(List<Event> talk) {

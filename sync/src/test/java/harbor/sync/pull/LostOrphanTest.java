@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LostOrphanTest {
@@ -47,6 +48,29 @@ class LostOrphanTest {
     }
 
     assertThat(phone.shelf.holds(last.id())).isTrue();
+  }
+
+  /** A sweep for so few asks for no needs, and the relay cannot say who has signed them. */
+  @ParameterizedTest(name = "the room has a gap: {0}")
+  @CsvSource({"false, 15000", "true, 3000"})
+  void severalThatComeThroughARelayDoNotWaitUntilTheyLapse(boolean hasGap, long millis) {
+    Rig phone = row.add(Samples.BEN, PullTest.withRoom(TALK.subList(0, 35)), PullTest.ROOM);
+    if (hasGap) phone.shelf.gaps.add(PullTest.ROOM);
+    row.add(Samples.ANA, List.of());
+    addGateway();
+    phone.orphansTheForged = true;
+    phone.forged.addAll(TALK.subList(35, 40));
+    row.lie =
+        item -> {
+          if (isPartOf(ENROLMENT.id().hint(), item)) phone.forged.clear();
+          return item;
+        };
+
+    row.start();
+    row.pass(millis);
+
+    assertThat(TALK).allMatch(each -> phone.shelf.holds(each.id()));
+    assertThat(phone.shelf.gaps).isEmpty();
   }
 
   /** A relay that holds it takes a second request for a sign of a twin, and asks its own source. */
