@@ -52,7 +52,7 @@ final class RequestQueue {
   List<Write> take() {
     if (entries.isEmpty()) return List.of();
     boolean isHolding = readiness.state.isHolding();
-    if (isHolding && !readiness.state.wasOnlyRestarted()) return List.of();
+    if (isHolding && !readiness.state.wasOnlyRestarted()) return takeWhatSignsNothing();
     List<Write> taken = new ArrayList<>();
     Map<DeviceId, List<Request>> waiting = new HashMap<>();
     List<Entry> all = List.copyOf(entries);
@@ -74,6 +74,16 @@ final class RequestQueue {
     // What waits for the hold is due at its very end.
     dueAt =
         entries.isEmpty() ? Timers.NEVER : clock.steadyMillis() + (isHolding ? 0 : REVIEW_MILLIS);
+    return taken;
+  }
+
+  /** A new phone opens the announcements first, and its other rooms would wait behind those. */
+  private List<Write> takeWhatSignsNothing() {
+    List<Write> taken = new ArrayList<>();
+    while (!entries.isEmpty()
+        && entries.get(0).write() instanceof Submission first
+        && first.signsNothing()) taken.add(entries.remove(0).write());
+    if (entries.isEmpty()) dueAt = Timers.NEVER;
     return taken;
   }
 

@@ -58,6 +58,12 @@ record Submission(
     return sign();
   }
 
+  /** Whether it is such a join. No unknown past of this device can make that wrong. */
+  boolean signsNothing() {
+    Room followed = request.action() instanceof Action.Join ? roomOnlyFollowed() : null;
+    return followed != null && archive.followers.needsNoJoin(followed, request.author());
+  }
+
   private @Nullable Room roomOnlyFollowed() {
     UserId user = request.author().user();
     if (!archive.followers.followedBy(user).contains(request.room())) return null;

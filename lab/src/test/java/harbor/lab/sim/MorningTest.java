@@ -54,6 +54,18 @@ class MorningTest {
     assertThat(linesOf(Line.Refused.class)).extracting(Line.Refused::node).containsExactly("ben");
   }
 
+  /** The phone holds its sends while it asks for its own past, which nobody has. */
+  @Test
+  void aNewPhoneFollowsARoomBeforeItMaySign() throws IOException {
+    String json = Files.readString(FILE).replace("\"at\": 12,", "\"at\": 2,");
+
+    Simulation.run(Scenario.parse(json), record::add, seconds -> {});
+
+    assertThat(linesOf(Line.Done.class).filter(done -> done.node().equals("dee")))
+        .singleElement()
+        .satisfies(done -> assertThat(done.t()).isLessThan(6));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
