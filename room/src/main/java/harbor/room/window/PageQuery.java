@@ -12,8 +12,11 @@ public sealed interface PageQuery {
   /** A holder gives no more than this, whatever is asked. */
   int MESSAGES_MAX = 512;
 
-  /** The 50 that the app shows, and some for what is said while a phone finds its way in. */
-  int OPENING_MESSAGES = 60;
+  /** What the app shows of a room that it opens. */
+  int SHOWN_MESSAGES = 50;
+
+  /** Those, and some for what is said while a phone finds its way in. */
+  int OPENING_MESSAGES = SHOWN_MESSAGES + 10;
 
   EventId room();
 

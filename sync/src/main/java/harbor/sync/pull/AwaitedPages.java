@@ -77,14 +77,13 @@ final class AwaitedPages {
   private void askIfDue(Round.Means means, PageQuery page) {
     int before = times.getOrDefault(page, 0);
     long rested = context.timers.since(endedAt.getOrDefault(page, Timers.LONG_AGO));
-    if (running.containsKey(page) || rested < RETRY_MILLIS << Math.min(before / 2, DOUBLINGS_MAX))
-      return;
-    int tries = failures + before;
+    if (rested < RETRY_MILLIS << Math.min(before / 2, DOUBLINGS_MAX)) return;
     int room = page.room().hint();
     boolean isOpening = page instanceof PageQuery.Newest && !endedAt.containsKey(page);
     Neighbour holder = isOpening ? means.holders().of(room) : null;
     if (holder != null) fetch(means, page, holder, Round.SOURCE_ONLY);
-    if (holder != null || (isOpening && means.holders().isWorthWaitingFor(room))) return;
+    if (running.containsKey(page) || (isOpening && means.holders().isWorthWaitingFor(room))) return;
+    int tries = failures + before;
     Neighbour source = means.sourceForTry(tries);
     boolean floods =
         tries % TRIES_PER_FLOOD == TRIES_PER_FLOOD - 1 && !means.routes().fewPeers().isEmpty();

@@ -29,6 +29,12 @@ final class Holders {
   /** With so many others in sight that lack theirs, the tree cannot carry even their pages. */
   private static final int CROWD_FROM = 8;
 
+  /** The radio needs a moment to learn what is sought, and a peer may be a holder already. */
+  private static final long LOOK_MILLIS = 100;
+
+  /** Of a crowd that comes together, one is about to become a holder. */
+  private static final long NO_HOLDER_MILLIS = 4_000;
+
   /** Several dials. After that a room is fetched the long way. */
   private static final long PATIENCE_MILLIS = 30_000;
 
@@ -125,7 +131,8 @@ final class Holders {
     Surroundings around = radio.surroundings();
     boolean isCrowded = around.isJammed() || around.lackingPages() >= CROWD_FROM;
     boolean isExpected = answerFor(room) != Link.NO_HOLDER;
-    if (search.need == Need.PAGE) return isCrowded && (isExpected || waited < PATIENCE_MILLIS / 2);
+    if (search.need == Need.PAGE)
+      return waited < LOOK_MILLIS || (isCrowded && (isExpected || waited < NO_HOLDER_MILLIS));
     return !wantsEarlierPages() && (isExpected || !hasTurn || around.behind() >= CROWD_FROM);
   }
 

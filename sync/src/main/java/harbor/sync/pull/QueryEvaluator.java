@@ -46,6 +46,9 @@ final class QueryEvaluator {
   /** Its creator names a room at once. */
   private static final int OPENING_EVENTS = 8;
 
+  /** The last of a crowd finds its way in within so long. */
+  private static final long WAY_IN_MILLIS = 120_000;
+
   private static final int COUNTED_MAX = 4_096;
 
   /**
@@ -183,7 +186,7 @@ final class QueryEvaluator {
       if (isLarge) context.rooms.hurry(room);
       return null;
     }
-    Page page = context.holdings.paging().page(query);
+    Page page = context.holdings.paging().page(withoutIdleMargin(query));
     if (page != null) steps.add((double) STEPS_PER_READ * page.reads());
     if (page == null || page.events().size() > Answer.HINTS_MAX)
       return Answer.bare(Answer.Form.UNKNOWN, false, 0);
@@ -199,6 +202,17 @@ final class QueryEvaluator {
         isLarge && !whole && !isBehind.getAsBoolean()
             ? page.end()
             : page.end().withoutMembersWord());
+  }
+
+  /** An opening page has a margin for what is said meanwhile, which a quiet room does not need. */
+  private PageQuery withoutIdleMargin(PageQuery query) {
+    boolean isOpening = query.equals(PageQuery.newest(query.room(), PageQuery.OPENING_MESSAGES));
+    RoomHints mine = isOpening ? context.rooms.of(query.room().hint()) : null;
+    if (mine == null) return query;
+    long since = Math.max(0, context.eventAges.nowMillis() - WAY_IN_MILLIS);
+    int lately = mine.count(new Range(Range.positionOf(since, 0), Range.ALL.to()));
+    return PageQuery.newest(
+        query.room(), Math.min(PageQuery.OPENING_MESSAGES, PageQuery.SHOWN_MESSAGES + lately));
   }
 
   private Answer selection(List<? extends Event> events, boolean whole) {

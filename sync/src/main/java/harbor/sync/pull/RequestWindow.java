@@ -36,12 +36,12 @@ final class RequestWindow {
   private static final int PEERS_IN_A_ROW = 2;
 
   private final Lane lane;
-  private final int least;
+  private final boolean urgent;
   private final DecayingCounter delivered;
 
   RequestWindow(Lane lane, Timers timers, boolean urgent) {
     this.lane = lane;
-    this.least = urgent ? URGENT_FIRST : BACKFILL_FIRST;
+    this.urgent = urgent;
     this.delivered = new DecayingCounter(timers, (long) ROUND_TRIPS * lane.bulkRoundTripMillis());
   }
 
@@ -58,7 +58,9 @@ final class RequestWindow {
   }
 
   int size() {
-    int first = least * (lane.channel.wasLatelyFull() ? 1 : CALM_FACTOR);
+    // A link that loses nothing cannot be overrun, and in a jam each request takes seconds.
+    boolean isSparing = lane.channel.wasLatelyFull() && !(urgent && lane.link.isLossless());
+    int first = (urgent ? URGENT_FIRST : BACKFILL_FIRST) * (isSparing ? 1 : CALM_FACTOR);
     if (isRoomy(lane) || lane.isBroadcast()) first = ROOMY_FIRST;
     return (int) Math.min(first + 2 * delivered.count(), sizeMax());
   }
