@@ -1,6 +1,7 @@
 import { render } from "preact";
 import { useState } from "preact/hooks";
 import { t } from "../common/i18n";
+import { wordIn } from "../chat/entry/poster";
 import { ScanStep } from "../chat/entry/ScanStep";
 import { advice } from "../chat/entry/signIn";
 import { android } from "../common/android";
@@ -14,7 +15,12 @@ function Scan() {
   async function offer(text: string | Promise<string>) {
     setBusy(true);
     try {
-      setProblem(android ? android.offerBadge(await text) : t("This page is for the Android app."));
+      const code = await text;
+      if (wordIn(code))
+        setProblem(
+          t("That is the poster. Open it in your browser, and take your badge from its Settings."),
+        );
+      else setProblem(android ? android.offerBadge(code) : t("This page is for the Android app."));
     } catch (failure) {
       setProblem(advice(failure));
     }

@@ -1,4 +1,5 @@
 import type { ComponentChild } from "preact";
+import { closureOf } from "../poster/closure";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { afterColon, t } from "../../common/i18n";
 import { keepTrying } from "../model/requests";
@@ -74,7 +75,7 @@ function obstacleIn(room: Room): ComponentChild {
         {t("You each began a conversation. Go on in the other one.")}
       </a>
     );
-  if (mayPost.value) return undefined;
+  if (mayPost.value) return closureOf(room);
   if (state.levelOf(room.session.user) < 0) return t("You may not post here.");
   const isForModerators = (state.levels.value?.events_default ?? 0) <= MODERATOR;
   return isForModerators

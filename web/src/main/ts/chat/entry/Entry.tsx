@@ -18,7 +18,8 @@ import {
 import { farewell, noteEnd } from "./farewell";
 import { FarewellPage } from "./FarewellPage";
 import { Onboarding } from "./Onboarding";
-import { keepPendingBadge, pendingBadge } from "./pendingBadge";
+import { dropPending, pending } from "./pending";
+import { linkWith } from "./poster";
 import { advice } from "./signIn";
 import { beginSignIn, lockAbsent } from "./signOut";
 import { isTooOld } from "./TooOld";
@@ -42,8 +43,11 @@ const restored = Promise.race([restoreLogin().then(lockAbsent), pause(RESTORE_PA
 
 async function stageInAddress(): Promise<Stage | undefined> {
   const [token, code] = [takeFromAddress("token"), takeFromAddress("badge")];
+  const word = takeFromAddress("join");
   await restored;
   if (token) return { at: "token", token };
+  // People open the app by the poster again and again.
+  if (word && !keptLogin()) return { at: "onboarding", code: linkWith(word) };
   return code && !isSignedInWith(code) ? { at: "onboarding", code } : undefined;
 }
 
@@ -64,9 +68,9 @@ function isSignedInWith(code: string): boolean {
 
 function keptStage(problem?: string): Stage {
   const login = keptLogin();
-  if (!login) return { at: "onboarding", problem, code: pendingBadge() };
+  if (!login) return { at: "onboarding", problem, code: pending("code") };
   // Another tab may have signed in meanwhile.
-  keepPendingBadge(undefined);
+  dropPending();
   return { at: "app", login };
 }
 

@@ -1,5 +1,5 @@
 import { useEffect, useRef, useState } from "preact/hooks";
-import { t } from "../../common/i18n";
+import { sentences, t } from "../../common/i18n";
 import { isBlank } from "../text/scripts";
 import { LinkWarning } from "./LinkWarning";
 
@@ -7,6 +7,8 @@ const NAME_BYTES_MAX = 64;
 
 interface Props {
   suggested: string;
+  /** Whether she comes by the poster. */
+  isVisitor: boolean;
   /** The badge that is signed in here now. */
   replaced?: string;
   busy: boolean;
@@ -15,7 +17,7 @@ interface Props {
   onBack: () => void;
 }
 
-export function NameStep({ suggested, replaced, busy, problem, onName, onBack }: Props) {
+export function NameStep({ suggested, isVisitor, replaced, busy, problem, onName, onBack }: Props) {
   const [typed, setTyped] = useState(suggested);
   const field = useRef<HTMLInputElement>(null);
   useEffect(() => field.current!.focus(), []);
@@ -28,7 +30,12 @@ export function NameStep({ suggested, replaced, busy, problem, onName, onBack }:
         {[...name][0]?.toUpperCase()}
       </div>
       <h1>{t("What should people call you?")}</h1>
-      <p class="quiet">{t("Everyone at the event sees this name. You can change it later.")}</p>
+      <p class="quiet">
+        {sentences(
+          t("Everyone at the event sees this name. You can change it later."),
+          isVisitor && t("You enter as a guest. Your badge will be in Settings, to save."),
+        )}
+      </p>
       {replaced && (
         <p class="problem">
           {t(
@@ -66,7 +73,7 @@ export function NameStep({ suggested, replaced, busy, problem, onName, onBack }:
       </form>
       <div class="entry-others">
         <button disabled={busy} onClick={onBack}>
-          {t("Use another badge")}
+          {isVisitor ? t("Back") : t("Use another badge")}
         </button>
       </div>
     </>

@@ -7,9 +7,11 @@ import { Badge } from "./Badge";
 import { noteEnd } from "./farewell";
 import { keptLogin, type Login } from "./login";
 import { NameStep } from "./NameStep";
-import { keepPendingBadge } from "./pendingBadge";
+import { dropPending, keepPending } from "./pending";
+import { checkWord, enterByPoster, linkWith, wordIn } from "./poster";
 import { ScanStep } from "./ScanStep";
 import { advice, type Holder, holderOf, signIn } from "./signIn";
+import { WordForm } from "./WordForm";
 
 interface Props {
   /** From a link. Nothing is signed until the person has seen whose badge it is. */
@@ -20,9 +22,10 @@ interface Props {
   onStay: () => void;
 }
 
-/** From a badge to a login. The badge is kept only until then. */
+/** From a badge, or the poster's word, to a login. A printed badge is kept only until then. */
 export function Onboarding({ code, problem: earlier, onLogin, onStay }: Props) {
   const [holder, setHolder] = useState<Holder>();
+  const [word, setWord] = useState<string>();
   const [busy, setBusy] = useState(false);
   const [problem, setProblem] = useState(earlier);
 
@@ -39,15 +42,22 @@ export function Onboarding({ code, problem: earlier, onLogin, onStay }: Props) {
   const read = (text: string | Promise<string>) =>
     attempt(async () => {
       const given = await text;
-      const badge = Badge.parse(given);
-      setHolder(
-        await holderOf(badge).catch(async (failure) => {
-          await noteEnd(failure, badge);
-          throw failure;
-        }),
-      );
-      if (!kept) keepPendingBadge(given);
+      const posters = wordIn(given);
+      if (posters) await checkWord(posters);
+      setHolder(posters ? undefined : await checked(Badge.parse(given)));
+      setWord(posters);
+      if (!kept) keepPending("code", given);
     });
+
+  const enter = (name: string) =>
+    attempt(async () => {
+      const [login, badge] = holder
+        ? await enterAs(holder, name)
+        : await enterByPoster(word!, name);
+      await onLogin(login, badge);
+      dropPending();
+    });
+  const isNaming = holder !== undefined || word !== undefined;
 
   useEffect(() => {
     if (code) read(code);
@@ -55,30 +65,26 @@ export function Onboarding({ code, problem: earlier, onLogin, onStay }: Props) {
 
   return (
     <main class="entry">
-      {holder ? (
+      {isNaming ? (
         <NameStep
-          key={holder.badge}
-          suggested={holder.name}
+          key={holder?.badge}
+          suggested={holder?.name ?? ""}
+          isVisitor={!holder}
           replaced={kept && badgeOf(kept.user)}
           busy={busy}
           problem={problem}
-          onName={(name) =>
-            attempt(async () => {
-              const arriving = name === holder.name ? {} : { name };
-              const login = await signIn(holder);
-              keepPendingBadge(undefined);
-              await onLogin({ ...login, arriving }, holder.badge);
-            })
-          }
+          onName={enter}
           onBack={() => {
-            keepPendingBadge(undefined);
+            dropPending();
             setHolder(undefined);
+            setWord(undefined);
             setProblem(undefined);
           }}
         />
       ) : (
         <ScanStep busy={busy} problem={problem} onCode={read} onProblem={setProblem} />
       )}
+      {!isNaming && <WordForm busy={busy} onWord={(typed) => read(linkWith(typed))} />}
       {kept && (
         <div class="entry-others">
           <button disabled={busy} onClick={onStay}>
@@ -87,7 +93,18 @@ export function Onboarding({ code, problem: earlier, onLogin, onStay }: Props) {
         </div>
       )}
       <AppOffer code={code} />
-      {!holder && !busy && <LanguageChoice />}
+      {!isNaming && !busy && <LanguageChoice />}
     </main>
   );
+}
+
+const checked = (badge: Badge) =>
+  holderOf(badge).catch(async (failure) => {
+    await noteEnd(failure, badge);
+    throw failure;
+  });
+
+async function enterAs(holder: Holder, name: string): Promise<[Login, Badge]> {
+  const arriving = name === holder.name ? {} : { name };
+  return [{ ...(await signIn(holder)), arriving }, holder.badge];
 }

@@ -1,5 +1,5 @@
 import { HARBOR, Refusal } from "../../common/api";
-import { pause, type Request } from "../model/requests";
+import { pause, type Request, roomPath } from "../model/requests";
 import { toast } from "../ui/Toasts";
 import { amendLogin, type Login } from "./login";
 import { advice } from "./signIn";
@@ -8,7 +8,7 @@ import { advice } from "./signIn";
 const RETRY_MILLIS_MAX = 2_000;
 
 /**
- * Does what onboarding still owes: the name, and opening the announcements. A node that has just
+ * Does what onboarding still owes: the name, and opening the first room. A node that has just
  * started may know no room yet, so this goes on behind the app, and after a reload.
  */
 export async function arrive(login: Login, request: Request, signal: AbortSignal): Promise<void> {
@@ -19,13 +19,18 @@ export async function arrive(login: Login, request: Request, signal: AbortSignal
     const body = { displayname: arriving.name };
     await insist(signal, () => request("PUT", `/profile/${user}/displayname`, body));
     if (signal.aborted) return;
-    owe({});
+    owe({ room: arriving.room });
   }
+  const open = (room: string) => {
+    // Whoever has gone somewhere meanwhile is left there.
+    if (!signal.aborted && location.hash.length <= "#/".length) location.hash = `#/room/${room}`;
+  };
+  const { room } = arriving;
+  if (room)
+    await insist(signal, () => request("POST", roomPath(room, "join"), {}).then(() => open(room)));
   await insist(signal, async () => {
     const { room_id } = await request<{ room_id: string }>("GET", `${HARBOR}/announcements`);
-    if (signal.aborted) return;
-    // Whoever has gone somewhere meanwhile is left there.
-    if (location.hash.length <= "#/".length) location.hash = `#/room/${room_id}`;
+    open(room_id);
   });
   if (!signal.aborted) owe(undefined);
 }

@@ -8,8 +8,10 @@ export interface Login {
   user: string;
   /** If the browser keeps its own key, with which it can get a token from any host. */
   device?: DeviceKey;
-  /** Until onboarding has done all that it promised. The name is there until it is set. */
-  arriving?: { name?: string };
+  /** The badge itself, if it came by the poster and so exists nowhere else. */
+  code?: string;
+  /** Until onboarding has done all that it promised: to set the name, and to join the room. */
+  arriving?: { name?: string; room?: string };
 }
 
 const KEY = "harbor.login";
@@ -20,9 +22,9 @@ const durable = tableOf<{ key: string; login?: Login; revision: number }>("harbo
 /** A browser that forbids storage still works, until the page is closed. */
 export function keptLogin(): Login | undefined {
   try {
-    const { token, user, device, arriving } = JSON.parse(localStorage.getItem(KEY) ?? "{}");
+    const { token, user, device, code, arriving } = JSON.parse(localStorage.getItem(KEY) ?? "{}");
     return typeof token === "string" && typeof user === "string"
-      ? { token, user, device, arriving }
+      ? { token, user, device, code, arriving }
       : undefined;
   } catch {
     return undefined;
@@ -91,7 +93,7 @@ export async function wouldOustAnother(login: Login): Promise<boolean> {
 }
 
 /** Takes `#NAME=VALUE` out of the address, so that the secret is neither shown nor bookmarked. */
-export function takeFromAddress(name: "token" | "badge"): string | undefined {
+export function takeFromAddress(name: "token" | "badge" | "join"): string | undefined {
   const prefix = `#${name}=`;
   if (!location.hash.startsWith(prefix)) return undefined;
   const value = location.hash.slice(prefix.length);

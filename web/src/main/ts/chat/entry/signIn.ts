@@ -99,6 +99,12 @@ const adviceByCode = (): Record<string, string> => ({
   "CHAT.HARBOR_REVOKED": t("This badge has been revoked. Ask the organiser for a new one."),
   "CHAT.HARBOR_ALLOWANCE_SPENT": t("This badge is used up. Ask the organiser for a new one."),
   "CHAT.HARBOR_STORAGE_FULL": t("Harbor is out of storage here. Tell the organiser."),
+  "CHAT.HARBOR_WRONG_WORD": t("That is not the poster’s word. It may have been changed."),
+  "CHAT.HARBOR_POSTER_SHUT": t("The poster admits nobody just now. Ask an organiser."),
+  "CHAT.HARBOR_POSTER_FULL": t("The poster has admitted all it may. Ask an organiser."),
+  "CHAT.HARBOR_POSTER_WAITS": t(
+    "This hall is cut off, and cannot admit more guests yet. Try again soon, or in another hall.",
+  ),
   M_LIMIT_EXCEEDED: t("Many people are signing in just now. Try again in a moment."),
 });
 

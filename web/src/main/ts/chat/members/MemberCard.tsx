@@ -11,6 +11,7 @@ import { Dialog } from "../ui/Dialog";
 import { FormDialog } from "../ui/FormDialog";
 import { Icon } from "../ui/Icon";
 import { blockingOf, deedsUpon, titleOf, type Deed } from "./deeds";
+import { GuestMark } from "./GuestMark";
 import { StaffMark } from "./StaffMark";
 import { useAnyway } from "./useAnyway";
 import { mayBanFromVenue } from "./mayBanFromVenue";
@@ -71,6 +72,7 @@ export function MemberCard({ room, member, onClose }: Props) {
         {t("Badge {badge}", { badge: badgeOf(member.user) })} ·{" "}
         {standingOf(room, member) ?? t("Member")}
         {member.staff && <StaffMark />}
+        {member.visitor && <GuestMark />}
       </p>
       {member.user !== session.user && !isVenueItself(member.user) && (
         <ActionButton class="action" act={() => openDirect(session, member.user).then(onClose)}>

@@ -6,6 +6,7 @@ import { badgeOf, type Member, isVenueItself } from "../model/Roll";
 import { Avatar } from "../ui/Avatar";
 import { plain, SearchBox } from "../ui/SearchBox";
 import { MemberCard, standingOf } from "./MemberCard";
+import { GuestMark } from "./GuestMark";
 import { StaffMark } from "./StaffMark";
 
 const ROW_PX = 52;
@@ -49,6 +50,7 @@ export function MemberList({ room }: { room: Room }) {
               <Avatar id={each.user} name={each.name} size="small" />
               <bdi class="name">{each.name}</bdi>
               {each.staff && <StaffMark />}
+              {each.visitor && <GuestMark />}
               {each.user === room.session.user && <span class="tag">{t("You")}</span>}
               <span class={`tag ${each.membership}`}>{standingOf(room, each)}</span>
             </button>

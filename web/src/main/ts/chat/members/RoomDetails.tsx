@@ -2,6 +2,7 @@ import { useSignal } from "@preact/signals";
 import { dotted, sentences, t } from "../../common/i18n";
 import { roomPath, Unconfirmed } from "../model/requests";
 import { isAnnouncements, type Room } from "../model/Room";
+import { CLOSED_TO_VISITORS, hasHadPoster } from "../poster/closure";
 import { audienceOf } from "../rooms/audience";
 import { DoorSign, linkTo } from "../rooms/DoorSign";
 import { RoomAvatar } from "../rooms/RoomAvatar";
@@ -99,6 +100,7 @@ function Edit({ room, onClose }: DialogProps) {
     topic: room.state.topic.peek() ?? "",
     slow_mode: room.state.setting("slow_mode") ?? "",
     archived: room.state.setting("archived") ?? "",
+    [CLOSED_TO_VISITORS]: room.state.setting(CLOSED_TO_VISITORS) ?? "",
   }).value;
   const save = async (fields: Record<string, string>) => {
     mustShow(fields.name, t("The name needs something that can be seen."));
@@ -148,6 +150,17 @@ function Edit({ room, onClose }: DialogProps) {
             <option value="">{t("Open", {}, "status of a room")}</option>
             <option value="true" selected={before.archived === "true"}>
               {t("Archived: nobody can post")}
+            </option>
+          </select>
+        </label>
+      )}
+      {!isAnnouncements(room) && hasHadPoster(room.session) && (
+        <label class="field">
+          {t("Guests from the poster")}
+          <select name={CLOSED_TO_VISITORS}>
+            <option value="">{t("Can post")}</option>
+            <option value="true" selected={before[CLOSED_TO_VISITORS] === "true"}>
+              {t("Can only read")}
             </option>
           </select>
         </label>

@@ -10,6 +10,8 @@ export interface Member {
   name: string;
   /** Whether the badge is an organiser's. */
   staff?: boolean;
+  /** Whether the badge came by the poster. */
+  visitor?: boolean;
   membership: Membership;
   /** Whether the user reads the room without having signed a join. */
   follows?: boolean;
@@ -96,12 +98,22 @@ export class Roll {
   memberOf(user: string): Member {
     const name = this.nameOf(user);
     return (
-      this.members.value.get(user) ?? { user, name, staff: this.isStaff(user), membership: "leave" }
+      this.members.value.get(user) ?? {
+        user,
+        name,
+        staff: this.isStaff(user),
+        ...(this.isVisitor(user) && { visitor: true }),
+        membership: "leave",
+      }
     );
   }
 
   isStaff(user: string): boolean {
     return this.named.value.get(user)?.staff === true;
+  }
+
+  isVisitor(user: string): boolean {
+    return this.named.value.get(user)?.visitor === true;
   }
 
   noteNewcomers() {
@@ -161,6 +173,7 @@ const saysTheSame = ({ content }: StateEvent, held: StateEvent | undefined) =>
   content.membership === held?.content.membership &&
   content.displayname === held?.content.displayname &&
   content["chat.harbor.follows"] === held?.content["chat.harbor.follows"] &&
+  content["chat.harbor.visitor"] === held?.content["chat.harbor.visitor"] &&
   content["chat.harbor.staff"] === held?.content["chat.harbor.staff"];
 
 function membersIn(
@@ -175,6 +188,7 @@ function membersIn(
     ),
     staff: content["chat.harbor.staff"] === true,
     membership: content.membership as Membership,
+    ...(content["chat.harbor.visitor"] === true && { visitor: true }),
     ...(content["chat.harbor.follows"] === true && { follows: true }),
   }));
   return new Map(members.map((member) => [member.user, member]));

@@ -1,5 +1,6 @@
 import { useSignal } from "@preact/signals";
 import { t } from "../../common/i18n";
+import { GuestMark } from "../members/GuestMark";
 import { StaffMark } from "../members/StaffMark";
 import { badgeOf } from "../model/Roll";
 import type { Session } from "../model/Session";
@@ -24,12 +25,13 @@ export function People({ session }: { session: Session }) {
       <div class="scroll">
         <div class="column">
           <ul class="rows" aria-label={t("People")}>
-            {found?.people.map(({ user, name, staff, isAwaited }) => (
+            {found?.people.map(({ user, name, staff, visitor, isAwaited }) => (
               <li key={user}>
                 <ActionButton class="row" act={() => openDirect(session, user)}>
                   <Avatar id={user} name={name} size="small" />
                   <bdi class="name">{name}</bdi>
                   {staff && <StaffMark />}
+                  {visitor && <GuestMark />}
                   <span class="tag">{isAwaited ? t("Not signed in yet") : badgeOf(user)}</span>
                 </ActionButton>
               </li>

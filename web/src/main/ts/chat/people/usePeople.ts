@@ -9,7 +9,7 @@ const TYPING_MILLIS = 150;
 const AGAIN_MILLIS = 1_000;
 const FOUND_MAX = 30;
 
-export type Person = Pick<Member, "user" | "name" | "staff"> & {
+export type Person = Pick<Member, "user" | "name" | "staff" | "visitor"> & {
   /** She is on the organiser's list, and has not signed in. */
   isAwaited?: boolean;
 };
@@ -19,6 +19,7 @@ interface Answer {
     user_id: string;
     display_name: string;
     "chat.harbor.staff"?: boolean;
+    "chat.harbor.visitor"?: boolean;
     "chat.harbor.awaited"?: boolean;
   }[];
   limited: boolean;
@@ -54,6 +55,7 @@ export function usePeople(session: Session, term: string): Found | undefined {
           user: each.user_id,
           name: each.display_name,
           staff: each["chat.harbor.staff"],
+          visitor: each["chat.harbor.visitor"],
           isAwaited: each["chat.harbor.awaited"],
         }));
       const numbered = userNumbered(term);

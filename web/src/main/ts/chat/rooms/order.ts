@@ -3,8 +3,8 @@ import type { Session } from "../model/Session";
 import { successorOf } from "../people/successor";
 import { isQueued } from "../reports/queue";
 
-/** What `venue make` has written into the announcements: the event's name or the app's address. */
-export const venueSetting = (session: Session, key: "event" | "address") =>
+/** What `venue make` has written into the announcements: the event's name, or an address. */
+export const venueSetting = (session: Session, key: "event" | "address" | "home" | "gateways") =>
   session.rooms.value.find(isAnnouncements)?.state.setting(key) || undefined;
 
 /** Invitations, the announcements, and then the other rooms by their latest message. */

@@ -4,6 +4,9 @@ import { useEffect } from "preact/hooks";
 import { sentences, t } from "../../common/i18n";
 import { badgeOf } from "../model/Roll";
 import type { Session } from "../model/Session";
+import { keptLogin } from "../entry/login";
+import { OwnBadge } from "../poster/OwnBadge";
+import { PosterControl } from "../poster/PosterControl";
 import { android } from "../../common/android";
 import { ActionButton } from "../ui/ActionButton";
 import { Avatar } from "../ui/Avatar";
@@ -35,6 +38,8 @@ export function Settings({ session, signOut }: { session: Session; signOut(): vo
       <div class="scroll">
         <div class="column">
           <Profile session={session} />
+          <OwnBadge session={session} />
+          <PosterControl session={session} />
           <Notifications session={session} />
           <LanguageChoice />
           <MobileData session={session} />
@@ -203,6 +208,9 @@ function SignOut({ session, signOut }: { session: Session; signOut(): void }) {
               ? t("You will need your badge to sign in again. What you have sent stays.")
               : t("You will need your password to sign in again. What you have sent stays.")}
           </p>
+          {keptLogin()?.code && (
+            <p class="problem">{t("Save your badge first: this browser’s copy is deleted.")}</p>
+          )}
           {session.hosts && session.rooms.value.some((room) => room.readers.isSealed.value) && (
             <p class="problem">
               {t(

@@ -124,7 +124,7 @@ public final class PosterApi {
 
   private JsonNode answer(Badge badge, Replica replica) {
     byte[] head = PrintedBadge.beforeSecret(device.venue(), badge, device.frameKey());
-    ObjectNode json = Json.object().put("badge", Secrets.text(head));
+    ObjectNode json = Json.object().put("badge", Secrets.text(head)).put("name", badge.name());
     String room = PosterRules.in(replica.history()).room();
     return room.isEmpty() ? json : json.put("room_id", room);
   }
