@@ -37,4 +37,15 @@ class BenchClientsIT {
           .contains("every reader got every message");
     }
   }
+
+  @Test
+  void andWhilePeopleEnterByThePosterAtTwoGatewaysWithNoInternet() throws Exception {
+    String options =
+        "bench clients --poster=60 --clients=6 --rooms=2 --rates=5 --seconds=2 --warm-up=1"
+            + " --harbor=../harbor --folder=";
+    try (Launched bench = new Launched((options + folder).split(" ", -1))) {
+      assertThat(bench.exitCode()).as(bench::transcript).isZero();
+      assertThat(bench.transcript()).contains("60 are in with 60 numbers");
+    }
+  }
 }

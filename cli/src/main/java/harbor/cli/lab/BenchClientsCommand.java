@@ -52,6 +52,13 @@ final class BenchClientsCommand implements Callable<Integer> {
   @Option(names = "--joins", description = "How many join one room, in a further stage.")
   int joins;
 
+  // Measures the door instead. It is off because the default load is a home server's. Turn it on
+  // after a change to the poster or to signing in. See journal/poster.md.
+  @Option(
+      names = "--poster",
+      description = "So many enter by the poster in one stage, at two gateways with no internet.")
+  int visitors;
+
   @Option(names = "--plain", description = "Use HTTP without TLS.")
   boolean plain;
 
@@ -124,6 +131,7 @@ final class BenchClientsCommand implements Callable<Integer> {
       throw new Failure(
           "--talkers must be at least 1, --joins at most --clients, and none negative");
     }
+    if (visitors < 0 || visitors > 10_000) throw new Failure("--poster must be from 0 to 10000");
     if (textBytes < 0 || textBytes > 4_000)
       throw new Failure("--text-bytes must be from 0 to 4000");
     if (homes < 1 || homes > BadgeLink.HOMES_MAX)
@@ -157,7 +165,11 @@ final class BenchClientsCommand implements Callable<Integer> {
             seed);
     ClientsBenchmark.Launch launch =
         new ClientsBenchmark.Launch(List.of(harbor.toString()), cores, javaOptions);
-    boolean sound = new ClientsBenchmark(workload, spec.commandLine().getOut()).run(launch, folder);
+    ClientsBenchmark benchmark = new ClientsBenchmark(workload, spec.commandLine().getOut());
+    boolean sound =
+        visitors > 0
+            ? benchmark.runPoster(launch, folder, visitors)
+            : benchmark.run(launch, folder);
     return sound ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 }

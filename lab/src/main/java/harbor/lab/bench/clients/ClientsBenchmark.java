@@ -64,12 +64,7 @@ public final class ClientsBenchmark {
   public boolean run(Launch launch, Path folder) throws IOException, InterruptedException, Refused {
     List<Server> nodes = new ArrayList<>();
     try (Scratch scratch = Scratch.in(folder)) {
-      Premises premises =
-          new Premises(
-              scratch.folder(),
-              workload.rooms(),
-              new Random(workload.seed()),
-              System.currentTimeMillis());
+      Premises premises = premisesIn(scratch);
       premises.writeEvents();
       try {
         List<String> options = workload.tls() ? premises.certify() : List.of();
@@ -103,8 +98,54 @@ public final class ClientsBenchmark {
     }
   }
 
-  private boolean measure(Crowd crowd, List<Server> servers)
-      throws IOException, InterruptedException {
+  /** The same, while so many enter by the poster at two gateways that have no internet. */
+  public boolean runPoster(Launch launch, Path folder, int visitors)
+      throws IOException, InterruptedException, Refused {
+    List<Server> gateways = new ArrayList<>();
+    try (Scratch scratch = Scratch.in(folder)) {
+      Premises premises = premisesIn(scratch);
+      PosterRush rush = new PosterRush(premises, visitors, workload.seed());
+      List<List<String>> ownOptions = rush.prepare();
+      premises.writeEvents();
+      List<String> shared = new ArrayList<>(workload.tls() ? premises.certify() : List.of());
+      shared.add("--home=" + Loner.freeAddresses(1).get(0));
+      try {
+        for (int i = 0; i < PosterRush.GATEWAYS; i++) {
+          List<String> options = new ArrayList<>(shared);
+          options.addAll(ownOptions.get(i));
+          Path data = premises.folder.resolve("node" + i);
+          gateways.add(launch.start(premises, data, options, Role.GATEWAY, i));
+        }
+        try (Crowd crowd = new Crowd(workload, premises, gateways, List.of())) {
+          gather(crowd);
+          out.printf("while %d enter by the poster:%n", visitors);
+          CompletableFuture<?> entries = rush.enter(crowd, gateways, workload.stageSeconds());
+          long start = System.nanoTime();
+          Tally tally =
+              crowd.talk(
+                  workload.rates().get(0),
+                  workload.stageSeconds(),
+                  () -> !entries.isDone() && secondsSince(start) < PATIENCE_SECONDS);
+          int outstanding = drain(crowd, gateways, tally);
+          rush.report(tally, out);
+          if (!entries.isDone()) crowd.ledger.fault("some never got in", 1);
+          return judge(crowd, gateways, outstanding);
+        }
+      } finally {
+        gateways.forEach(Server::close);
+      }
+    }
+  }
+
+  private Premises premisesIn(Scratch scratch) throws Refused {
+    return new Premises(
+        scratch.folder(),
+        workload.rooms(),
+        new Random(workload.seed()),
+        System.currentTimeMillis());
+  }
+
+  private void gather(Crowd crowd) throws IOException {
     long start = System.nanoTime();
     crowd.signIn();
     out.printf("%d clients signed in in %.1f s%n", workload.clients(), secondsSince(start));
@@ -115,6 +156,11 @@ public final class ClientsBenchmark {
     timeFirstSyncs("first syncs", crowd, crowd::follow);
     crowd.talk(workload.rates().get(0), workload.warmUpSeconds());
     crowd.makeTrouble();
+  }
+
+  private boolean measure(Crowd crowd, List<Server> servers)
+      throws IOException, InterruptedException {
+    gather(crowd);
     int outstanding = 0;
     for (int rate : workload.rates()) {
       outstanding = stage(crowd, servers, rate, 0);
@@ -132,6 +178,10 @@ public final class ClientsBenchmark {
       outstanding = stage(crowd, servers, workload.rates().get(0), 0);
       out.printf("peak resident memory: %d MiB%n", server.peakMebibytes());
     }
+    return judge(crowd, servers, outstanding);
+  }
+
+  private boolean judge(Crowd crowd, List<Server> servers, int outstanding) {
     crowd.ledger.fault("unanswered or missing after " + DRAIN_SECONDS + " s", outstanding);
     if (!servers.stream().allMatch(Server::isAlive)) crowd.ledger.fault("the server died", 1);
     Map<String, Integer> faults = crowd.ledger.faults();

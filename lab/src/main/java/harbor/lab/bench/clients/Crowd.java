@@ -172,6 +172,29 @@ final class Crowd implements AutoCloseable {
     }
   }
 
+  /** For the nth of those who come later. */
+  Caller callerAt(Server server, int number) throws IOException {
+    return callers(1 + number / HALL, List.of(server), 1).get(0);
+  }
+
+  /**
+   * Someone new signs in, opens her stream, joins the last of these rooms and says hello there. She
+   * is owed nothing that was said before, so her own reading is checked but not timed.
+   */
+  CompletableFuture<?> welcome(Caller caller, PrintedBadge badge, List<String> rooms) {
+    Guest guest =
+        new Guest(List.of(caller), badge, Guest.Style.APP, rooms, ledger, () -> tally, false);
+    String room = rooms.get(rooms.size() - 1);
+    CompletableFuture<Integer> synced = guest.nextFirstSync();
+    return guest
+        .signIn(guest.roaming.current())
+        .thenRun(() -> guest.follow(true))
+        .thenCompose(following -> guest.join(List.of(room)))
+        .thenCompose(joined -> synced)
+        .thenCompose(
+            bytes -> guest.say(ledger.enter(room, "Hello", System.nanoTime(), tally.talk), tally));
+  }
+
   private void inTurns(Function<Guest, CompletableFuture<?>> step) {
     List<Guest> all = new ArrayList<>(List.of(organiser, rogue));
     Stream.of(elsewhere, bystanders, here).forEach(all::addAll);

@@ -7,6 +7,7 @@ import harbor.matrix.view.Ids;
 import harbor.node.HeldAtHome;
 import harbor.node.folder.Bundle;
 import harbor.node.folder.DataFolder;
+import harbor.node.poster.Lot;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
 import harbor.room.Action;
@@ -21,6 +22,7 @@ import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
 import harbor.room.graph.MemoryEventStore;
+import harbor.room.identity.BadgeRange;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
@@ -57,6 +59,8 @@ final class Premises {
   private final List<Event> made = new ArrayList<>();
   private final Random random;
   private final SigningKey key;
+  private final Device device;
+  private final History history;
   private final long openedAt;
   private int badges;
 
@@ -66,8 +70,8 @@ final class Premises {
     openedAt = nowMillis - AGE.toMillis();
     key = SigningKey.generate(random);
     organiser = issue(Role.ORGANISER);
-    Device device = Device.enrol(organiser, SigningKey.generate(random));
-    History history =
+    device = Device.enrol(organiser, SigningKey.generate(random));
+    history =
         new History(
             device.venue(), new MemoryEventStore(), Notary.PLAIN, new History.Observer() {});
     history.add(device.enrolment());
@@ -101,6 +105,18 @@ final class Premises {
 
   static boolean isStored(JsonNode message) {
     return message.path("content").path("body").asText().startsWith(STORED);
+  }
+
+  /** Gives the announcements a setting. To be said before {@link #writeEvents}. */
+  void describe(String setting, String value) throws Refused {
+    Action set = new Action.Configure(setting, value);
+    Event event = history.compose(device, Ids.parseRoom(announcements), set, openedAt);
+    history.add(event);
+    made.add(event);
+  }
+
+  Lot certify(UserId issuer, UserId witness, BadgeRange range) {
+    return Lot.certify(key, issuer, witness, range);
   }
 
   void writeEvents() throws IOException {
