@@ -17,6 +17,7 @@ import { Reactions } from "./Reactions";
 import { awaitsRestoring } from "./Restorable";
 import { Text } from "./Text";
 import { clockOf, whyWithdrawn } from "./words";
+import { GuestMark } from "../members/GuestMark";
 import { StaffMark } from "../members/StaffMark";
 
 interface Props {
@@ -93,6 +94,7 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
           <div class={isNamed ? "byline" : "unseen"}>
             {isNamed ? <span {...opensCard}>{byline}</span> : byline}
             {!own && room.state.roll.isStaff(sender) && <StaffMark />}
+            {!own && room.state.roll.isVisitor(sender) && <GuestMark />}
           </div>
           {replyTo && (
             <button class="quote-link" onClick={() => room.jumpTo(replyTo)}>

@@ -13,6 +13,7 @@ import { audienceOf } from "../rooms/audience";
 import { listedRooms } from "../rooms/order";
 import { useListings } from "../rooms/useListings";
 import { RoomAvatar } from "../rooms/RoomAvatar";
+import { GuestMark } from "../members/GuestMark";
 import { StaffMark } from "../members/StaffMark";
 import { OfficialJoin } from "./OfficialJoin";
 import { UrgentButton } from "./Urgent";
@@ -123,6 +124,7 @@ function Doorstep({ session, id }: { session: Session; id: string }) {
   const inviter = host && (
     <>
       <bdi>{host.name}</bdi> {host.staff && <StaffMark />}
+      {host.visitor && <GuestMark />}
     </>
   );
   const isReporting = useSignal(false);
