@@ -676,8 +676,18 @@ test("a host's negative advance is read, so its fast clock does not move her ord
 test("an act that was signed is not said to have failed, and is done", async (context) => {
   const { east, west, openTab, pass } = venue(context);
   east.isFull = true;
-  const joining = openTab().hosts.request("POST", `/join/${ROOM}`);
-  await Promise.all([assert.rejects(joining, Unconfirmed), pass(10_000)]);
+  const body = [0, ...[0, 0, 100, 100, 100, 100, 200, 1, 0], 0];
+  east.tamper = () => ({ kind: KIND.create, room: VENUE, body });
+  const making = openTab().hosts.request("POST", "/createRoom", { preset: "public_chat" });
+  await Promise.all([assert.rejects(making, Unconfirmed), pass(10_000)]);
+
+  assert.deepEqual(west.texts(), ["create"]);
+});
+
+test("a join that a move cuts short ends well at the next host", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  east.isFull = true;
+  await Promise.all([openTab().hosts.request("POST", `/join/${ROOM}`), pass(10_000)]);
 
   assert.deepEqual(west.texts(), ["join"]);
 });
