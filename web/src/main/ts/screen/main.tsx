@@ -7,7 +7,7 @@ import { Watcher } from "./Watcher";
 /** A browser lets go of the lock whenever the page is hidden. It has one only under HTTPS. */
 const stayAwake = () => navigator.wakeLock?.request("screen").catch(() => {});
 
-const watcher = new Watcher(location.hash.slice(1));
+const watcher = new Watcher(location.hash.slice(1).toLowerCase());
 void watcher.run();
 void stayAwake();
 document.addEventListener("visibilitychange", stayAwake);

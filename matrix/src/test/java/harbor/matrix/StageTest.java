@@ -32,7 +32,7 @@ class StageTest {
 
   private final Attendee olga = new Attendee(1, Role.ORGANISER, "Olga");
   private final String room = olga.creates(JoinRule.PUBLIC);
-  private final String link = room.substring(1, 41) + "." + "a".repeat(32);
+  private final String link = room.substring(1, 41) + ".aaaa-aaaa-aaaa-aaaa";
   private final Hall east = new Hall(10);
   private final Hall west = new Hall(20);
   private final Attendee ana = east.people.get(1);
@@ -221,7 +221,9 @@ class StageTest {
 
   @Test
   void aLinkOpensNothingElseAndCanBeWithdrawn() {
-    for (String wrong : List.of("", link.replace(".a", ".b"), "0".repeat(40) + link.substring(40)))
+    for (String wrong :
+        List.of(
+            "", link.substring(41), link.replace(".a", ".b"), "0".repeat(40) + link.substring(40)))
       assertThat(east.open(wrong).error()).isEqualTo("404 M_NOT_FOUND");
     assertThat(east.node.client(link).call("GET", "/rooms/" + room + "/state", "").status())
         .isEqualTo(401);

@@ -15,7 +15,8 @@ import { briefTime } from "../ui/words";
 import { putSetting } from "./settings";
 
 const PREFIX = "screen.";
-const SECRET_BYTES = 16;
+/** Few enough to be typed at a computer that has no internet. They guard only what is projected. */
+const SECRET_BYTES = 8;
 /** In a room's own links, in place of a hall's name. */
 const WHOLE_ROOM = "room";
 
@@ -42,7 +43,8 @@ export function ScreenLinks(props: { issuer: Room; hall?: string; onClose(): voi
     );
   };
   const make = () => {
-    made.value = `${hexOf(issuer.id)}.${bytesToHex(randomBytes(SECRET_BYTES))}`;
+    const secret = bytesToHex(randomBytes(SECRET_BYTES)).match(/.{4}/g)!.join("-");
+    made.value = hall ? secret : `${hexOf(issuer.id)}.${secret}`;
     return put(keyOf(made.value), shows);
   };
   const address = venueSetting(issuer.session, "address") ?? location.origin;

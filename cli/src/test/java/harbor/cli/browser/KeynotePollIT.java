@@ -15,7 +15,7 @@ class KeynotePollIT extends CrowdTest {
 
   @Test
   void aScreenThatIsOpenedAfterAWholeHallHasVotedShowsThePollAndTheQuestions() throws Exception {
-    String link = crowd.room + "." + "a".repeat(32);
+    String link = crowd.room + ".aaaa-aaaa-aaaa-aaaa";
     String digest = EventId.hashOf(link.getBytes(UTF_8)).toString().substring(0, 32);
     crowd.host.does(new Action.Configure("screen." + digest, "room"));
     crowd.host.does(new Action.React(crowd.host.says("❓ Will there be cake?"), "🆗"));

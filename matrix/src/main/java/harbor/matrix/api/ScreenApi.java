@@ -18,7 +18,6 @@ import harbor.matrix.stage.Stage;
 import harbor.matrix.stage.Stages;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.ReadCache;
-import harbor.matrix.view.RoomView;
 import harbor.matrix.view.Schedule;
 import harbor.node.Node;
 import harbor.node.Replica;
@@ -33,6 +32,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +44,13 @@ final class ScreenApi {
   private static final String PREFIX = "screen.";
   private static final int SEEN_MAX = 64;
 
-  private record Link(EventId room, String settingKey, List<EventId> seen) {}
+  private static final Pattern LINK =
+      Pattern.compile("(?:([0-9a-f]{40})\\.)?[0-9a-f]{4}(?:-[0-9a-f]{4}){3}");
+
+  /**
+   * @param room null for a hall's, which is in the announcements and short enough to be typed
+   */
+  private record Link(@Nullable EventId room, String settingKey, List<EventId> seen) {}
 
   private final Node node;
   private final ReadCache cache;
@@ -72,12 +79,14 @@ final class ScreenApi {
 
   private static Link linkIn(Fields body) {
     String text = body.text("link");
-    if (!text.matches("[0-9a-f]{40}\\.[0-9a-f]{32}")) throw unknownLink();
+    Matcher parts = LINK.matcher(text);
+    if (!parts.matches()) throw unknownLink();
     if (body.texts("seen").size() > SEEN_MAX) throw MatrixError.tooLarge("Too many events.");
     List<EventId> seen = new ArrayList<>();
     for (String id : body.texts("seen")) seen.add(Ids.parseEvent(id));
     String digest = EventId.hashOf(text.getBytes(UTF_8)).toString().substring(0, 32);
-    return new Link(EventId.parse(text.substring(0, 40)), PREFIX + digest, seen);
+    return new Link(
+        parts.group(1) == null ? null : EventId.parse(parts.group(1)), PREFIX + digest, seen);
   }
 
   private static MatrixError unknownLink() {
@@ -87,7 +96,7 @@ final class ScreenApi {
   private @Nullable ObjectNode screenFor(Link link, Replica replica) {
     if (replica.history().end() != null)
       throw new MatrixError(401, "CHAT.HARBOR_ENDED", "The event is over.");
-    Room issuer = link.room().equals(EventId.VENUE) ? null : replica.room(link.room());
+    Room issuer = issuerOf(link, replica);
     String hall = issuer == null ? null : issuer.setting(link.settingKey());
     if (issuer == null || hall == null) throw unknownLink();
     if (hall.isEmpty() || issuer.joinRule() != JoinRule.PUBLIC)
@@ -96,7 +105,7 @@ final class ScreenApi {
     ObjectNode json = Json.object().put("fitness", host.get().path("fitness").asInt());
     ArrayNode restsOn = json.putArray("rests_on");
     boolean isRead =
-        RoomView.isAnnouncements(issuer, replica)
+        link.room() == null
             ? addHall(hall, issuer, json, replica)
             : addStage(issuer, "", json.put("title", issuer.shownSetting(Setting.NAME)), replica);
     if (!isRead) return null;
@@ -114,8 +123,16 @@ final class ScreenApi {
     return json;
   }
 
+  private static @Nullable Room issuerOf(Link link, Replica replica) {
+    if (link.room() != null)
+      return link.room().equals(EventId.VENUE) ? null : replica.room(link.room());
+    for (Room each : replica.history().publicRooms().announcements())
+      if (each.setting(link.settingKey()) != null) return each;
+    return null;
+  }
+
   private boolean addHall(String hall, Room announcements, ObjectNode json, Replica replica) {
-    long nowMillis = replica.orderTime(announcements.id());
+    long nowMillis = replica.venueMillis();
     HallTalks.Talk talk = hallsOf(announcements, replica).shownIn(hall, nowMillis);
     json.put("hall", hall);
     if (talk == null) return true;
