@@ -3,6 +3,7 @@ import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
 
 const [CURSOR, ROOM, HELD_LINE, ROW, NEWLINE] = [1, 2, 3, 128, 10];
 const [HAS_PREVIOUS, HAS_NAME, HAS_TEXT, IS_TALK, IS_STAFF, IS_VISITOR] = [1, 2, 4, 8, 16, 32];
+const IS_REACTION = 64;
 const [ID_BYTES, CLOCK_BYTES] = [20, 6];
 
 const beginsLine = (byte: number) => HELD_LINE < byte && byte < ROW;
@@ -104,10 +105,19 @@ function rowOf(tag: number, fields: Fields, room_id: string): Row {
   if (tag & IS_TALK) unsigned["chat.harbor.talk"] = true;
   if (tag & HAS_PREVIOUS) unsigned["chat.harbor.previous"] = `$${fields.hex(ID_BYTES)}`;
   const displayname = tag & HAS_NAME ? fields.text(fields.varint()) : undefined;
-  const content = tag & HAS_TEXT ? { msgtype: "m.text", body: fields.text(fields.varint()) } : {};
+  const content: Json =
+    tag & HAS_TEXT ? { msgtype: "m.text", body: fields.text(fields.varint()) } : {};
+  if (tag & IS_REACTION) {
+    const event_id = `$${fields.hex(ID_BYTES)}`;
+    content["m.relates_to"] = {
+      rel_type: "m.annotation",
+      event_id,
+      key: fields.text(fields.varint()),
+    };
+  }
   const rest = JSON.parse(fields.text() || "{}");
   const event = {
-    type: "m.room.message",
+    type: tag & IS_REACTION ? "m.reaction" : "m.room.message",
     event_id: `$${id}`,
     room_id,
     sender: `@u${parseInt(id.slice(-4), 16)}:harbor`,

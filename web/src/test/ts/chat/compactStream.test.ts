@@ -61,6 +61,15 @@ test("a row is the event and its sender's name, as a line of JSON has them", () 
   );
 });
 
+test("a reaction has columns for its target and its key", () => {
+  const vote = row(64, "22", 0, hexToBytes(idOf("11")), text("1️⃣"));
+  const [{ rooms }] = linesIn(room(ROOM_ID), vote, cursor("1f"));
+  const [{ type, content }] = rooms.join[ROOM].timeline.events;
+
+  const relation = { rel_type: "m.annotation", event_id: `$${idOf("11")}`, key: "1️⃣" };
+  assert.deepEqual([type, content], ["m.reaction", { "m.relates_to": relation }]);
+});
+
 test("what has no column adds to the event, and her own row brings no member", () => {
   const rest = { content: { "m.mentions": {} }, unsigned: { transaction_id: "t" }, redacts: "$1" };
   const [{ rooms }] = linesIn(room(ROOM_ID), row(4, "22", 0, text("hi"), json(rest)), cursor("1f"));

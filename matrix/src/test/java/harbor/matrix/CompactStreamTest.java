@@ -124,6 +124,21 @@ class CompactStreamTest {
   }
 
   @Test
+  void aVoteTakesUnderOneHundredAndTenBytes() {
+    StreamReader stream = follow(true);
+    EventId poll = Ids.parseEvent(cy.says(room, "Tea?"));
+    cy.tells(gateway);
+    stream.until("Tea?");
+    int before = stream.bytes().length;
+    for (int i = 0; i < 40; i++) cy.does(room, new Action.React(poll, "1️⃣"));
+    cy.says(room, "Done");
+    cy.tells(gateway);
+    stream.until("Done");
+
+    assertThat((stream.bytes().length - before) / 40).isLessThan(110);
+  }
+
+  @Test
   void aSenderIsToldHerTransactionInTheSharedStreamAndKeepsHerOwnMembership() {
     StreamReader stream = follow(true);
 

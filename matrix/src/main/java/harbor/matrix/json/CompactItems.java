@@ -1,5 +1,7 @@
 package harbor.matrix.json;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
@@ -30,6 +32,7 @@ public final class CompactItems {
   static final int IS_TALK = 8;
   static final int IS_STAFF = 16;
   static final int IS_VISITOR = 32;
+  static final int IS_REACTION = 64;
 
   static final int CLOCK_BYTES = 6;
 
@@ -107,6 +110,13 @@ public final class CompactItems {
     if (content.has("body") && removeIfUsual(content, "msgtype", "m.text")) {
       tag |= HAS_TEXT;
       out.sizedText(content.remove("body").textValue());
+    }
+    JsonNode key = content.path("m.relates_to").path("key");
+    if (key.isTextual() && removeIfUsual(rest, "type", "m.reaction")) {
+      tag |= IS_REACTION;
+      requireNonNull(line.placed().target()).write(out);
+      out.sizedText(key.textValue());
+      content.remove("m.relates_to");
     }
     if (content.isEmpty()) rest.remove("content");
     if (unsigned.isEmpty()) rest.remove("unsigned");

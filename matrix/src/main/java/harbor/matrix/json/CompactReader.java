@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.PageTokens;
+import harbor.matrix.view.Relations;
 import harbor.room.event.EventId;
 import harbor.room.graph.OrderKey;
 import harbor.room.wire.WireReader;
@@ -173,6 +174,14 @@ public final class CompactReader {
     String name = (tag & CompactItems.HAS_NAME) == 0 ? null : in.text(in.varint());
     if ((tag & CompactItems.HAS_TEXT) != 0)
       content.put("msgtype", "m.text").put("body", in.text(in.varint()));
+    if ((tag & CompactItems.IS_REACTION) != 0) {
+      event.put("type", "m.reaction");
+      content
+          .putObject("m.relates_to")
+          .put("rel_type", Relations.REACTION)
+          .put("event_id", Ids.event(EventId.read(in)))
+          .put("key", in.text(in.varint()));
+    }
     if (in.remaining() > 0) {
       for (var field : parsed.parser.apply(in.bytes(in.remaining())).properties()) {
         if (event.get(field.getKey()) instanceof ObjectNode inner)
