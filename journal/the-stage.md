@@ -40,3 +40,9 @@ A closing carries the counts that its author saw. So "a late vote has changed th
 
 Giving every stock client MSC3381's types would have taken polls from nheko and from bots, which read them as text. Nothing in a request says what a client can draw, so the `User-Agent` decides. Hydrogen and Cinny run in browsers, and lose: they now show no poll.
 Element's own ids for answers would have cost up to 330 bytes in each poll's text. They are replaced by numbers, and matrix-js-sdk takes its poll from the copy that comes back.
+
+## What failed
+
+- **Moving a screen by fitness alone.** Two gateways lost each other while browsers could reach both. One noticed first, so its screen moved to the other, and stayed there while the chair closed the poll at the first. A screen at a lonely host now goes where the chair's last decision is.
+- **A link with the room's id and 128 random bits.** It had 73 characters, and a hall's computer with no internet and no badge has no way to be sent one. A hall's link now has 16 digits. Its digest is public, so finding it takes about 2⁶³ hashes, for what is on a wall.
+- **Taking the voter's own choices from the node's list.** Between the echo of one ballot and the next reading, a second tap forgot the first choice.

@@ -2,7 +2,7 @@ import { signal } from "@preact/signals";
 import { storage } from "../chat/entry/storage";
 import { pause } from "../chat/model/requests";
 import { callUnlessSilent, HARBOR, Refusal } from "../common/api";
-import { Shown, type View } from "./view";
+import { isBetter, Shown, type View } from "./view";
 
 const GAP_MILLIS = 500;
 /** A host that has lost power refuses nothing. */
@@ -15,9 +15,6 @@ const HOSTS = "harbor.screen.hosts";
 
 const isWithdrawal = (failure: unknown) =>
   failure instanceof Refusal && (failure.status === 403 || failure.errcode === "CHAT.HARBOR_ENDED");
-
-/** One that has all that was shown is better than one that is only well connected. */
-const rankOf = (view?: View) => (view ? view.fitness + (view.lacks.length ? 0 : 10) : -1);
 
 /** Keeps reading a link at the best of the venue's hosts. It needs no session at any of them. */
 export class Watcher {
@@ -86,13 +83,13 @@ export class Watcher {
   private async survey(present: View | undefined) {
     if (this.isSurveying) return;
     this.isSurveying = true;
-    let best = rankOf(present);
+    let best = present;
     const hosts = new Set([location.origin, ...this.others]);
     hosts.delete(this.host.value);
     const tryHost = async (host: string) => {
       const answer = await this.ask(host);
-      if (answer instanceof Error || rankOf(answer) <= best) return;
-      [best, this.host.value] = [rankOf(answer), host];
+      if (answer instanceof Error || !isBetter(answer, best)) return;
+      [best, this.host.value] = [answer, host];
     };
     await Promise.all([...[...hosts].map(tryHost), pause(SURVEY_GAP_MILLIS)]);
     this.isSurveying = false;

@@ -14,6 +14,8 @@ export interface View {
   poll?: Omit<Poll, "talk"> & Result;
   urgent: { pin: string; body: string }[];
   fitness: number;
+  /** The order key of the chair's last decision. */
+  decided?: string;
   /** The latest decisions that it shows. */
   rests_on: string[];
   /** Those that the screen has shown, and that this host lacks. */
@@ -23,6 +25,14 @@ export interface View {
 /** What a lost gateway alone held comes again from the chair's browser, as a rule within seconds. */
 export const HOLD_MILLIS = 30_000;
 const SEEN_MAX = 64;
+
+/** Where hosts cannot hear each other, the screens must all be at the one that the chair is using. */
+export function isBetter(one: View, other: View | undefined): boolean {
+  if (!other) return true;
+  const [mine = "", theirs = ""] = [one.decided, other.decided];
+  if (one.talk === other.talk && mine !== theirs) return mine > theirs;
+  return (other.lacks.length - one.lacks.length || one.fitness - other.fitness) > 0;
+}
 
 /** What the screen shows. A host that is behind must not take back what another has decided. */
 export class Shown {

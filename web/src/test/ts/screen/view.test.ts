@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { HOLD_MILLIS, Shown, type View } from "../../../main/ts/screen/view";
+import { HOLD_MILLIS, isBetter, Shown, type View } from "../../../main/ts/screen/view";
 
 /** A host that holds these events: "q" approves a question, "-q" sets it aside, "!a" raises an alarm, and "-!a" ends it. */
 function answerOf(held: string[], seen: string[]): View {
@@ -41,4 +41,18 @@ test("it neither ends an alarm nor brings one back, and its own shows at once", 
   assert.deepEqual(at(2, "!a", "!c"), ["!b", "!c"]);
   assert.deepEqual(at(9 * HOLD_MILLIS, "!a", "!c"), ["!b", "!c"]);
   assert.deepEqual(at(10 * HOLD_MILLIS, "!a", "!b", "-!a", "!c", "-!b"), ["!c"]);
+});
+
+test("the host that has the chair's last decision is best, then one that lacks nothing, then the fittest", () => {
+  const host = (traits: Partial<View>) => ({ ...answerOf([], []), ...traits });
+  const worstFirst = [
+    host({ fitness: 4 }),
+    host({ decided: "01", lacks: ["$1"], fitness: 4 }),
+    host({ decided: "01", fitness: 2 }),
+    host({ decided: "01", fitness: 3 }),
+    host({ decided: "02", lacks: ["$1"], fitness: 2 }),
+  ];
+  worstFirst.forEach((one, i) =>
+    worstFirst.forEach((other, j) => assert.equal(isBetter(one, other), i > j, `${i}, ${j}`)),
+  );
 });

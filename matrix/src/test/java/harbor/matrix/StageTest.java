@@ -212,6 +212,8 @@ class StageTest {
     east.reacts(east.chair(), poll, "🔒 1,0,1");
     west.reacts(west.people.get(2), poll, "2️⃣");
     assertThat(resultOn(east)).isEqualTo("[1,0,1] closed none");
+    assertThat(east.screen().path("decided").asText())
+        .isGreaterThan(west.screen().path("decided").asText());
     heal();
 
     assertThat(List.of(resultOn(east), resultOn(west))).containsOnly("[1,1,1] closed late");

@@ -13,10 +13,10 @@ import harbor.matrix.http.MatrixError;
 import harbor.matrix.json.StageJson;
 import harbor.matrix.stage.Chairs;
 import harbor.matrix.stage.HallTalks;
-import harbor.matrix.stage.Reaction;
 import harbor.matrix.stage.Stage;
 import harbor.matrix.stage.Stages;
 import harbor.matrix.view.Ids;
+import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.ReadCache;
 import harbor.matrix.view.Schedule;
 import harbor.node.Node;
@@ -25,6 +25,7 @@ import harbor.room.Room;
 import harbor.room.event.Body.Setting;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import java.util.ArrayList;
 import java.util.List;
@@ -150,11 +151,10 @@ final class ScreenApi {
     if (stage == null) return false;
     json.put("room_id", Ids.room(room.id()));
     json.setAll(new StageJson(stage, chairs, cache.names()).forScreen());
-    ArrayNode restsOn = json.withArrayProperty("rests_on");
-    Reaction mark = stage.lastMark();
-    if (mark != null) restsOn.add(Ids.event(mark.id()));
-    Reaction closing = stage.polls().isEmpty() ? null : stage.polls().get(0).tally().closing();
-    if (closing != null) restsOn.add(Ids.event(closing.id()));
+    OrderKey decision = stage.lastDecision();
+    if (decision == null) return true;
+    json.put("decided", PageTokens.orderKey(decision));
+    json.withArrayProperty("rests_on").add(Ids.event(decision.id()));
     return true;
   }
 

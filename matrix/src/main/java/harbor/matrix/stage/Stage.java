@@ -15,7 +15,7 @@ public final class Stage {
   private final List<TalliedPoll> polls = new ArrayList<>();
   private @Nullable StageItem questionUp;
   private @Nullable StageItem pollUp;
-  private @Nullable Reaction lastMark;
+  private @Nullable OrderKey lastDecision;
 
   /** Only the one that was put up last can be up, so that no earlier one comes back by itself. */
   Stage(List<StageItem> items) {
@@ -23,8 +23,7 @@ public final class Stage {
     OrderKey pollUpSince = null;
     for (StageItem item : items) {
       Mark mark = item.mark();
-      if (mark != null && isLater(mark.reaction().order(), orderOf(lastMark)))
-        lastMark = mark.reaction();
+      if (mark != null) noteDecision(mark.reaction().order());
       if (item instanceof Question question) {
         questions.add(question);
         if (!isLater(question.lastPutUp(), questionUpSince)) continue;
@@ -32,6 +31,8 @@ public final class Stage {
         questionUp = mark != null && mark.status() == Status.UP ? item : null;
       } else if (item instanceof TalliedPoll poll) {
         polls.add(poll);
+        Reaction closing = poll.lastPutUp() == null ? null : poll.tally().closing();
+        noteDecision(closing == null ? poll.lastPutUp() : closing.order());
         if (!isLater(poll.lastPutUp(), pollUpSince)) continue;
         pollUpSince = poll.lastPutUp();
         pollUp = item;
@@ -44,8 +45,8 @@ public final class Stage {
     polls.sort(Comparator.comparing(TalliedPoll::order).reversed());
   }
 
-  private static @Nullable OrderKey orderOf(@Nullable Reaction reaction) {
-    return reaction == null ? null : reaction.order();
+  private void noteDecision(@Nullable OrderKey order) {
+    if (isLater(order, lastDecision)) lastDecision = order;
   }
 
   private static boolean isLater(@Nullable OrderKey one, @Nullable OrderKey other) {
@@ -68,8 +69,8 @@ public final class Stage {
     return isUp && item.status() == Status.APPROVED ? Status.UP : item.status();
   }
 
-  /** A node that lacks it is behind the chair. */
-  public @Nullable Reaction lastMark() {
-    return lastMark;
+  /** The last mark, closing or poll of a chair. A node that lacks it is behind her. */
+  public @Nullable OrderKey lastDecision() {
+    return lastDecision;
   }
 }
