@@ -3,7 +3,6 @@ package harbor.node.store;
 import harbor.room.wire.Malformed;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,18 +32,14 @@ final class Rows<R> {
   /** A null record makes its row vacant. */
   private final SortedMap<Integer, @Nullable R> unwritten = new TreeMap<>();
 
-  /** Each position has one slot, so this holds the newest rows, and others that were just read. */
-  private final int[] cachedPositions;
-
-  private final List<@Nullable R> cached;
+  private final RowCache<R> cache;
   private int writtenLength;
 
   Rows(CommitGroup group, RowFormat<R> format, int length, int cachedMax) {
     this.group = group;
     this.format = format;
     writtenLength = length;
-    cachedPositions = new int[cachedMax];
-    cached = new ArrayList<>(Collections.nCopies(cachedMax, null));
+    cache = new RowCache<>(cachedMax);
     width = format.columns().size();
     String columns = String.join(", ", format.columns()) + ", checksum, position";
     insert = "INSERT INTO " + format.table() + " (" + columns + ") VALUES " + marks(width + 2);
@@ -63,7 +58,8 @@ final class Rows<R> {
 
   void set(int position, @Nullable R record) {
     unwritten.put(position, record);
-    cache(position, record);
+    cache.forget(position);
+    if (record != null && format.isWorthCaching(record)) cache.noteWritten(position, record);
   }
 
   int unwrittenCount() {
@@ -96,8 +92,8 @@ final class Rows<R> {
     int[] lacking = new int[positions.length];
     int lackingCount = 0;
     for (int position : positions) {
-      int slot = position % cachedPositions.length;
-      R known = cachedPositions[slot] == position ? cached.get(slot) : unwritten.get(position);
+      R known = cache.get(position);
+      if (known == null) known = unwritten.get(position);
       if (known != null) found.put(position, known);
       else lacking[lackingCount++] = position;
     }
@@ -124,7 +120,7 @@ final class Rows<R> {
           if (record == null) return;
           int position = positionOf(row);
           found.put(position, record);
-          cache(position, record);
+          if (format.isWorthCaching(record)) cache.noteRead(position, record);
         },
         arguments);
     return arguments.length;
@@ -159,13 +155,6 @@ final class Rows<R> {
 
   private @Nullable Object[] valuesOf(@Nullable R record) {
     return record == null ? new Object[width] : format.values(record);
-  }
-
-  private void cache(int position, @Nullable R record) {
-    boolean keeps = record != null && format.isWorthCaching(record);
-    int slot = position % cachedPositions.length;
-    cachedPositions[slot] = keeps ? position : 0;
-    cached.set(slot, keeps ? record : null);
   }
 
   private StorageException lostRow() {
