@@ -128,7 +128,13 @@ final class Guest implements Roaming.Client {
   @Override
   public CompletableFuture<?> signIn(Roaming.Host host) {
     return (style == Style.STOCK || style == Style.PHONE ? proveBadge(host) : proveDevice(host))
-        .thenAccept(grant -> host.token = grant.path("access_token").asText());
+        .thenAccept(grant -> host.token = grant.path("access_token").asText())
+        // A sign-in that a busy host has put off has spent its challenge, so the app begins anew.
+        .exceptionallyCompose(
+            failure ->
+                String.valueOf(failure.getMessage()).endsWith("STALE_CHALLENGE")
+                    ? CompletableFuture.allOf(signIn(host))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<JsonNode> proveDevice(Roaming.Host host) {
@@ -400,7 +406,8 @@ final class Guest implements Roaming.Client {
         reply -> {
           JsonNode page = reply.json();
           requireNonNull(readings.get(room)).takePage(page.path("chunk"));
-          if (page.has("end")) readAgain(room, "&from=" + page.get("end").asText());
+          if (page.has("end") && page.path("chunk").valueStream().noneMatch(Premises::isStored))
+            readAgain(room, "&from=" + page.get("end").asText());
         });
   }
 

@@ -15,9 +15,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reads rooms back to the start of the run at one node, as a guest who is signed in there. */
 record HistoryReader(Guest guest) {
-  static final String QUERY =
-      "/messages?dir=b&limit=1000&filter="
-          + URLEncoder.encode("{\"types\":[\"m.room.message\"]}", UTF_8);
+  private static final String MESSAGES =
+      "/messages?dir=b&filter=" + URLEncoder.encode("{\"types\":[\"m.room.message\"]}", UTF_8);
+  static final String QUERY = MESSAGES + "&limit=1000";
+
+  /** Most rooms have had few messages since the start, and many before it. */
+  private static final String FIRST_QUERY = MESSAGES + "&limit=20";
 
   CompletableFuture<Map<String, RoomHistory>> read(List<String> rooms) {
     Map<String, RoomHistory> all = new TreeMap<>();
@@ -52,7 +55,7 @@ record HistoryReader(Guest guest) {
   }
 
   private CompletableFuture<List<String>> readBack(String room, String from, List<String> ids) {
-    return get("/v3/rooms/" + room + QUERY + from)
+    return get("/v3/rooms/" + room + (from.isEmpty() ? FIRST_QUERY : QUERY + from))
         .thenCompose(
             page -> {
               for (JsonNode event : page.required("chunk")) {

@@ -231,8 +231,20 @@ final class ShareCrowd implements AutoCloseable {
   }
 
   private void all(String state, long startNanos, Function<Guest, CompletableFuture<?>> step) {
-    Crowd.inTurns(guests.values(), guest -> step.apply(guest).orTimeout(PATIENCE_SECONDS, SECONDS));
-    out.printf("%.1f s: %d are %s%n", (System.nanoTime() - startNanos) / 1e9, guests.size(), state);
+    Latencies done = new Latencies();
+    Crowd.inTurns(
+        guests.values(),
+        guest ->
+            step.apply(guest)
+                .orTimeout(PATIENCE_SECONDS, SECONDS)
+                .thenRun(() -> done.addSince(startNanos)));
+    out.printf(
+        "%.1f s: %d are %s; half were after %.1f s, and 90%% after %.1f%n",
+        (System.nanoTime() - startNanos) / 1e9,
+        guests.size(),
+        state,
+        done.quantileMillis(0.5) / 1e3,
+        done.quantileMillis(0.9) / 1e3);
   }
 
   private static void sleepUntil(long nanos) throws InterruptedException {
