@@ -198,19 +198,11 @@ final class PendingQueries implements CrowdQueries.Listener {
     query.listener.answered(answer);
   }
 
-  /**
-   * @param hasParent what was asked on slow broadcasts is better asked anew, of that
-   */
-  void review(boolean hasParent) {
+  void review() {
     for (Key key : new ArrayList<>(open.keySet())) {
       Open query = open.get(key);
       if (query == null) continue;
-      boolean isOutdone =
-          hasParent
-              && query.query.question().topic() != Question.STORE
-              && isWorseThanAParent(key.lane);
       if (!key.lane.isOpen()
-          || isOutdone
           || isFutile(key.lane, query)
           || context.timers.since(query.progressAt)
               > patienceMillis(key, query) + query.turn.waitedMillis()) {
@@ -228,12 +220,6 @@ final class PendingQueries implements CrowdQueries.Listener {
         && (query.query.isOfANeighboursStore() || lane.falseIdBackoff.isRaised())
         && query.repeatAt <= context.timers.now()
         && query.tries >= lane.falseIdBackoff.tries(TRIES_MAX);
-  }
-
-  /** Broadcasts that are slow, or to which this node hardly listens. */
-  boolean isWorseThanAParent(Lane lane) {
-    return lane.isBroadcast()
-        && (lane.isSlow() || (!lane.isHurried() && !context.power().listens()));
   }
 
   private static long patienceMillis(Key key, Open query) {
