@@ -294,7 +294,7 @@ public final class RandomItems {
         flag(),
         root * root,
         random.nextInt(256),
-        office == Item.Office.NEW_HUB ? random.nextInt(256) : 0,
+        office.hasCrowd() ? random.nextInt(256) : 0,
         partition,
         landmarks);
   }

@@ -3,8 +3,6 @@ package harbor.lab.load;
 import static harbor.lab.mesh.Plan.all;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.lab.KnownMiss;
-import harbor.lab.check.Promise;
 import harbor.lab.mesh.Plan;
 import harbor.lab.record.Line;
 import harbor.sync.frame.TrafficClass;
@@ -71,6 +69,6 @@ class CrowdOfStrangersTest {
     }
     plan.expectCaughtUp(20, levelWithinSeconds);
     plan.expect("'check': 'airtime', 'cell': 'hall', 'max_ratio': 3");
-    plan.assertHolds(new KnownMiss(Promise.AIRTIME, "hall", "3.66x and 3.30x, for 3"));
+    plan.assertHolds();
   }
 }

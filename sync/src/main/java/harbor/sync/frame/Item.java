@@ -370,10 +370,17 @@ public sealed interface Item {
     /** A hub that will resign unless a leaf objects. */
     LEAVING_HUB,
     /** A hub that hardly listens, and serves only until there is a better one. */
-    SLEEPING_HUB;
+    SLEEPING_HUB,
+    /** A leaf that will take office unless another bids more. */
+    BIDDER;
 
     public boolean isHub() {
-      return compareTo(NEW_HUB) >= 0;
+      return compareTo(NEW_HUB) >= 0 && this != BIDDER;
+    }
+
+    /** Whether its beacon says how many it would serve. */
+    public boolean hasCrowd() {
+      return this == NEW_HUB || this == BIDDER;
     }
   }
 

@@ -24,6 +24,7 @@ public final class Rush {
   private final DecayingCounter talk;
   private final DecayingCounter burst;
   private @Nullable Neighbour standIn;
+  private long talkedAt = Timers.LONG_AGO;
   private long seenAt = Timers.LONG_AGO;
   private long heavyAt = Timers.LONG_AGO;
   private long suppliedAt = Timers.LONG_AGO;
@@ -38,10 +39,16 @@ public final class Rush {
 
   /** New talk has come over the lane, and its signature was good or awaits the roster. */
   public void noteTalk() {
+    talkedAt = timers.now();
     talk.add(1);
     burst.add(1);
     if (isAtItsHeight()) seenAt = timers.now();
     if (isHeavy()) heavyAt = timers.now();
+  }
+
+  /** Whether no new talk has come lately. */
+  public boolean isSilent() {
+    return timers.since(talkedAt) > WAKE_MILLIS;
   }
 
   public boolean isAtItsHeight() {

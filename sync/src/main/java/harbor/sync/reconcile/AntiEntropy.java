@@ -332,11 +332,16 @@ public final class AntiEntropy {
       Item.Digest newest = summary.newest();
       if (heeded.isEmpty()
           && newest != null
-          && reconciliationPolicy.hasKeptUpWith(newest.count())
+          && reconciliationPolicy.hasKeptUpWith(newest.count() + countAfter(newest.range()))
           && heeds(newest, summary.salt(), speaker)) heeded.add(newest);
       break;
     }
     return new Item.Summary(summary.salt(), heeded, null, summary.appetite());
+  }
+
+  /** A range ends with what has settled, which in a rush lies before all that was kept up with. */
+  private int countAfter(Range range) {
+    return held.count(new Range(range.from(), Long.MAX_VALUE)) - held.count(range);
   }
 
   private boolean heeds(Item.Digest digest, int salt, Neighbour speaker) {

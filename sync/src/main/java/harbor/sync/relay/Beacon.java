@@ -5,7 +5,6 @@ import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Rush;
-import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -17,7 +16,7 @@ import java.util.function.LongConsumer;
 final class Beacon {
   private static final long BRISK_MILLIS = 2_500;
   private static final long CALM_MILLIS = 7_000;
-  private static final long SOUNDING_MILLIS = 300;
+  static final long SOUNDING_MILLIS = 150;
   private static final int SOUNDINGS = 100;
 
   /** People are shown who is online, and three or four lost beacons must not make that flicker. */
@@ -35,7 +34,6 @@ final class Beacon {
   private final Election election;
   private final LongConsumer speak;
   private final CrowdAudit audit;
-  private final DecayingCounter newcomers;
   private final Timers.Alarm next;
   private final Timers.Alarm soon;
   private long spokeAt = Timers.LONG_AGO;
@@ -45,7 +43,6 @@ final class Beacon {
   private long callGapMillis;
   private int copiesOwed;
   private int soundings;
-  private int crowdSize;
   private List<Object> said = List.of();
 
   /**
@@ -57,7 +54,6 @@ final class Beacon {
     this.election = election;
     this.speak = speak;
     this.audit = new CrowdAudit(lane.neighbourTable, context.timers);
-    this.newcomers = new DecayingCounter(context.timers, BRISK_MILLIS);
     this.next = context.timers.alarm(() -> say(lingerMillis()));
     this.soon = context.timers.alarm(() -> say(0));
     this.reviewedAt = context.timers.now();
@@ -109,8 +105,6 @@ final class Beacon {
    */
   void review(boolean isOnlyWay) {
     long millis = context.timers.since(reviewedAt);
-    newcomers.add(Math.max(0, lane.neighbourTable.size() - crowdSize));
-    crowdSize = lane.neighbourTable.size();
     if (!election.isHub()) soundings = 0;
     // One who has not been listening cannot say how many beacons there were.
     if (isOnlyWay && context.power().listens() && millis <= BRISK_MILLIS)
@@ -149,16 +143,13 @@ final class Beacon {
 
   /**
    * In a silent crowd, a new hub's beacons are all that its links can be measured by. They must be
-   * known before a rush, since a hub that is elected in the middle of one has to begin again. A
-   * crowd that is still switching on fills the channel, and what that drops says nothing of the
-   * links.
+   * known before the next round of {@link Bidding}, and before a rush.
    */
   private boolean isSounding() {
     return election.isHub()
         && soundings < SOUNDINGS
-        && newcomers.perSecond() < 1
-        && election.mayBeRushed()
-        && lane.traffic.count() < 1
+        && HubTable.isQuickCrowd(lane)
+        && lane.rush.isSilent()
         && !lane.isCongested();
   }
 

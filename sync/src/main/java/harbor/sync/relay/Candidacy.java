@@ -21,6 +21,9 @@ final class Candidacy {
   /** A walker waits longer for each hub that it has left behind, up to so many. */
   private static final int LEFT_BEHIND_MAX = 3;
 
+  /** Time for the neighbours that have a hub to bid first. */
+  private static final int CALLS_BEFORE_BIDDING = 6;
+
   /** Time to hear a beacon, for a phone whose screen has just come on. */
   static final long LISTEN_MILLIS = 5_000;
 
@@ -29,6 +32,7 @@ final class Candidacy {
   private final Lane lane;
   private final SyncContext context;
   private final UncoveredNeighbours uncoveredNeighbours;
+  private final Bidding bidding;
   private final Timers.Alarm volunteer;
   private final Timers.Alarm solicit;
   private final Timers.Alarm greet;
@@ -47,6 +51,7 @@ final class Candidacy {
     this.lane = lane;
     this.context = context;
     this.uncoveredNeighbours = new UncoveredNeighbours(lane, context.timers);
+    this.bidding = new Bidding(election, hubs, lane, context);
     this.volunteer = context.timers.alarm(this::volunteer);
     this.solicit = context.timers.alarm(this::solicit);
     this.greet = context.timers.alarm(election::announce);
@@ -54,12 +59,22 @@ final class Candidacy {
   }
 
   void heard(Item.Presence presence, Neighbour from, boolean isNewHub) {
-    if (isNewHub) uncoveredNeighbours.clear();
-    if (presence.office() == Office.ORPHAN) {
+    if (isNewHub) {
+      uncoveredNeighbours.clear();
+      HubRecord hub = hubs.of(from);
+      if (hub != null && election.believes(hub)) bidding.heardNewHub();
+      leftToFeederAt = Timers.LONG_AGO;
+      greet.cancel();
+    }
+    if (presence.office() == Office.BIDDER) {
+      bidding.heard(presence, from);
+      if (volunteer.isSet() && bidding.isRequired()) volunteer.within(bidding.turnMillis() / 2);
+    } else if (presence.office() == Office.ORPHAN) {
+      bidding.heardOrphan();
       // One that is on a faster network is a better hub than any neighbour, and Wi-Fi reaches all.
       if (presence.landmarks().stream().anyMatch(Landmarks::isNetwork))
         leftToFeederAt = context.timers.now();
-      if (!lane.isHurried() && !hasYetToListen(from)) uncoveredNeighbours.add(from, false);
+      if (!lane.isHurried()) uncoveredNeighbours.add(from, false);
     } else if (isForeign(presence)) {
       uncoveredNeighbours.add(from, true);
       // It cannot know of this node's partition, or be heard again soon, unless it is answered.
@@ -68,16 +83,10 @@ final class Candidacy {
     } else {
       uncoveredNeighbours.remove(from);
     }
-    if (isNewHub) greet.cancel();
     if (presence.office() == Office.OBJECTOR && presence.landmarks().contains(objectsTo)) {
       objectedAt = context.timers.now();
       object.cancel();
     }
-  }
-
-  /** Every phone that starts says that it has no hub, and in a crowd some always have just done. */
-  private boolean hasYetToListen(Neighbour orphan) {
-    return lane.hasMoreThanAFew() && orphan.knownMillis() < lane.roundTripMillis();
   }
 
   void review() {
@@ -144,7 +153,14 @@ final class Candidacy {
     return hubs.inReach().stream().noneMatch(counts);
   }
 
+  private boolean hasCalledInVain() {
+    return solicitations >= (lane.rush.isSilent() ? CALLS_BEFORE_BIDDING : 3)
+        && bidding.isRequired();
+  }
+
   private boolean shouldVolunteer() {
+    if (bidding.isRequired() && bidding.awaitsNewHub()) return false;
+    if (election.isEligible() && hasCalledInVain()) return true;
     return election.isEligible()
         && !hubs.isDeaf()
         && !hubs.isAsleep()
@@ -155,11 +171,7 @@ final class Candidacy {
 
   private boolean isNeededByLeaves() {
     if (context.timers.since(leftToFeederAt) < 6L * lane.roundTripMillis()) return false;
-    return uncoveredNeighbours.needHub()
-        || dependsOnAWalker()
-        || (election.needsTwoHubs()
-            && hubs.inReach().size() == 1
-            && election.listenedMillis() > 2 * LISTEN_MILLIS);
+    return uncoveredNeighbours.needHub() || dependsOnAWalker();
   }
 
   /**
@@ -179,6 +191,8 @@ final class Candidacy {
    * serve the most goes first. A small crowd has few candidates, who need not spread out much.
    */
   private long volunteerMillis() {
+    if (bidding.isRequired())
+      return lane.roundTripMillis() / 2 + bidding.turnMillis() + reluctanceMillis();
     int served = uncoveredNeighbours.count() + 2 * Math.max(0, election.landmarks().size() - 2);
     boolean few = election.keepsSpares();
     double roundTrips = (few ? 0.25 : 0.5) + 0.75 / (1 + served / 3.0);
@@ -188,7 +202,11 @@ final class Candidacy {
   }
 
   private void volunteer() {
-    if (shouldVolunteer() && !lane.holdsBack(volunteer)) election.takeOffice(isNeededByLeaves());
+    if (!shouldVolunteer() || lane.holdsBack(volunteer)) return;
+    if (!bidding.isRequired() || bidding.isWon())
+      election.takeOffice(isNeededByLeaves() || hasCalledInVain());
+    else if (hasCalledInVain() && bidding.isLost()) solicitations = 1;
+    else volunteer.after(lane.roundTripMillis() / 8 + 1);
   }
 
   /**
@@ -198,18 +216,19 @@ final class Candidacy {
    */
   private void solicit() {
     if (!election.lacksHub() || !election.isEligible() || lane.holdsBack(solicit)) return;
-    if (++solicitations > 2) {
+    if (++solicitations > 2 && !bidding.isRequired()) {
       election.takeOffice(true);
       return;
     }
     election.announce();
     long answerMillis = lane.roundTripMillis() * 5L / 4;
-    if (solicitations == 1) solicit.after(answerMillis);
+    if (solicitations == 1 || bidding.isRequired()) solicit.after(answerMillis);
     else solicit.after(standMillis() + answerMillis);
   }
 
   private long standMillis() {
     if (!lane.hasCompany()) return lane.turnMillis() / 2 + reluctanceMillis();
+    if (context.isServer && !lane.isHurried()) return reluctanceMillis();
     // The best placed go first, and so does a neighbour who has a hub, if there is one.
     double others = (election.networks().isEmpty() ? 1 : 0) + quietRoundTrips();
     return (long) (others * lane.roundTripMillis()) + lane.turnMillis() + reluctanceMillis();
@@ -246,16 +265,13 @@ final class Candidacy {
     if (hubs.isDeaf() || hubs.isAsleep()) return 0;
     if (context.timers.since(objectedAt) < lane.roundTripMillis() * 5L / 4) return 0;
     HubRecord needed = null;
-    int hubsNeeded = election.needsTwoHubs() ? 2 : 1;
     List<HubRecord> inReach = hubs.inReach();
     for (HubRecord hub : inReach) {
       if (hub.office() == Office.LEAVING_HUB) {
         if (needed == null || Landmarks.outranks(hub.neighbour.device, needed.neighbour.device))
           needed = hub;
-      } else if (hub.office() != Office.PASSING_HUB
-          && election.believes(hub)
-          && hubs.suffices(hub)) {
-        if (--hubsNeeded == 0) return 0;
+      } else if (hub.office() != Office.PASSING_HUB && election.believes(hub)) {
+        return 0;
       }
     }
     objectsTo = needed == null ? 0 : needed.landmark;

@@ -37,8 +37,7 @@ final class Connectivity {
     for (HubRecord hub : table.where(each -> true)) {
       boolean reliable = alive.contains(hub) && isReliable.test(hub);
       if (reliable) carriers.add(hub);
-      // One that was never heard well may only be far away.
-      boolean mayBeFar = !alive.contains(hub) && !hub.isClear() && hub.office() == Office.HUB;
+      boolean mayBeFar = !alive.contains(hub) && hub.mayBeFar();
       if (!reliable && !mayBeFar) excluded.add(hub.landmark);
     }
   }

@@ -27,11 +27,9 @@ final class HubRecord {
 
   private static final double UNCLEAR_BELOW = 0.58;
 
-  /** Below this share, the one listener costs its hub a quarter more air for all that it sends. */
-  private static final double WEAK_BELOW = 0.8;
-
   private static final double BEACONS_UNTIL_GONE = 3.5;
   private static final int COUNTS = 256;
+  private static final int OVERTAKEN_MAX = 4;
   private static final int PARCELS_MAX = 48;
   private static final long LEAP_MILLIS = 20_000;
 
@@ -68,10 +66,6 @@ final class HubRecord {
   private double framesSent;
   private double framesHeard;
 
-  /** The squares of what each sample lost beyond the usual. Runs of losses make it large. */
-  private double scatter;
-
-  private boolean weak;
   private boolean clear = true;
   private boolean measuredClear;
   private boolean wasEstablished;
@@ -120,8 +114,10 @@ final class HubRecord {
     int sent = Math.floorMod(frames - counted, COUNTS);
     int heard = neighbour.frameCount() - framesAtCount;
     long millis = timers.since(countedAt);
-    // A count that leaps was damaged, forged or overtaken, or else the hub has started anew.
-    boolean plausible = sent <= 3 * heard + 4 + millis / 500;
+    if (sent > COUNTS - OVERTAKEN_MAX && millis < neighbour.lane.roundTripMillis() / 4) return;
+    long gapMillis = presence.office() == Office.NEW_HUB ? Beacon.SOUNDING_MILLIS : 500;
+    // A count that leaps was damaged or forged, or else the hub has started anew.
+    boolean plausible = sent <= 3 * heard + 4 + millis / gapMillis;
     boolean leaps = !plausible && !deafened && millis < LEAP_MILLIS;
     if (leaps && sent < COUNTS / 2) return;
     // One that goes back may be the true one, after forged ones that crept ahead of it.
@@ -164,7 +160,7 @@ final class HubRecord {
     skipSample();
     uncountedSent += sentSinceTheLast;
     uncountedHeard++;
-    if (uncountedSent < 2 * FRAMES_REMEMBERED) return;
+    if (uncountedSent < FRAMES_REMEMBERED * (isWellSampled() ? 2 : 0.5)) return;
     if (!measuredClear || !neighbour.lane.isCongested()) count(uncountedSent, uncountedHeard);
     uncountedSent = 0;
     uncountedHeard = 0;
@@ -172,8 +168,6 @@ final class HubRecord {
 
   private void count(int sent, int heard) {
     double kept = StrictMath.exp(-sent / FRAMES_REMEMBERED);
-    double surprise = framesSent < 1 ? 0 : heard - sent * framesHeard / framesSent;
-    scatter = scatter * kept + surprise * surprise / (1 + sent / (1 + framesSent));
     framesSent = framesSent * kept + sent;
     framesHeard = framesHeard * kept + heard;
   }
@@ -192,31 +186,8 @@ final class HubRecord {
     wasEstablished |= isEstablished();
   }
 
-  /**
-   * A quasi-binomial test: the link is weak if it is so many standard errors below the usual rate.
-   * It stays so until its rate has recovered.
-   */
-  void judge(double usualRate, double errors) {
-    double rate = framesSent < 1 ? 1 : framesHeard / framesSent;
-    if (rate >= WEAK_BELOW * usualRate) {
-      weak = false;
-    } else {
-      double dispersion = Math.max(1, scatter / (framesSent * rate * (1 - rate)));
-      weak |=
-          rate
-              < usualRate
-                  - errors * Math.sqrt(dispersion * usualRate * (1 - usualRate) / framesSent);
-    }
-  }
-
-  /** Sounding tests a link after every frame, and one leaf in a thousand loses its first three. */
   boolean isWellSampled() {
-    return framesSent >= FRAMES_REMEMBERED * 2 / 3;
-  }
-
-  /** Whether it is surely heard much worse than the neighbours hear their hubs. */
-  boolean isWeak() {
-    return weak;
+    return framesSent >= FRAMES_REMEMBERED / 2;
   }
 
   /** Whether it is heard nearly as well as this node hears anyone. */
@@ -265,10 +236,6 @@ final class HubRecord {
     return office() != Office.HUB && firstNamed.contains(other);
   }
 
-  long servedMillis() {
-    return timers.since(hubSince);
-  }
-
   boolean names(int other) {
     return presence.landmarks().contains(other);
   }
@@ -286,6 +253,12 @@ final class HubRecord {
     return wasEstablished
         && office() == Office.HUB
         && neighbour.silentMillis() > BEACONS_UNTIL_GONE * Beacon.paceMillis(presence.brisk());
+  }
+
+  /** One that was never heard well may only be far away. A crowd hears many such by chance. */
+  boolean mayBeFar() {
+    if (HubTable.isQuickCrowd(neighbour.lane) && !wasEstablished) return office().isHub();
+    return !clear && office() == Office.HUB;
   }
 
   /** An author has had no receipt from it, and asks again. */

@@ -146,6 +146,7 @@ final class HubTerm {
             !predecessors.contains(hub)
                 && !hub.tookOfficeFor(hubs.ownLandmark())
                 && election.believes(hub)
+                && (hub.isEstablished() || !HubTable.isQuickCrowd(lane))
                 && ranksAbove(hub);
     // One in a doorway may walk on, and would leave the room with no hub.
     Predicate<HubRecord> stays =
@@ -176,29 +177,18 @@ final class HubTerm {
     substitutes.removeIf(
         hub -> !canTakeOver(hub) || (keepsItsRoom && election.leadsFurther(hub) && !isFeeder(hub)));
     Predicate<HubRecord> connects = hub -> canTakeOver(hub) || hub.office() == Office.PASSING_HUB;
-    return substitutes.size() < (election.needsTwoHubs() ? 2 : 1) || election.fillsGap(connects)
-        ? Set.of()
-        : substitutes;
+    return substitutes.isEmpty() || election.fillsGap(connects) ? Set.of() : substitutes;
   }
 
   private boolean canTakeOver(HubRecord hub) {
-    if (!hub.isProved() || !hub.isEstablished() || !hubs.suffices(hub)) return false;
+    if (!hub.isProved() || !hub.isEstablished()) return false;
     return switch (hub.office()) {
       case HUB -> true;
       // Of two that could each leave the work to the other, one must stay.
       case LEAVING_HUB -> Landmarks.outranks(hub.neighbour.device, context.self());
-      case NEW_HUB -> election.isPassing() || isFeeder(hub) || standsStill(hub);
+      case NEW_HUB -> election.isPassing() || isFeeder(hub);
       default -> false;
     };
-  }
-
-  /** A crowd that has just sat down elects too many, and each would repeat all of a rush. */
-  private boolean standsStill(HubRecord hub) {
-    return !election.keepsSpares()
-        && !lane.isHurried()
-        && hub.servedMillis() > SETTLED_MILLIS / 4
-        && hubs.leftBehindCount() == 0
-        && hubs.where(each -> each.office() == Office.PASSING_HUB).isEmpty();
   }
 
   private boolean isTimeToTry(Set<HubRecord> substitutes) {

@@ -18,7 +18,7 @@ final class UncoveredNeighbours {
   /** One or two may only have lost a few frames. */
   private static final int SURE_FROM = 3;
 
-  private record Heard(long firstAt, long lastAt, boolean foreign) {}
+  private record Heard(long firstAt, long lastAt, boolean foreign, boolean hasListened) {}
 
   private final Lane lane;
   private final Timers timers;
@@ -32,9 +32,11 @@ final class UncoveredNeighbours {
 
   void add(Neighbour neighbour, boolean foreign) {
     Heard before = heard.get(neighbour.device);
-    heard.put(
-        neighbour.device,
-        new Heard(before == null ? timers.now() : before.firstAt(), timers.now(), foreign));
+    // Every phone that starts says that it has no hub, and in a crowd some always have just done.
+    boolean hasListened = foreign || neighbour.knownMillis() >= lane.roundTripMillis();
+    if (!hasListened && lane.hasMoreThanAFew()) return;
+    long firstAt = before == null ? timers.now() : before.firstAt();
+    heard.put(neighbour.device, new Heard(firstAt, timers.now(), foreign, hasListened));
   }
 
   /**
@@ -59,16 +61,19 @@ final class UncoveredNeighbours {
 
   /** How many have just said so. */
   int count() {
-    int count = 0;
-    for (Heard each : heard.values())
-      if (timers.since(each.lastAt()) < 3L * lane.roundTripMillis() + 2_000) count++;
-    return count;
+    return (int) heard.values().stream().filter(this::isRecent).count();
+  }
+
+  private boolean isRecent(Heard each) {
+    return timers.since(each.lastAt()) < 3L * lane.roundTripMillis() + 2_000;
   }
 
   /** Whether the need is sure: several have said so, or one has after a hub had time to answer. */
   boolean needHub() {
     heard.values().removeIf(each -> timers.since(each.lastAt()) > MEMORY_MILLIS);
-    if (count() >= SURE_FROM && !lane.isQuietCrowd()) return true;
+    long sure = heard.values().stream().filter(this::isRecent).filter(Heard::hasListened).count();
+    // Of more than are remembered, none is heard twice.
+    if (sure >= (lane.isQuietCrowd() ? COUNT_MAX / 2 : SURE_FROM)) return true;
     for (Heard each : heard.values())
       if (each.lastAt() - each.firstAt() > lane.roundTripMillis()) return count() > 0;
     return false;

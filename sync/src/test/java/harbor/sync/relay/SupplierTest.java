@@ -1,8 +1,10 @@
 package harbor.sync.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import harbor.sync.Bench;
+import harbor.sync.frame.Item;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +54,17 @@ class SupplierTest {
     hubs.rounds(10, 1, 5);
     assertThat(hubs.table.parent()).isSameAs(first);
     assertThat(hubs.table.isWellSupplied()).isFalse();
+  }
+
+  @Test
+  void theSharesOfARushGiveTheRateWithoutAnyBeacon() {
+    for (int parcel = 0; parcel < 5; parcel++)
+      for (int index = 0; index < 100; index += 5)
+        hubs.table.heardOfRush(
+            new Item.Share(Item.Share.RUSH | parcel, 80, index, new byte[1]), first.neighbour);
+
+    assertThat(first.deliveryRate()).isCloseTo(0.2, within(0.06));
+    assertThat(hubs.table.suppliers()).isEmpty();
   }
 
   private void rush() {
