@@ -74,6 +74,7 @@ public final class Replica {
   private final LineSharing lineSharing;
   private final Standing standing;
   private final TipChannel servers;
+  private final Showings showings;
   private final ClockInquiry inquiry;
   private final Deliveries deliveries;
   private final HeldAtHome heldAtHome;
@@ -134,6 +135,7 @@ public final class Replica {
         new LineSharing(storage, device, sync.sideChannel(), sync.progress(), logs, standing, disk);
     talkNeeds = new TalkNeeds(storage, holdings, device, sync.sideChannel(), standing, lineSharing);
     servers = new TipChannel(storage, device, sync.sideChannel());
+    showings = new Showings(this, storage, device, sync.sideChannel(), servers, random);
     readiness = guards(random);
     requests = new RequestQueue(readiness, clock);
     deliveries = new Deliveries(storage, isHome(device), marks);
@@ -279,6 +281,12 @@ public final class Replica {
 
   public SideChannel sideChannel() {
     return sync().sideChannel();
+  }
+
+  /** Asking for it sets its timers to the present. */
+  public Showings showings() {
+    sync();
+    return showings;
   }
 
   public Readers readers() {

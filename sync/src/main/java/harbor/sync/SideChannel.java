@@ -35,7 +35,7 @@ public final class SideChannel {
     NEEDS(71, Priority.CONTROL),
 
     /** On how many pages and phones an urgent announcement was shown. */
-    SIGHTINGS(80, Priority.CONTROL);
+    SHOWINGS(80, Priority.CONTROL);
 
     private final int kind;
     private final Priority priority;

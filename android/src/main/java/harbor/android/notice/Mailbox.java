@@ -128,8 +128,10 @@ public final class Mailbox implements harbor.node.Listener {
   private void tellUrgently(UrgentAnnouncement urgent, Room room) {
     Placed message = urgent.message().placed();
     notices.retract(message.id());
-    if (!message.roomEvent().sender().equals(owner))
-      tell(urgent.message(), room, Importance.URGENT);
+    if (message.roomEvent().sender().equals(owner)) return;
+    tell(urgent.message(), room, Importance.URGENT);
+    if (notices.showsUrgent())
+      replica.showings().noteShown(urgent.pin().id(), replica.device().id(), refusal -> {});
   }
 
   private void consider(Placed placed, Room room) {

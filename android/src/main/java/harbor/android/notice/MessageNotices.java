@@ -132,6 +132,14 @@ public final class MessageNotices {
     gathered.put(message.slot(), message);
   }
 
+  /** Unless the owner has turned them off in Android's settings. */
+  boolean showsUrgent() {
+    NotificationChannel channel = manager.getNotificationChannel(URGENT);
+    return manager.areNotificationsEnabled()
+        && channel != null
+        && channel.getImportance() != NotificationManager.IMPORTANCE_NONE;
+  }
+
   void retract(EventId id) {
     revise(message -> message.id().equals(id) ? null : message);
   }

@@ -156,6 +156,12 @@ public final class Monitor {
     serverRoster.load(replica);
     isServer = ServerRoster.isServers(replica.device().enrolment());
     if (!isServer) return;
+    replica
+        .showings()
+        .listGatewaysBy(
+            () ->
+                serverRoster.servers(Role.GATEWAY, replica.history()).stream()
+                    .collect(Collectors.toMap(Reading.Gateway::user, Reading.Gateway::name)));
     streams.resume(replica);
     for (UserId user : replica.history().users())
       if (!serverRoster.has(user) && !user.equals(replica.device().user())) attendance.enter(user);
