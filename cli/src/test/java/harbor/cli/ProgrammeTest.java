@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpServer;
 import harbor.cli.venue.plan.Plan;
 import harbor.cli.venue.plan.RoomPlan;
 import harbor.cli.venue.plan.Talk;
+import harbor.matrix.view.Abstracts;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.Schedule;
 import harbor.node.folder.Bundle;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import org.junit.jupiter.api.BeforeEach;
@@ -284,6 +286,31 @@ class ProgrammeTest {
     int events = eventCount();
     make(0, XML, detailed.replace("One", "Three"));
     assertThat(eventCount() - events).isOne();
+    make(0, XML, example.replaceFirst("(?s)<event.*?</event>", ""));
+    assertThat(details()).as("of a cancelled talk").singleElement().asString().contains("Three");
+  }
+
+  @Test
+  void severalAbstractsShareAnEventAndEachIsFoundAfterAnyChange() throws IOException {
+    String talk =
+        "<event id='%d'><date>2027-05-08T10:00:00Z</date><duration>1:00</duration><title>%1$d</title>"
+            + "<abstract>%s</abstract></event>";
+    Random random = new Random(1);
+    for (int lengthMax : List.of(500, 1_900, 100)) {
+      StringBuilder schedule = new StringBuilder("<schedule><day><room name='Hall'>");
+      List<String> texts = new ArrayList<>();
+      for (int i = 0; i < 150; i++) {
+        texts.add(i + "é".repeat(random.nextInt(lengthMax)));
+        schedule.append(talk.formatted(i, texts.get(i)));
+      }
+
+      make(0, XML, schedule + "</room></day></schedule>");
+
+      assertThat(details())
+          .map(each -> each.path("abstract").asText())
+          .containsExactlyInAnyOrderElementsOf(texts);
+      assertThat(room("Programme details").settings()).hasSizeLessThan(75);
+    }
   }
 
   @Test
@@ -318,7 +345,10 @@ class ProgrammeTest {
 
       for (RoomPlan room : plan.rooms())
         for (Talk each : room.talks())
-          assertThat(new Body.Setting("talk", each.details()).value()).doesNotContain("\\u0000");
+          assertThat(
+                  Abstracts.settingsOf(new TreeMap<>(Map.of("talk.0123456789ab", each.details())))
+                      .values())
+              .allMatch(page -> new Body.Setting("page", page).value().lines().count() == 1);
     }
   }
 
@@ -365,8 +395,12 @@ class ProgrammeTest {
     Room holder = room("Programme details");
     assertThat(room("Programme data").setting(Schedule.DETAILS)).isEqualTo(Ids.room(holder.id()));
     List<JsonNode> all = new ArrayList<>();
-    for (String each : Schedule.of(holder).talks().values())
-      all.add(new ObjectMapper().readTree(each));
+    Schedule schedule = Schedule.of(room("Programme data"));
+    for (Map<String, String> talks : List.of(schedule.talks(), schedule.cancelled()))
+      for (String key : talks.keySet()) {
+        String found = Abstracts.find(holder, key);
+        if (found != null) all.add(new ObjectMapper().readTree(found));
+      }
     return all;
   }
 

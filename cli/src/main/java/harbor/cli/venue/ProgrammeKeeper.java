@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.cli.venue.plan.RoomPlan;
 import harbor.cli.venue.plan.Talk;
 import harbor.matrix.http.Json;
+import harbor.matrix.view.Abstracts;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.Schedule;
 import harbor.room.Action;
@@ -21,8 +22,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +89,7 @@ final class ProgrammeKeeper {
   String publish(Map<Talk, EventId> talks) throws Refused {
     if (talks.isEmpty()) return "";
     EventId room = roomFor(OF_TALKS, "Programme data");
-    Map<String, String> details = new TreeMap<>();
+    SortedMap<String, String> details = new TreeMap<>();
     Map<String, ObjectNode> listed = new TreeMap<>();
     talks.forEach(
         (talk, where) -> {
@@ -100,18 +101,21 @@ final class ProgrammeKeeper {
       // A room of their own, which no phone fetches for the sake of the list.
       EventId apart = roomFor(Schedule.DETAILS, "Programme details");
       write(room, Schedule.DETAILS, Ids.room(apart));
-      writeAll(apart, details, key -> marked.containsKey(key) && !listed.containsKey(key));
+      for (String key : marked.keySet()) {
+        String ofCancelled = listed.containsKey(key) ? null : Abstracts.find(held(apart), key);
+        if (ofCancelled != null) details.put(key, ofCancelled);
+      }
+      writeAll(apart, Abstracts.PAGE, Abstracts.settingsOf(details));
     }
-    writeAll(room, marked, key -> false);
+    writeAll(room, Schedule.TALK, marked);
     return Ids.room(room) + " " + Schedule.of(held(room)).version();
   }
 
-  /** Empties every other talk's setting, but for those that are to stay. */
-  private void writeAll(EventId room, Map<String, String> talks, Predicate<String> stays)
-      throws Refused {
-    Map<String, String> wanted = new TreeMap<>(talks);
+  /** Empties every other setting that begins so. */
+  private void writeAll(EventId room, String prefix, Map<String, String> values) throws Refused {
+    Map<String, String> wanted = new TreeMap<>(values);
     for (String key : held(room).settings().keySet())
-      if (key.startsWith(Schedule.TALK) && !stays.test(key)) wanted.putIfAbsent(key, "");
+      if (key.startsWith(prefix)) wanted.putIfAbsent(key, "");
     for (Map.Entry<String, String> each : wanted.entrySet())
       write(room, each.getKey(), each.getValue());
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
+import harbor.matrix.view.Abstracts;
 import harbor.matrix.view.Schedule;
 import harbor.node.Replica;
 import harbor.room.Room;
@@ -68,9 +69,8 @@ final class ProgrammeApi {
     return exchange.read(
         replica -> {
           Room room = publishedRoom(replica, exchange.roomId());
-          String details = room == null ? null : room.setting(key);
-          if (details == null || details.isEmpty())
-            throw MatrixError.notFound("This node has no details of that talk.");
+          String details = room == null ? null : Abstracts.find(room, key);
+          if (details == null) throw MatrixError.notFound("This node has no details of that talk.");
           return details;
         },
         details -> Json.object().put("details", details));

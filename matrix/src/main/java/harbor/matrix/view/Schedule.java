@@ -20,7 +20,7 @@ public record Schedule(SortedMap<String, String> talks, SortedMap<String, String
   /** What the key of each talk's setting begins with. */
   public static final String TALK = "talk.";
 
-  /** The setting that names the room of the abstracts. Each is there under its talk's key. */
+  /** The setting that names the room of the {@link Abstracts}. */
   public static final String DETAILS = "details";
 
   /** How the JSON of a cancelled talk begins. */

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
-import harbor.room.event.Body;
+import harbor.matrix.view.Abstracts;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,7 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** What only a talk's own page shows, as the JSON of one setting. */
+/** What only a talk's own page shows, as one line of JSON. */
 final class TalkDetails {
   private static final int LINKS_MAX = 6;
   private static final int ADDRESS_BYTES_MAX = 300;
@@ -54,7 +54,7 @@ final class TalkDetails {
     // JSON's escapes take room too.
     for (int bytes = abstractBytesMax; ; bytes /= 2) {
       String whole = json.put("abstract", Shortening.to(bytes, text)).toString();
-      if (bytesOf(whole) <= Body.TEXT_BYTES_MAX) return whole;
+      if (bytesOf(whole) <= Abstracts.BYTES_MAX) return whole;
     }
   }
 
