@@ -32,6 +32,15 @@ export class OwnChoices {
     this.choose(`mute ${room}`, isMuted);
   }
 
+  /** Whether that talk of the programme is in her agenda. */
+  isStarred(talk: string): boolean {
+    return this.all.value[`star ${talk}`]?.[1] === true;
+  }
+
+  setStarred(talk: string, isStarred: boolean) {
+    this.choose(`star ${talk}`, isStarred);
+  }
+
   setInterest(interest: string) {
     this.choose("notify", interest);
   }

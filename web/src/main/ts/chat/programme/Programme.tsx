@@ -1,42 +1,52 @@
 import { type Signal, useSignal } from "@preact/signals";
+import { useLayoutEffect, useRef } from "preact/hooks";
 import { HARBOR } from "../../common/api";
-import { dotted, t } from "../../common/i18n";
+import { t } from "../../common/i18n";
 import { roomPath } from "../model/requests";
 import type { Session } from "../model/Session";
 import { ActionButton } from "../ui/ActionButton";
 import { Bar, Blank } from "../ui/Pane";
-import { hrefOf } from "../ui/route";
+import { hrefOf, route } from "../ui/route";
 import { SearchBox } from "../ui/SearchBox";
-import {
-  alphabetically,
-  byDay,
-  clockOf,
-  matching,
-  nowAndNext,
-  offsetMinutesAt,
-  type Talk,
-} from "./talks";
+import { alphabetically, byDay, matching, nowAndNext, offsetMinutesAt, type Talk } from "./talks";
+import { AgendaNote } from "./Agenda";
 import { announced } from "./pointer";
+import { TalkPage } from "./TalkPage";
+import { TalkRow } from "./TalkRow";
 import { useNow } from "./useNow";
 import { useProgramme } from "./useProgramme";
 
 const PAGE = 60;
 
+/** The list, or the page of the talk in the address. The list stays as it was meanwhile. */
 export function Programme({ session }: { session: Session }) {
-  const { talks, isCurrent } = useProgramme(session);
+  const { talks, isCurrent, detailsRoom } = useProgramme(session);
+  const id = route.value[1];
+  const talk = id && talks.find((each) => each.id === id);
+  const scroller = useRef<HTMLDivElement>(null);
+  const listTop = useRef(0);
+  useLayoutEffect(() => scroller.current?.scrollTo(0, id ? 0 : listTop.current), [id]);
   return (
     <section class="pane programme">
-      <Bar>
+      <Bar key={id} up={id && hrefOf("programme")}>
         <h1>{t("Programme")}</h1>
         <a class="pill" href={hrefOf("browse")}>
           {t("All rooms")}
         </a>
       </Bar>
-      <div class="scroll">
+      <div
+        class="scroll"
+        ref={scroller}
+        onScroll={(event) => id || (listTop.current = event.currentTarget.scrollTop)}
+      >
         <div class="column">
           {!isCurrent && <Fetching session={session} hasSome={talks.length > 0} />}
-          {talks.length > 0 && <Talks session={session} talks={talks} />}
-          {isCurrent && talks.length === 0 && (
+          {talk && <TalkPage key={id} session={session} talk={talk} detailsRoom={detailsRoom} />}
+          {id && !talk && isCurrent && (
+            <Blank icon="clock" title={t("That talk is not in the programme")} />
+          )}
+          {talks.length > 0 && <Talks session={session} talks={talks} isHidden={!!id} />}
+          {!id && isCurrent && talks.length === 0 && (
             <Blank icon="clock" title={t("There is no programme yet")} />
           )}
         </div>
@@ -80,14 +90,24 @@ function Fetching({ session, hasSome }: { session: Session; hasSome: boolean }) 
   );
 }
 
-function Talks({ session, talks }: { session: Session; talks: Talk[] }) {
+interface TalksProps {
+  session: Session;
+  talks: Talk[];
+  isHidden: boolean;
+}
+
+function Talks({ session, talks, isHidden }: TalksProps) {
   const [term, hall, track] = [useSignal(""), useSignal(""), useSignal("")];
   const [showsAll, shownMax] = [useSignal(false), useSignal(PAGE)];
   const now = useNow();
-  const found = matching(talks, term.value).filter(
+  const isAgenda = useSignal(false);
+  if (isHidden) return null;
+  const listed = isAgenda.value ? talks.filter(({ id }) => session.choices.isStarred(id)) : talks;
+  const found = matching(listed, term.value).filter(
     (each) => [each.hall, ""].includes(hall.value) && [each.track, ""].includes(track.value),
   );
-  const current = showsAll.value || term.value.trim() ? [] : nowAndNext(found, now);
+  const current =
+    showsAll.value || isAgenda.value || term.value.trim() ? [] : nowAndNext(found, now);
   const isWhole = current.length === 0;
   const groups = isWhole ? byDay(found.slice(0, shownMax.value)) : current;
   const first = groups[0]?.talks[0];
@@ -107,21 +127,15 @@ function Talks({ session, talks }: { session: Session; talks: Talk[] }) {
           chosen={track}
           among={talks.map((each) => each.track)}
         />
-        <button
-          type="button"
-          class="pill"
-          aria-pressed={showsAll.value}
-          onClick={() => (showsAll.value = !showsAll.value)}
-        >
-          {t("All days")}
-        </button>
+        <Switch label={t("All days")} isOn={showsAll} />
+        <Switch label={t("My agenda")} isOn={isAgenda} />
       </div>
       {groups.map((group) => (
         <section key={group.heading} aria-label={group.heading}>
           <h2>{group.heading}</h2>
           <ul class="rows">
             {group.talks.map((talk) => (
-              <Row key={talk.start + talk.hall + talk.title} session={session} talk={talk} />
+              <TalkRow key={talk.id || talk.start + talk.title} session={session} talk={talk} />
             ))}
           </ul>
         </section>
@@ -133,6 +147,7 @@ function Talks({ session, talks }: { session: Session; talks: Talk[] }) {
           </button>
         </p>
       )}
+      {isAgenda.value && <AgendaNote session={session} talks={listed} />}
       <p class="footnote" role="status">
         {isWhole &&
           `${t("{count, plural, one {# talk} other {# talks}}.", { count: found.filter((each) => !each.isCancelled).length })} `}
@@ -141,6 +156,19 @@ function Talks({ session, talks }: { session: Session; talks: Talk[] }) {
           t("Times are the venue’s, and not this device’s.")}
       </p>
     </>
+  );
+}
+
+function Switch({ label, isOn }: { label: string; isOn: Signal<boolean> }) {
+  return (
+    <button
+      type="button"
+      class="pill"
+      aria-pressed={isOn.value}
+      onClick={() => (isOn.value = !isOn.value)}
+    >
+      {label}
+    </button>
   );
 }
 
@@ -167,44 +195,5 @@ function Choice({ label, any, chosen, among }: ChoiceProps) {
         </option>
       ))}
     </select>
-  );
-}
-
-function Row({ session, talk }: { session: Session; talk: Talk }) {
-  const href = hrefOf("room", talk.room);
-  const join = async () => {
-    await session.request("POST", roomPath(talk.room, "join"), {});
-    location.hash = href;
-  };
-  return (
-    <li class="row listing">
-      <span class="talk-time">
-        <strong>{clockOf(talk.start)}</strong> {clockOf(talk.end)}
-      </span>
-      <span class="lines">
-        <bdi class="name">{talk.isCancelled ? <s>{talk.title}</s> : talk.title}</bdi>
-        <span class="preview">{dotted(talk.hall, talk.track)}</span>
-        <bdi class="preview">{talk.people}</bdi>
-      </span>
-      {talk.isCancelled ? (
-        <span class="tag">{t("Cancelled")}</span>
-      ) : session.room(talk.room)?.membership.value === "join" ? (
-        <a
-          class="pill"
-          href={href}
-          aria-label={t("Open the room of {title}", { title: talk.title })}
-        >
-          {t("Open")}
-        </a>
-      ) : (
-        <ActionButton
-          class="pill"
-          label={t("Join the room of {title}", { title: talk.title })}
-          act={join}
-        >
-          {t("Join")}
-        </ActionButton>
-      )}
-    </li>
   );
 }

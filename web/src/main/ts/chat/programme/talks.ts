@@ -12,7 +12,11 @@ export interface Talk {
   track: string;
   people: string;
   room: string;
-  /** Whether this browser has shown it, and the programme has it no more. */
+  language?: string;
+  /** Whether it has an abstract or links. */
+  detailed?: boolean;
+  /** Where it was at first, if it has moved. */
+  was?: Pick<Talk, "start" | "hall">;
   isCancelled?: boolean;
 }
 
@@ -29,17 +33,20 @@ export const alphabetically = new Intl.Collator([], { numeric: true }).compare;
 export const inOrder = (talks: Talk[]) =>
   talks.sort((a, b) => Date.parse(a.start) - Date.parse(b.start) || alphabetically(a.hall, b.hall));
 
+/** Making one takes longer than drawing a row, and the language is not known at first. */
+let clock: Intl.DateTimeFormat | undefined;
+
 /** As the venue's clocks show it, wherever this device thinks it is. */
 export const clockOf = (time: string) =>
-  new Date(`${time.slice(0, 16)}Z`).toLocaleTimeString(locale, {
+  (clock ??= new Intl.DateTimeFormat(locale, {
     hour: "2-digit",
     minute: "2-digit",
     hourCycle: "h23",
     timeZone: "UTC",
-  });
+  })).format(new Date(`${time.slice(0, 16)}Z`));
 
-const dateOf = ({ start }: Talk) => start.slice(0, 10);
-export const dayOf = (talk: Talk) =>
+const dateOf = ({ start }: Pick<Talk, "start">) => start.slice(0, 10);
+export const dayOf = (talk: Pick<Talk, "start">) =>
   new Date(dateOf(talk)).toLocaleDateString(locale, {
     weekday: "long",
     day: "numeric",

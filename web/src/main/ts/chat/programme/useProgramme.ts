@@ -5,51 +5,38 @@ import type { Session } from "../model/Session";
 import { announced } from "./pointer";
 import { inOrder, type Talk } from "./talks";
 
+/** As the node gives it. See docs/client-api.md. */
 interface Copy {
   version: string;
-  talks: string[];
+  talks?: string[];
   /** One for each talk. An earlier release kept none. */
   keys?: string[];
-  /** By key, the talks that an earlier copy had and this one lacks. */
   cancelled?: Record<string, string>;
+  /** The room of the abstracts. */
+  details?: string;
 }
 
 const talkOf = (json: string, key = ""): Talk => ({ ...JSON.parse(json), id: key.slice(-12) });
-
-function withCancelled(next: Copy, before: Copy | undefined): Copy {
-  const keys = new Set(next.keys);
-  const had = (before?.keys ?? []).map((key, i) => [key, before!.talks[i]!] as const);
-  const gone = [...Object.entries(before?.cancelled ?? {}), ...had].filter(
-    ([key]) => !keys.has(key),
-  );
-  return { ...next, cancelled: Object.fromEntries(gone) };
-}
 
 /** The browser's copy of the programme, which is renewed only while it is on the screen. */
 export function useProgramme(session: Session) {
   const [copy, setCopy] = useState(() => session.shelf.get<Copy>("programme"));
   const wanted = announced(session);
-  const isCurrent = copy?.version === wanted?.version;
+  const isCurrent = copy?.version === wanted?.version && (!copy || !!copy.keys);
   useEffect(() => {
     if (!wanted || isCurrent) return undefined;
-    let seen = copy?.version ?? "";
+    let seen = copy?.keys ? copy.version : "";
     return keepTrying(async () => {
       const path = `${HARBOR}${roomPath(wanted.room, "programme")}?unless=${seen}`;
-      const {
-        version,
-        talks = [],
-        keys,
-      } = await session.request<Partial<Copy> & { version: string }>("GET", path);
-      seen = version;
-      const whole = session.shelf.get<Copy>("programme");
-      if (version !== wanted.version) {
+      const told = await session.request<Copy>("GET", path);
+      seen = told.version;
+      if (told.version !== wanted.version) {
         // It may be older than the page's own, and is better only than none.
-        if (talks.length > 0 && !whole) setCopy({ version, talks, keys });
+        if (told.talks?.length && !session.shelf.get("programme")) setCopy(told);
         throw new Error("The node has another version.");
       }
-      const next = withCancelled({ version, talks, keys }, whole);
-      setCopy(next);
-      session.shelf.put("programme", next);
+      setCopy(told);
+      session.shelf.put("programme", told);
     });
   }, [wanted?.version]);
   const talks = useMemo(
@@ -63,5 +50,5 @@ export function useProgramme(session: Session) {
       ]),
     [copy],
   );
-  return { talks, isCurrent };
+  return { talks, isCurrent, detailsRoom: copy?.details };
 }

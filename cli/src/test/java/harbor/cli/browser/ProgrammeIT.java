@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 
@@ -125,6 +126,8 @@ class ProgrammeIT extends BrowserTest {
   @Test
   void overBluetoothANewPhoneShowsTalkForAFractionOfWhatTheProgrammeTakes() throws Exception {
     Organiser organiser = make("talks", manyTalks());
+    long whole = Files.size(organiser.fest().resolve("venue.events"));
+    make("talks", withAbstracts(manyTalks()));
     organiser.write("mara.badge", organiser.badges().get(0).code());
     String news = requireNonNull(organiser.rooms().get("Announcements")).id().toString();
     History history = organiser.node();
@@ -145,9 +148,8 @@ class ProgrammeIT extends BrowserTest {
     startKnowingNothing("phone --data mara --badge mara.badge").awaitText(news, "Doors are open");
 
     long heard = overheardOnAir().length();
-    long whole = Files.size(organiser.fest().resolve("venue.events"));
     System.out.printf("Talk showed after %d bytes on the air, of a venue of %d.%n", heard, whole);
-    Assertions.assertThat(heard).isLessThan(whole / 5);
+    Assertions.assertThat(heard).as("of the venue without its abstracts").isLessThan(whole / 5);
   }
 
   @Test
@@ -185,6 +187,19 @@ class ProgrammeIT extends BrowserTest {
               .formatted(i % 50, i, 9 + i / 100, i / 50 % 2 * 30));
     }
     return schedule + "</day></schedule>";
+  }
+
+  /** A kilobyte for each talk, which hardly compresses. */
+  static String withAbstracts(String schedule) {
+    Random random = new Random(1);
+    return Pattern.compile("</title>")
+        .matcher(schedule)
+        .replaceAll(
+            title ->
+                random
+                    .longs(75, 0, Long.MAX_VALUE)
+                    .mapToObj(word -> Long.toString(word, 36))
+                    .collect(Collectors.joining(" ", "</title><abstract>", "</abstract>")));
   }
 
   private Organiser make(String rooms, String schedule) throws IOException {
