@@ -12,6 +12,7 @@ import { isTooOld, TooOld } from "./entry/TooOld";
 import { loadLaterScreens } from "./later/later";
 import { requestWithin } from "./model/requests";
 import { Session } from "./model/Session";
+import { awaitInstallation } from "./notices/install";
 import { finishLogouts } from "./roaming/logouts";
 import { keepAppOffline } from "./roaming/offline";
 import { followRoaming, hostsFor, owedLogouts } from "./roaming/setup";
@@ -76,5 +77,6 @@ void loadLanguage().then(() => {
   return loadLaterScreens();
 });
 holdPressedControls();
+awaitInstallation();
 keepAppOffline();
 finishLogouts(owedLogouts);

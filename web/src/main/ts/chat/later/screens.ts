@@ -11,6 +11,8 @@ export { SendFile } from "../files/SendFile";
 export { MemberCard } from "../members/MemberCard";
 export { RoomDetails } from "../members/RoomDetails";
 export { VenueBan } from "../members/VenueBan";
+export { Notices } from "../notices/Notices";
+export { UrgentReach } from "../notices/UrgentReach";
 export { People } from "../people/People";
 export { Programme } from "../programme/Programme";
 export { ReportDialog } from "../reports/ReportDialog";

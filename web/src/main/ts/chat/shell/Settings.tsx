@@ -10,6 +10,7 @@ import { PosterControl } from "../poster/PosterControl";
 import { android } from "../../common/android";
 import { ActionButton } from "../ui/ActionButton";
 import { Avatar } from "../ui/Avatar";
+import { HouseRules } from "../notices/HouseRules";
 import { SendLimits } from "../staff/SendLimits";
 import { FormDialog, mustShow } from "../ui/FormDialog";
 import { Icon } from "../ui/Icon";
@@ -44,6 +45,7 @@ export function Settings({ session, signOut }: { session: Session; signOut(): vo
           <LanguageChoice />
           <MobileData session={session} />
           <Blocked session={session} />
+          <HouseRules session={session} />
           <SendLimits session={session} />
           <Keys />
           {!android && <StockPassword session={session} />}

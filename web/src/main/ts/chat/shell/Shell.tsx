@@ -16,7 +16,7 @@ import { Reach } from "./Reach";
 import { followRoute, hrefOf, replaceRoute, route } from "../ui/route";
 import { followUse } from "./tabs";
 import { UrgentBanners } from "./Urgent";
-import { People, Programme, Reports, Search, Settings } from "../later/later";
+import { Notices, People, Programme, Reports, Search, Settings } from "../later/later";
 
 interface Props {
   session: Session;
@@ -42,6 +42,7 @@ export function Shell({ session, signOut }: Props) {
     <div class={route.value.length === 0 ? "shell at-list" : "shell"}>
       <UrgentBanners session={session} />
       <Reach session={session} />
+      <Notices session={session} />
       <RoomList session={session} />
       <main>
         <Page session={session} signOut={leave} />

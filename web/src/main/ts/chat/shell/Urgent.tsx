@@ -3,7 +3,7 @@ import { useEffect } from "preact/hooks";
 import { t } from "../../common/i18n";
 import { usersLanguages } from "../../common/language";
 import { clockOf, dayOf } from "../conversation/words";
-import { UrgentForm } from "../later/later";
+import { UrgentForm, UrgentReach } from "../later/later";
 import { mayPin, setPin } from "../model/pins";
 import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
@@ -101,6 +101,9 @@ export function UrgentActions({ room, id }: { room: Room; id: string }) {
         <button type="button" class="pill" onClick={correct}>
           {t("Correct", {}, "verb")}
         </button>
+      )}
+      {corrected && (
+        <UrgentReach key={corrected.pin.event_id} session={room.session} announcement={corrected} />
       )}
     </div>
   );

@@ -51,6 +51,7 @@ public final class Api {
           "/rooms/:room/joined_members",
           "/publicRooms",
           "/search",
+          ShowingsApi.SHOWN,
           "/user_directory/search");
 
   private final Routes routes;
@@ -132,6 +133,7 @@ public final class Api {
     new RestoreApi(node).addTo(api);
     new SearchApi().addTo(api);
     AlertsApi.addTo(api);
+    ShowingsApi.addTo(api);
     Stages stages = new Stages(node);
     StageApi.addTo(api, stages);
     new ScreenApi(node, cache, stages, routes::describeHost).addTo(api);
