@@ -18,6 +18,7 @@ import harbor.room.Room;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -355,7 +356,8 @@ class ProgrammeTest {
   @Test
   void aScheduleIsFetchedFromItsAddressAndItsLastCopyServesWithoutIt() throws IOException {
     AtomicReference<String> served = new AtomicReference<>("<html>Log in to the Wi-Fi</html>");
-    HttpServer site = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    HttpServer site =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     site.createContext(
         "/",
         call -> {
