@@ -38,7 +38,7 @@ A closing carries the counts that its author saw. So "a late vote has changed th
 
 ## Element
 
-Giving every stock client MSC3381's types would have taken polls from nheko and from bots, which read them as text. Nothing in a request says what a client can draw, so the `User-Agent` decides. Hydrogen and Cinny run in browsers, and lose: they now show no poll.
+Giving every stock client MSC3381's types would have taken polls from nheko and from bots, which read them as text. Nothing in a request says what a client can draw, so the `User-Agent` decides. Hydrogen and Cinny run in browsers and draw none, so their logins are marked by the name that they give. Another such client shows no poll.
 Element's own ids for answers would have cost up to 330 bytes in each poll's text. They are replaced by numbers, and matrix-js-sdk takes its poll from the copy that comes back.
 
 ## What failed

@@ -11,6 +11,9 @@ import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
 import harbor.room.identity.Role;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLConnection;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -235,6 +239,33 @@ class StageTest {
     east.does(east.chair(), new Action.Configure("screen." + digestOf(link).substring(0, 32), ""));
 
     assertThat(east.open(link).error()).isEqualTo("403 M_FORBIDDEN");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Mozilla/5.0, example.org: Firefox, org.matrix.msc3381.poll.start",
+    "Element/1.6, Pixel, org.matrix.msc3381.poll.start",
+    "Mozilla/5.0, Hydrogen, m.room.message",
+    "mtxclient, nheko, m.room.message"
+  })
+  void aClientThatDrawsNoPollsStillReadsTheirText(String agent, String name, String type)
+      throws Exception {
+    String poll = east.says(east.chair(), POLL);
+    east.chair().tells(east.node);
+    String login =
+        "{'type': 'm.login.password', 'user': 'u10', 'password': '%s', 'initial_device_display_name': '%s'}"
+            .formatted(Phone.PASSWORD, name);
+    String token = east.node.client(null).post("/login", login).path("access_token").asText();
+    String path = Client.V3 + "/rooms/" + room + "/event/" + poll + "?access_token=" + token;
+    URLConnection request =
+        URI.create("http://localhost:" + east.node.address().getPort() + path)
+            .toURL()
+            .openConnection();
+    request.setRequestProperty("User-Agent", agent);
+
+    try (InputStream answer = request.getInputStream()) {
+      assertThat(Client.JSON.readTree(answer).path("type").asText()).isEqualTo(type);
+    }
   }
 
   @Test

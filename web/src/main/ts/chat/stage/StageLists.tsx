@@ -3,11 +3,12 @@ import { dotted, numeral, t } from "../../common/i18n";
 import { attempt, toggleReaction } from "../conversation/Reactions";
 import { verdictOf } from "../model/events";
 import type { Room } from "../model/Room";
-import { MARKS } from "./chairs";
+import { isDecision, MARKS } from "./chairs";
 import { ownVoteOn } from "./ownVote";
-import { PollView } from "./Poll";
+import { PollMessage, PollView } from "./Poll";
+import { pollIn } from "./polls";
 import { QUESTION, tagsIn, withoutTags } from "./tags";
-import type { Item, Question, Stage, Status } from "./useStage";
+import type { Item, Question, Stage, StagePoll, Status } from "./useStage";
 
 /** A vote is this reaction, so that it can be cast from any Matrix client. */
 const VOTE = "👍";
@@ -41,7 +42,7 @@ const Deed = ({ act, children }: { act(): unknown; children: ComponentChildren }
 );
 
 const isMarkUnsent = (room: Room, { event_id }: Item) =>
-  ownVoteOn(room, { id: event_id }, (key) => /^(🆗|🎤|✅|🚫|🔒)/u.test(key)).unsent.length > 0;
+  ownVoteOn(room, { id: event_id }, isDecision).unsent.length > 0;
 
 /** A chair must see all that her screen shows, whomever she has blocked. */
 const isListed = (room: Room, stage: Stage, { sender, status }: Item) =>
@@ -72,14 +73,7 @@ export function Polls({ room, stage, areUp }: Props & { areUp: boolean }) {
     <ul class="rows" aria-label={t("Polls")}>
       {polls.map((poll) => (
         <li key={poll.event_id} class={`stage-part ${poll.status}`}>
-          <PollView
-            room={room}
-            target={{ id: poll.event_id, ...ownReactionsTo(room, poll.event_id) }}
-            poll={poll}
-            result={poll}
-            counted={poll.own}
-            mayClose={poll.may_close}
-          />
+          <ListedPoll room={room} listed={poll} />
           {isMarkUnsent(room, poll) && <p class="quiet">{t("Not sent yet.")}</p>}
           {mayMark && (
             <div class="stage-buttons">
@@ -91,6 +85,25 @@ export function Polls({ room, stage, areUp }: Props & { areUp: boolean }) {
         </li>
       ))}
     </ul>
+  );
+}
+
+/** One that the page has loaded has all its votes there, as they come. */
+function ListedPoll({ room, listed }: { room: Room; listed: StagePoll }) {
+  const { event_id: id, own, may_close } = listed;
+  const message = room.message(id);
+  const poll = message && pollIn(message);
+  if (poll) return <PollMessage room={room} message={message} poll={poll} />;
+  const target = { id, ...ownReactionsTo(room, id) };
+  return (
+    <PollView
+      room={room}
+      target={target}
+      poll={listed}
+      result={listed}
+      counted={own}
+      mayClose={may_close}
+    />
   );
 }
 

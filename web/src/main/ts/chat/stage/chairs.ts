@@ -11,3 +11,6 @@ export const isChair = ({ state }: Room, talk: string, user: string) =>
 export const MARKS = { approved: "🆗", up: "🎤", answered: "✅", aside: "🚫" };
 
 export const isVersionedMark = (key: string) => /^(🆗|🎤) [0-9a-f]{16}/u.test(key);
+
+/** A mark, or the closing of a poll. */
+export const isDecision = (key: string) => /^(🆗|🎤|✅|🚫|🔒)/u.test(key);

@@ -5,6 +5,7 @@ import { isMessage } from "../model/messages";
 import { isFinal, roomPath } from "../model/requests";
 import type { Room } from "../model/Room";
 import { reasonOf } from "../ui/FormDialog";
+import { isDecision } from "./chairs";
 import { POLL, type Poll, type Result } from "./polls";
 import { QUESTION } from "./tags";
 
@@ -41,26 +42,41 @@ export interface Stage {
 }
 
 const GAP_MIN_MILLIS = 300;
-const GAP_MAX_MILLIS = 5_000;
+/** A whole hall hears of each event at once, so the larger it is, the longer each page waits. */
+const MEMBERS_COUNTED_MAX = 4_000;
+const MILLIS_PER_MEMBER = { own: 0, decision: 1, audience: 4 };
 const RETRY_MILLIS = 2_000;
 /** For what no event of the room tells of, such as a new name. */
 const REFRESH_MILLIS = 30_000;
 
-function bearsOnStage(event: RoomEvent): boolean {
-  const { body = "", membership } = event.content;
-  if (isMessage(event)) return body.startsWith(QUESTION) || body.startsWith(POLL);
-  return membership !== "join";
+type News = keyof typeof MILLIS_PER_MEMBER;
+
+/** The page counts the votes of a poll that it has loaded by itself. */
+const isLoadedPoll = (room: Room, id = "") =>
+  !!room.timeline.get(id)?.content.body?.startsWith(POLL);
+
+function newsIn(room: Room, event: RoomEvent): News | undefined {
+  const { body = "", membership, "m.relates_to": relation } = event.content;
+  if (membership === "join") return undefined;
+  if (isMessage(event))
+    return body.startsWith(POLL) ? "decision" : body.startsWith(QUESTION) ? "audience" : undefined;
+  if (event.type !== "m.reaction" || isDecision(relation?.key ?? "")) return "decision";
+  return isLoadedPoll(room, relation?.event_id) ? undefined : "audience";
 }
 
 /** A talk's stage as the node counts it. It is read again when the room's events bear on it. */
 export function useStage(room: Room, talk: string): { stage?: Stage; problem?: string } {
   const [found, setFound] = useState<{ stage?: Stage; problem?: string }>({});
-  const renew = useRef<(isOwn: boolean) => void>(() => {});
+  const renew = useRef<(news: News) => void>(() => {});
   useEffect(() => {
     const path = `${HARBOR}${roomPath(room.id, "stage")}?talk=${talk}`;
     let [timer, dueAt, turn, shownTurn, isChair] = [0, Infinity, 0, 0, false];
-    const readWithin = (millis: number) => {
-      if (Date.now() + millis >= dueAt) return;
+    /** Unless a reading is due as soon as this one could be. */
+    const readAfter = (leastMillis: number, news: News) => {
+      const members = isChair ? 0 : Math.min(MEMBERS_COUNTED_MAX, room.state.joinedCount.value);
+      const gap = members * MILLIS_PER_MEMBER[news];
+      if (dueAt <= Date.now() + leastMillis + 1.5 * gap) return;
+      const millis = leastMillis + gap * (0.5 + Math.random());
       clearTimeout(timer);
       dueAt = Date.now() + millis;
       timer = window.setTimeout(read, millis);
@@ -73,28 +89,28 @@ export function useStage(room: Room, talk: string): { stage?: Stage; problem?: s
         if (own < shownTurn) return;
         [shownTurn, isChair] = [own, stage.is_chair];
         setFound({ stage });
-        readWithin(stage.catching_up ? RETRY_MILLIS : REFRESH_MILLIS);
+        readAfter(stage.catching_up ? RETRY_MILLIS : REFRESH_MILLIS, "audience");
       } catch (failure) {
         if (own < shownTurn) return;
         setFound(({ stage }) => ({ stage, problem: reasonOf(failure) }));
-        if (!isFinal(failure)) readWithin(RETRY_MILLIS);
+        if (!isFinal(failure)) readAfter(RETRY_MILLIS, "decision");
       }
     };
-    // A whole hall hears of each vote at once. Together it asks about 1,000 times a second at most.
-    renew.current = (isOwn) => {
-      const gap = isChair ? 0 : Math.min(GAP_MAX_MILLIS, room.state.joinedCount.value);
-      if (isOwn) readWithin(0);
-      else if (dueAt - Date.now() > GAP_MIN_MILLIS + 1.5 * gap)
-        readWithin(GAP_MIN_MILLIS + gap * (0.5 + Math.random()));
-    };
+    renew.current = (news) => readAfter(news === "own" ? 0 : GAP_MIN_MILLIS, news);
     return () => {
       clearTimeout(timer);
       [dueAt, shownTurn] = [-Infinity, Infinity];
     };
   }, []);
-  const events = room.timeline.events.value.filter(bearsOnStage);
-  const underWay = room.outgoing.value.filter(({ eventId }) => !eventId).length;
-  useEffect(() => renew.current(true), [underWay, room.session.connection.value]);
-  useEffect(() => renew.current(false), [events.length, events[events.length - 1]?.event_id]);
+  const underWay = room.outgoing.value.filter(
+    ({ eventId, deed }) =>
+      !eventId &&
+      (deed.kind !== "react" || isDecision(deed.key) || !isLoadedPoll(room, deed.target)),
+  );
+  useEffect(() => renew.current("own"), [underWay.length, room.session.connection.value]);
+  for (const news of ["decision", "audience"] as const) {
+    const events = room.timeline.events.value.filter((event) => newsIn(room, event) === news);
+    useEffect(() => renew.current(news), [events.length, events.pop()?.event_id]);
+  }
   return found;
 }

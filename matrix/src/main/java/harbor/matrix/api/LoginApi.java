@@ -84,7 +84,9 @@ final class LoginApi {
     }
     String name = (body.has("identifier") ? body.object("identifier") : body).text("user");
     UserId user = Ids.parseUser(name.startsWith("@") ? name : "@" + name + ":" + Ids.SERVER);
-    String client = optional(body, "device_id");
+    String given = optional(body, "device_id");
+    String client =
+        given != null ? given : Session.clientCalled(body.text("initial_device_display_name", ""));
     Guesser guesser = new Guesser(call.peer(), user);
     // The right password always passes, or anyone at a user's address could lock that user out. It
     // is the length of a password that defeats guessing.

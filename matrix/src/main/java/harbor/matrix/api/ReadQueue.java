@@ -19,20 +19,40 @@ import java.util.function.Function;
 final class ReadQueue {
   private static final int AT_ONCE = 8;
 
+  /** Each waits for a turn of the node, of which a busy one has about 50 a second. */
+  private static final int BRIEF_AT_ONCE = 64;
+
   final Node node;
   final ReadCache cache;
   private final ReadThrottle throttle;
-  private final FairScheduler scheduler;
+  private final FairScheduler pages;
+  private final FairScheduler briefs;
 
   ReadQueue(Node node, ReadCache cache, ReadThrottle throttle, FairScheduler.Timer timer) {
     this.node = node;
     this.cache = cache;
     this.throttle = throttle;
-    this.scheduler = new FairScheduler(AT_ONCE, Clock.SYSTEM, timer);
+    this.pages = new FairScheduler(AT_ONCE, Clock.SYSTEM, timer);
+    this.briefs = new FairScheduler(BRIEF_AT_ONCE, Clock.SYSTEM, timer);
   }
 
   <T> CompletableFuture<JsonNode> ask(
       UserId user, Call call, Function<Replica, T> question, Function<T, JsonNode> json) {
+    return ask(pages, user, call, question, json);
+  }
+
+  /** For a small answer from memory, which a whole hall may want at once. No page waits for it. */
+  CompletableFuture<JsonNode> askBriefly(
+      UserId user, Call call, Function<Replica, JsonNode> question) {
+    return ask(briefs, user, call, question, json -> json);
+  }
+
+  private <T> CompletableFuture<JsonNode> ask(
+      FairScheduler scheduler,
+      UserId user,
+      Call call,
+      Function<Replica, T> question,
+      Function<T, JsonNode> json) {
     CompletableFuture<JsonNode> answer = new CompletableFuture<>();
     Function<Replica, T> unlessGone =
         replica -> {

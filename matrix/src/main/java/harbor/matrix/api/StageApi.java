@@ -2,6 +2,7 @@ package harbor.matrix.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.json.StageJson;
 import harbor.matrix.stage.Chairs;
@@ -12,6 +13,7 @@ import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** A talk's questions and polls, counted by the node so that no client need load every vote. */
@@ -26,8 +28,23 @@ final class StageApi {
     String talk = Objects.toString(exchange.call().query("talk"), "");
     if (!talk.isEmpty() && !talk.matches(Tags.TALK_ID))
       throw MatrixError.invalid("A talk's id is 12 hex digits.");
-    return Stages.<JsonNode>untilRead(
-        () -> exchange.node().ask(replica -> stageOf(talk, exchange, replica, stages)));
+    return Stages.untilRead(() -> readOnce(talk, exchange, stages));
+  }
+
+  private static CompletableFuture<@Nullable JsonNode> readOnce(
+      String talk, Exchange exchange, Stages stages) {
+    AtomicBoolean isWhole = new AtomicBoolean();
+    return exchange
+        .reads()
+        .askBriefly(
+            exchange.session().user(),
+            exchange.call(),
+            replica -> {
+              JsonNode stage = stageOf(talk, exchange, replica, stages);
+              isWhole.set(stage != null);
+              return stage == null ? Json.object() : stage;
+            })
+        .<@Nullable JsonNode>thenApply(written -> isWhole.get() ? written : null);
   }
 
   private static @Nullable ObjectNode stageOf(

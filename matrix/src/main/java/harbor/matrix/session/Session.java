@@ -24,6 +24,9 @@ public record Session(Device device, String client, DeviceId firstDevice, boolea
   /** The Matrix devices that Harbor's own app uses. */
   private static final Set<String> APPS = Set.of("APP", Sessions.PASSWORD_CLIENT);
 
+  /** What the id of any other begins with that is to have polls as text. */
+  private static final String TEXT_ONLY = "TEXT";
+
   public Session(Device device, String client, DeviceId firstDevice) {
     this(device, client, firstDevice, false);
   }
@@ -31,9 +34,18 @@ public record Session(Device device, String client, DeviceId firstDevice, boolea
   /** No request says what a client can draw, and Element in a browser has the browser's name. */
   public Session usedBy(String userAgent) {
     boolean mayBeElement = userAgent.startsWith("Mozilla") || userAgent.startsWith("Element");
-    return mayBeElement && !keyInBrowser() && !APPS.contains(client)
+    return mayBeElement
+            && !keyInBrowser()
+            && !APPS.contains(client)
+            && !client.startsWith(TEXT_ONLY)
         ? new Session(device, client, firstDevice, true)
         : this;
+  }
+
+  /** A new Matrix device's id. Two clients that run in browsers are known to draw no polls. */
+  public static String clientCalled(String displayName) {
+    boolean drawsNone = displayName.startsWith("Hydrogen") || displayName.startsWith("Cinny");
+    return (drawsNone ? TEXT_ONLY : "") + Secrets.drawText();
   }
 
   /** A device whose key is in a browser, and not on this node. */
