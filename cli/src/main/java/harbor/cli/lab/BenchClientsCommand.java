@@ -52,6 +52,9 @@ final class BenchClientsCommand implements Callable<Integer> {
   @Option(names = "--joins", description = "How many join one room, in a further stage.")
   int joins;
 
+  @Option(names = "--votes", description = "Those who have joined it then vote in a poll.")
+  boolean votes;
+
   // Measures the door instead. It is off because the default load is a home server's. Turn it on
   // after a change to the poster or to signing in. See journal/poster.md.
   @Option(
@@ -132,6 +135,7 @@ final class BenchClientsCommand implements Callable<Integer> {
           "--talkers must be at least 1, --joins at most --clients, and none negative");
     }
     if (visitors < 0 || visitors > 10_000) throw new Failure("--poster must be from 0 to 10000");
+    if (votes && joins == 0) throw new Failure("--votes needs --joins");
     if (textBytes < 0 || textBytes > 4_000)
       throw new Failure("--text-bytes must be from 0 to 4000");
     if (homes < 1 || homes > BadgeLink.HOMES_MAX)
@@ -152,6 +156,7 @@ final class BenchClientsCommand implements Callable<Integer> {
             gateways,
             stored,
             joins,
+            votes,
             !plain,
             polls ? Workload.Form.POLLS : lines ? Workload.Form.LINES : Workload.Form.COMPACT,
             textBytes,

@@ -90,7 +90,7 @@ public final class ClientsBenchmark {
         try (Crowd crowd =
             new Crowd(workload, premises, tested, workload.gateway() ? homes : gateways)) {
           for (Server each : homes) crowd.awaitService(each);
-          return measure(crowd, tested);
+          return measure(crowd, tested, premises);
         }
       } finally {
         nodes.forEach(Server::close);
@@ -158,7 +158,7 @@ public final class ClientsBenchmark {
     crowd.makeTrouble();
   }
 
-  private boolean measure(Crowd crowd, List<Server> servers)
+  private boolean measure(Crowd crowd, List<Server> servers, Premises premises)
       throws IOException, InterruptedException {
     gather(crowd);
     int outstanding = 0;
@@ -168,6 +168,7 @@ public final class ClientsBenchmark {
     }
     if (outstanding == 0 && workload.joins() > 0)
       outstanding = stage(crowd, servers, workload.rates().get(0), workload.joins());
+    if (outstanding == 0 && workload.votes()) outstanding = poll(crowd, servers, premises);
     Server server = servers.get(0);
     out.printf("peak resident memory: %d MiB%n", server.peakMebibytes());
     for (Workload.Trouble trouble : new TreeSet<>(workload.troubles()))
@@ -188,6 +189,31 @@ public final class ClientsBenchmark {
     out.printf(
         "%s%n", faults.isEmpty() ? "every reader got every message, once and in order" : faults);
     return faults.isEmpty();
+  }
+
+  private int poll(Crowd crowd, List<Server> servers, Premises premises)
+      throws IOException, InterruptedException {
+    List<Caller> screens = new ArrayList<>();
+    for (Server each : servers) screens.add(crowd.screenAt(each));
+    double cpuSeconds = cpuSeconds(servers);
+    KeynotePoll poll = new KeynotePoll(crowd, premises.keynote, workload.joins());
+    poll.begin(screens, new Random(workload.seed()));
+    Tally tally = crowd.talk(workload.rates().get(0), KeynotePoll.SECONDS);
+    out.printf(
+        "while %d vote in %d s: %.1f MB a second, on %.2f cores%n",
+        workload.joins(),
+        KeynotePoll.SECONDS,
+        tally.bytes.sum() / 1e6 / KeynotePoll.SECONDS,
+        (cpuSeconds(servers) - cpuSeconds) / KeynotePoll.SECONDS);
+    long screenMillis = poll.finish(out);
+    int outstanding = drain(crowd, servers, tally);
+    boolean met =
+        outstanding == 0
+            && tally.failures.isEmpty()
+            && screenMillis <= KeynotePoll.SCREEN_MILLIS_MAX
+            && tally.talk.quantileMillis(0.99) <= KeynotePoll.TALK_P99_MILLIS_MAX;
+    out.printf("  the targets are %s%n", met ? "met" : "MISSED");
+    return outstanding;
   }
 
   private interface Cause {

@@ -46,7 +46,7 @@ final class Crowd implements AutoCloseable {
 
   private final List<Guest> elsewhere = new ArrayList<>();
   private final List<Guest> bystanders = new ArrayList<>();
-  private final Guest organiser;
+  final Guest organiser;
   private final Guest rogue;
   private final Workload workload;
   private final String keynote;
@@ -137,9 +137,14 @@ final class Crowd implements AutoCloseable {
   }
 
   void awaitService(Server server) throws IOException, InterruptedException {
-    Caller caller = new Caller(troubleLoop, address(254), server.api(), tls, 1);
+    Caller caller = screenAt(server);
     while (server.isAlive() && !caller.call("GET", "/versions", "", "").join().isOk())
       Thread.sleep(POLL_MILLIS);
+  }
+
+  /** A connection that is nobody's. */
+  Caller screenAt(Server server) throws IOException {
+    return new Caller(troubleLoop, address(254), server.api(), tls, 1);
   }
 
   /** Those who would move if the server failed. */

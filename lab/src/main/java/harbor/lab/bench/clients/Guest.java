@@ -243,14 +243,8 @@ final class Guest implements Roaming.Client {
 
   /** Once only: a refusal is counted, and the next message is due whatever became of this one. */
   private CompletableFuture<Void> send(Ledger.Message message, Tally stage) {
-    String path = "/v3/rooms/" + message.room + "/send/m.room.message/" + message.serial;
-    return roaming
-        .call("PUT", path, "{\"msgtype\":\"m.text\",\"body\":\"" + message.text + "\"}")
-        .thenCompose(
-            reply ->
-                reply.status() == SIGNATURE_NEEDED
-                    ? upload(reply.json(), message)
-                    : completedFuture(reply))
+    String content = "{\"msgtype\":\"m.text\",\"body\":\"" + message.text + "\"}";
+    return put(message.room, "m.room.message", String.valueOf(message.serial), content)
         .thenAccept(
             reply -> {
               if (reply.isOk()) stage.confirmations.addSince(message.dueNanos);
@@ -260,8 +254,19 @@ final class Guest implements Roaming.Client {
             });
   }
 
-  private CompletableFuture<Caller.Reply> upload(JsonNode draft, Ledger.Message message) {
-    String event = signed(draft, signatureOf(draft), String.valueOf(message.serial));
+  CompletableFuture<Caller.Reply> put(
+      String room, String type, String transaction, String content) {
+    return roaming
+        .call("PUT", "/v3/rooms/" + room + "/send/" + type + "/" + transaction, content)
+        .thenCompose(
+            reply ->
+                reply.status() == SIGNATURE_NEEDED
+                    ? upload(reply.json(), transaction)
+                    : completedFuture(reply));
+  }
+
+  private CompletableFuture<Caller.Reply> upload(JsonNode draft, String transaction) {
+    String event = signed(draft, signatureOf(draft), transaction);
     return roaming
         .call("POST", HARBOR + "/events", "{\"events\":[" + event + "]}")
         .thenApply(

@@ -1,5 +1,7 @@
 package harbor.lab.bench.clients;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.lab.bench.ChatText;
 import harbor.lab.setup.CredulousNotary;
@@ -90,6 +92,7 @@ final class Premises {
       List<Action> settings = new ArrayList<>();
       settings.add(new Action.Configure(Body.Setting.NAME, "Room " + i));
       if (isAnnouncements) settings.add(new Action.Configure(Body.Setting.ANNOUNCEMENTS, "true"));
+      if (i == 1) settings.add(new Action.Configure(screenKeyOf(creation.id()), "room"));
       for (Action setting : settings) {
         Event event = history.compose(device, creation.id(), setting, openedAt);
         history.add(event);
@@ -117,6 +120,15 @@ final class Premises {
 
   Lot certify(UserId issuer, UserId witness, BadgeRange range) {
     return Lot.certify(key, issuer, witness, range);
+  }
+
+  /** For the screen of a room. */
+  static String linkOf(EventId room) {
+    return room + ".0000-0000-0000-0000";
+  }
+
+  private static String screenKeyOf(EventId room) {
+    return "screen." + EventId.hashOf(linkOf(room).getBytes(UTF_8)).toString().substring(0, 32);
   }
 
   void writeEvents() throws IOException {

@@ -13,6 +13,7 @@ import java.util.Set;
  * @param gateways around a home server that is under test
  * @param stored messages that every node holds at the start
  * @param joins how many join one more room, in a stage of their own
+ * @param votes whether those then all vote in a poll, in another
  * @param form how those with the extensions follow
  * @param textBytes of each message, beside its serial number; 0 for the lengths of real chat
  * @param rooms session rooms. The nth has an nth of the members of the first
@@ -28,6 +29,7 @@ public record Workload(
     int gateways,
     int stored,
     int joins,
+    boolean votes,
     boolean tls,
     Form form,
     int textBytes,
