@@ -51,6 +51,21 @@ test("nothing that a blocked person writes shows in a direct conversation", asyn
   session.stop();
 });
 
+test("a blocked person's ballot counts, and no other reaction of his is kept", async () => {
+  const reaction = (at: number, key: string) =>
+    eventAt(at, { type: "m.reaction", content: { "m.relates_to": { event_id: "$10", key } } });
+  const poll = eventAt(10, { sender: ANA, content: { body: "📊 Tea?\n1️⃣ Yes\n2️⃣ No" } });
+  const { session, room } = await open([poll, reaction(11, "2️⃣"), reaction(12, "walrus 1️⃣")]);
+
+  session.blocked.block(BEN);
+
+  assert.deepEqual(
+    room.message("$10")!.reactions!.map(({ event_id }) => event_id),
+    ["$11"],
+  );
+  session.stop();
+});
+
 test("a direct conversation whose maker is banned from the venue is known to be unread", async () => {
   const levels = stateAt(5, "m.room.power_levels", { users: {}, events_default: 0 });
   const { session, room, sync } = await open([], undefined, {}, whole([], [...DIRECT, levels]));

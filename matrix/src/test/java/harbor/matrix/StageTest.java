@@ -269,6 +269,21 @@ class StageTest {
   }
 
   @Test
+  void whoeverIgnoresAVoterIsStillGivenHerBallot() {
+    String poll = east.says(east.chair(), POLL);
+    for (String key : List.of("2️⃣", "Fool 1️⃣")) east.reacts(ana, poll, key);
+    east.chair().tells(east.node);
+    Client reader = east.node.owner();
+
+    reader.put(
+        "/user/" + east.node.id() + "/account_data/m.ignored_user_list",
+        "{'ignored_users': {'" + ana.id() + "': {}}}");
+
+    assertThat(reader.get("/rooms/" + room + "/messages?dir=b").findValuesAsText("key"))
+        .containsExactly("2️⃣");
+  }
+
+  @Test
   void aRoomOfManySlicesIsReadWhole() {
     String poll = east.says(east.chair(), POLL);
     for (int i = 0; i < 600; i++) east.chair().says(room, "Filler");

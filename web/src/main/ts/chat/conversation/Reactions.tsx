@@ -37,6 +37,7 @@ export function Reactions({ room, message }: { room: Room; message: Message }) {
   for (const reaction of message.reactions ?? []) {
     const key = keyOf(reaction);
     if (isVersionedMark(key) || (poll && (choicesIn(key, poll) || isClosing(key)))) continue;
+    if (room.session.screening.hidesWordsOf(reaction.sender)) continue;
     senders.set(key, (senders.get(key) ?? new Set<string>()).add(reaction.sender));
   }
   const commonest = [...senders].sort(([, a], [, b]) => b.size - a.size).slice(0, SHOWN_MAX);

@@ -1,6 +1,7 @@
 import { computed, signal } from "@preact/signals";
 import { HARBOR } from "../../common/api";
 import { t } from "../../common/i18n";
+import { mayAnswerPoll } from "../stage/polls";
 import { isNotFound, type Keeper } from "./Absences";
 import { asWithdrawn, type RoomEvent, type StateEvent, verdictOf } from "./events";
 import type { Message } from "./messages";
@@ -77,7 +78,10 @@ export class Screening implements Keeper {
   event(event: RoomEvent): RoomEvent | undefined {
     if (event.redacts || !this.hidesWordsOf(event.sender)) return event;
     if (event.state_key !== undefined) return this.showsSetting(event) ? event : undefined;
-    if (this.isBlocked(event.sender)) return undefined;
+    // Or a poll would have another result for whoever has blocked a voter, or its chair.
+    const isBallot =
+      mayAnswerPoll(event.content["m.relates_to"]?.key) && event.type === "m.reaction";
+    if (this.isBlocked(event.sender)) return isBallot ? event : undefined;
     return verdictOf(event) ? event : asWithdrawn(event, REVOKED);
   }
 

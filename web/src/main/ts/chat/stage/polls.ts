@@ -10,6 +10,7 @@ export const CHOICES_MAX = 9;
 
 /** The ballot that takes a vote back. */
 const BLANK = "∅";
+const NUMBERS = /^([1-9]\ufe0f?\u20e3)+$/;
 const CLOSING = /^🔒(?: (\d{1,5}(?:,\d{1,5})*))?$/u;
 
 export interface Poll extends Omit<Tags, "unnamed"> {
@@ -36,6 +37,9 @@ export const closingWith = (counts: number[]) => `🔒 ${counts}`;
 
 export const isClosing = (key: string) => CLOSING.test(key);
 
+/** Whether it has the form of a ballot or a closing, and so has no words in it. */
+export const mayAnswerPoll = (key = "") => key === BLANK || NUMBERS.test(key) || isClosing(key);
+
 const linesOf = (question: string, choices: string[]) =>
   [POLL + question, ...choices.map((choice, i) => `${keycapOf(i)} ${choice}`)].join("\n");
 
@@ -56,7 +60,7 @@ export function pollIn({ text, edit, file }: Message): Poll | undefined {
 /** Undefined if it is no ballot of this poll. Some keyboards leave out the variation selector. */
 export function choicesIn(key: string, { choices, max }: Omit<Poll, "talk">): number[] | undefined {
   if (key === BLANK) return [];
-  if (!/^([1-9]\ufe0f?\u20e3)+$/.test(key)) return undefined;
+  if (!NUMBERS.test(key)) return undefined;
   const chosen = key.match(/\d/g)!.map((digit) => Number(digit) - 1);
   const fits = chosen.every((choice, i) => choice < choices.length && chosen.indexOf(choice) === i);
   return fits && chosen.length <= max ? chosen : undefined;

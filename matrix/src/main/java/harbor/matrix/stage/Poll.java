@@ -5,6 +5,7 @@ import harbor.room.event.Body;
 import harbor.room.graph.Placed;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,8 @@ public record Poll(String question, List<String> choices, Tags tags) {
   static final String MARK = "📊 ";
   private static final char VARIATION_SELECTOR = '\ufe0f';
   private static final char KEYCAP = '\u20e3';
+  private static final Pattern BALLOT =
+      Pattern.compile(BLANK + "|([1-9]" + VARIATION_SELECTOR + "?" + KEYCAP + ")+");
 
   /** One that was edited is no poll any more, since its votes were for other words. */
   public static @Nullable Poll in(Entry entry) {
@@ -60,9 +63,10 @@ public record Poll(String question, List<String> choices, Tags tags) {
     return chosen.isEmpty() ? BLANK : key.toString();
   }
 
-  /** Whether some poll would take it for a ballot or a closing. It is quick to refuse. */
-  public static boolean mayBeAnsweredBy(String key) {
-    return key.indexOf(KEYCAP) >= 0 || key.equals(BLANK) || key.startsWith(Tally.CLOSING);
+  /** Whether it has the form of a ballot or a closing, and so has no words in it. */
+  public static boolean mayBeAnsweredBy(Placed placed) {
+    return placed.roomEvent().body() instanceof Body.Reaction reaction
+        && (BALLOT.matcher(reaction.key()).matches() || Tally.isClosing(reaction.key()));
   }
 
   public String text() {

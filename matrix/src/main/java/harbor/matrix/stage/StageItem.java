@@ -121,7 +121,7 @@ public sealed interface StageItem {
       OrderKey lastPutUp = chairs.test(author) ? entry.placed().key() : null;
       Mark last = null;
       for (Reaction each : reactions) {
-        Mark mark = Poll.mayBeAnsweredBy(each.key()) ? null : Mark.in(each);
+        Mark mark = Mark.in(each);
         if (mark == null || !chairs.test(each.sender())) continue;
         last = mark;
         if (mark.status().isOnScreen()) lastPutUp = each.order();

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Tally(
     List<Integer> counts, Map<UserId, List<Integer>> ballots, @Nullable Reaction closing) {
-  static final String CLOSING = "🔒";
+  private static final String CLOSING = "🔒";
 
   private static final Pattern CLOSING_KEY =
       Pattern.compile(CLOSING + "( [0-9]{1,5}(,[0-9]{1,5})*)?");
