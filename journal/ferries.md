@@ -44,9 +44,24 @@ But the ferry's own four tests failed. Their walkers cross in 10 s, so they are 
 As merged, only a partial phone asks, and only if most of its peers are not ones that it had near a server. The four tests pass with that.
 The ration of offers was left out, so a large field may again spend much air on them. It is in [the first patch](ferries.patch), with the scenario `walkers`.
 
+## A group with a Wi-Fi of its own
+
+Any network passed for a way to a server. So a walker took such a group for a venue, and its phones refused her question as if they had a server. Four things were needed, on eight layouts: 8 or 40 phones, with multicast or without, and walkers who join the Wi-Fi or do not. All were simulated on one seed.
+
+| Step | Layouts that hold |
+| --- | --- |
+| Before | The test stopped at its first |
+| A network is doubted after two minutes with no word of a delivery. The list has the rooms of the answering phone's cargo, and an offer is flooded over the Wi-Fi | 6 of 8 |
+| **A network counts only if it is known to have a server, or a server has answered among the same peers.** Word of a delivery proves nothing, since a ferry brings it | Of the four with 40 phones, 3 |
+| A phone that has ever been partial is a ferry. On a quick Wi-Fi the walker had matched stores with the group, and so had stopped being one | The fourth too |
+
+A hub at first passed each offer to up to 128 leaves, which would let anyone multiply a query. It now takes the events itself, and its leaves find them there. `FerryTest` keeps four of the layouts, which hold with that.
+
+The answer that shows a server is not signed. A liar can make one walker pass a group by, as it could by refusing her question. [Beats](one-trunk.md) would not do here: they exist only for a gateway with no line.
+
 ## What is left
 
 - A phone that has been restarted in the group is no ferry until it has been near a server.
-- A group with a Wi-Fi of its own takes that for a way to a server, and is not served.
+- On a group's own Wi-Fi, the list has only the rooms in which the group has said something, and those of the answering phone's subtree.
 - An invitation to a room that nobody in the group has joined is not ferried.
 - The list is not signed, and four made-up names take the four places.

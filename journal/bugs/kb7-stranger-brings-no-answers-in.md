@@ -2,9 +2,9 @@
 
 - **Status:** partly fixed
 - **Found by:** the project's own simulations
-- **Test:** `FerryTest`; expected to fail: `FerryTest.aStrangerBringsTheTalkInOnHerFirstVisit`, `aGroupWithAWifiOfItsOwnIsServedToo`
+- **Test:** `FerryTest`; expected to fail: `FerryTest.aStrangerBringsTheTalkInOnHerFirstVisit`
 - **Cost:** a walker fetches the recent talk of the rooms that a group wants, up to 1,000 events of each. Each end serves four walkers at a time
-- **Known issue:** In a busy venue, a stranger who walks to a group that is cut off brings its talk out on her first visit, and the answers in only on her next. If the group has a Wi-Fi of its own, she may bring its talk neither out nor in. Nothing is lost meanwhile.
+- **Known issue:** In a busy venue, a stranger who walks to a group that is cut off brings its talk out on her first visit, and the answers in only on her next. Nothing is lost meanwhile.
 
 **How it showed.** In a busy venue, walkers brought a field's talk out, and the answers waited for a member or a link.
 
@@ -17,7 +17,7 @@ Word of the venue's network outlasted her walk back by up to 70 s, so she took t
 
 **A first visit cannot be made sure.** Nothing tells the venue who will walk, so every phone would have to hold the talk of everyone who is away. On connections, 100 phones and one such message of 200 bytes a second take 160 kbit/s, and the load grows with both numbers. Spare air does this as far as it fits.
 
-**A group with a Wi-Fi of its own** takes that for a way to a server. Two attempts were tried on six layouts, of which all failed before.
+**A group with a Wi-Fi of its own** took that for a way to a server. [That is mended](../ferries.md#a-group-with-a-wi-fi-of-its-own). Two earlier attempts were tried on six layouts, of which all failed before.
 
 | Attempt | Result |
 | --- | --- |

@@ -209,6 +209,19 @@ final class GatewayRoute implements Routes {
   }
 
   @Override
+  public boolean knowsOfServer() {
+    Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
+    Root root = connections == null ? Root.NONE : connections.mesh.tree.root();
+    return context.isServer
+        || ports.hasStream()
+        || root.rank() == Root.Rank.GATEWAY
+        || root.isGatewaysWifi()
+        || root.isInternet()
+        || Item.Partition.isOfNetwork(ports.partitionOn(Link.Medium.WIFI).orElse(0))
+        || peers().stream().anyMatch(Neighbour::saysServer);
+  }
+
+  @Override
   public boolean isOwedHere(Event event, Neighbour from) {
     return trunk.includes(from.lane) && wanted().readersOf(HeldRooms.roomOf(event)) > 0;
   }

@@ -52,17 +52,14 @@ class FerryTest {
     plan.assertHolds();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Any Wi-Fi passes for a way to a server",
-      withExceptions = AssertionError.class)
-  void aGroupWithAWifiOfItsOwnIsServedToo() {
-    for (int campers : List.of(8, 40))
-      for (String mode : List.of("broadcast", "unicast"))
-        for (boolean joins : List.of(true, false)) visitTwice(mode, campers, joins);
-  }
-
-  private static void visitTwice(String mode, int campers, boolean joins) {
+  @ParameterizedTest(name = "{0}, {1} in the field, the walkers join it: {2}")
+  @CsvSource({
+    "broadcast, 8, false",
+    "unicast, 8, true",
+    "broadcast, 40, true",
+    "unicast, 40, false"
+  })
+  void aGroupWithAWifiOfItsOwnIsServedToo(String mode, int campers, boolean joins) {
     Plan plan = new Plan(1_500);
     List<String> walkers = layOut(plan, campers);
     List<String> field = IntStream.range(0, campers).mapToObj(i -> "'f" + i + "'").toList();

@@ -126,8 +126,8 @@ final class Ferry {
       addRooms(errand.rooms(), FerryService.positionWellBefore(errand.sinceClock()));
       arrive(isNear, 0);
     }
-    // A phone that holds everything brings it along anyway.
-    boolean mayVisit = service.hasMetServers() && means.host().isPartial();
+    // A phone that has always held everything brings it along anyway.
+    boolean mayVisit = service.hasMetNetwork() && context.hasInbox();
     if (isIdle() && (isNear ? rooms.isEmpty() : !mayVisit)) {
       isNearServers = isNear;
       inCompanyAt = now;
@@ -180,7 +180,7 @@ final class Ferry {
         context.timers.now() + Math.max(stay / 4, isCalling ? CALL_GAP_MILLIS : RELOAD_GAP_MILLIS);
     if (stay > STAY_MAX_MILLIS) rooms = List.of();
     else if (!isNearServers
-        && service.hasMetServers()
+        && service.hasMetNetwork()
         // Word of a network outlasts the walk, so the group may pass for those near the servers.
         && (service.hasChangedCompany() || !rooms.isEmpty())
         && !means.routes().roots().equals(companions))
@@ -192,6 +192,8 @@ final class Ferry {
   }
 
   private void visit(Answer list) {
+    // Only a server counts its store in a refusal.
+    if (list.form() == Answer.Form.UNKNOWN && list.count() > 0) service.noteServer();
     if (list.form() == Answer.Form.SAME) companions = means.routes().roots();
     if (!list.lacks().isEmpty()) addRooms(list.lacks(), list.from());
     // A root that has caught that word from this phone takes it for a companion.

@@ -45,6 +45,7 @@ final class FerryService {
   private final Map<DeviceId, Boolean> metNearServers = new BoundedMap<>(64);
   private long nearServersAt = Timers.LONG_AGO;
   private long lookedAt = Timers.LONG_AGO;
+  private boolean hasMetNetwork;
 
   FerryService(SyncContext context, Routes routes, QueryEvaluator queryEvaluator) {
     this.context = context;
@@ -55,10 +56,22 @@ final class FerryService {
   /** Returns whether a server is most likely in reach. */
   boolean look() {
     lookedAt = context.timers.now();
-    if (!routes.reachesNetwork()) return false;
+    hasMetNetwork |= routes.reachesNetwork();
+    if (routes.reachesNetwork() && routes.knowsOfServer()) noteServer();
+    else if (!isNearServers()) return false;
     nearServersAt = lookedAt;
-    for (Neighbour peer : routes.peers()) metNearServers.put(peer.device, true);
     return true;
+  }
+
+  /** A network may be a cut-off group's own, so it counts once a server has answered there. */
+  boolean isNearServers() {
+    return routes.reachesNetwork()
+        && (routes.knowsOfServer() || (!metNearServers.isEmpty() && !hasChangedCompany()));
+  }
+
+  /** One is in reach of this phone and its present peers. */
+  void noteServer() {
+    for (Neighbour peer : routes.peers()) metNearServers.put(peer.device, true);
   }
 
   /** Whether this phone has gone elsewhere, and has not just been cut off with its crowd. */
@@ -72,8 +85,8 @@ final class FerryService {
     return lookedAt;
   }
 
-  boolean hasMetServers() {
-    return nearServersAt != Timers.LONG_AGO;
+  boolean hasMetNetwork() {
+    return hasMetNetwork;
   }
 
   /** At least. */
@@ -93,11 +106,11 @@ final class FerryService {
       return mailFor(mail);
     boolean isRoot = up == null || up.device.equals(asker.device);
     if (question instanceof Question.Wanted wanted && isRoot && !look()) {
-      if (hasMetServers() && secondsCutOff() - VISITORS_LEAD_SECONDS <= wanted.secondsCutOff())
+      if (hasMetNetwork() && secondsCutOff() - VISITORS_LEAD_SECONDS <= wanted.secondsCutOff())
         return Answer.bare(Answer.Form.SAME, true, 0);
       if (admits(wanted.ferry())) return listFor(sought);
     }
-    return Answer.bare(Answer.Form.UNKNOWN, true, 0);
+    return Answer.bare(Answer.Form.UNKNOWN, true, context.isServer ? context.held.size() : 0);
   }
 
   private boolean admits(DeviceId ferry) {
@@ -110,6 +123,9 @@ final class FerryService {
   private Answer listFor(Collection<Integer> sought) {
     Demand demand = routes.wanted();
     for (int room : sought) demand.add(room, 1);
+    // No subscriptions lead across a Wi-Fi, but all its talk is cargo here.
+    if (routes.isOnNetwork())
+      for (int room : Outing.roomsOf(Outing.newestCargo(context), context)) demand.add(room, 1);
     List<Integer> rooms = new ArrayList<>(demand.rooms());
     rooms.removeIf(HeldRooms::isOfTheVenue);
     rooms.sort(Comparator.comparingInt(demand::readersOf));

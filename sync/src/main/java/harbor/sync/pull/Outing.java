@@ -66,8 +66,7 @@ final class Outing {
     notedAt = context.timers.now();
     for (Neighbour peer : routes.peers()) metAt.putIfAbsent(peer.device, notedAt);
     if (context.timers.since(unstuckAt) < STUCK_MILLIS) return;
-    List<Integer> all = context.held.cargo(Range.ALL);
-    cargo = List.copyOf(all.subList(Math.max(0, all.size() - EVENTS_READ_MAX), all.size()));
+    cargo = newestCargo(context);
     oldestClock = context.held.oldestCargoClock();
   }
 
@@ -83,11 +82,22 @@ final class Outing {
 
   /** Null if all the cargo is its own user's, whose rooms it fetches anyway. */
   private @Nullable Errand errand() {
+    Set<Integer> rooms = roomsOf(cargo, context);
+    return rooms.isEmpty() ? null : new Errand(rooms, oldestClock);
+  }
+
+  static List<Integer> newestCargo(SyncContext context) {
+    List<Integer> all = context.held.cargo(Range.ALL);
+    return List.copyOf(all.subList(Math.max(0, all.size() - EVENTS_READ_MAX), all.size()));
+  }
+
+  /** Those in which others have said some of it. */
+  static Set<Integer> roomsOf(List<Integer> cargo, SyncContext context) {
     Set<Integer> rooms = new LinkedHashSet<>();
     for (int hint : cargo)
       for (Event event : context.withHint(hint))
         if (event.isTalk() && !context.self().user().equals(event.author()))
           rooms.add(HeldRooms.roomOf(event));
-    return rooms.isEmpty() ? null : new Errand(rooms, oldestClock);
+    return rooms;
   }
 }

@@ -46,6 +46,9 @@ public interface Routes {
   /** Whether its neighbours lead to Wi-Fi or the internet, and so most likely to a server. */
   boolean reachesNetwork();
 
+  /** Whether that network is known to have a server. A Wi-Fi may be a cut-off group's own. */
+  boolean knowsOfServer();
+
   /** Whether an event that a gateway's sweep has passed through here is wanted here too. */
   boolean isOwedHere(Event event, Neighbour from);
 
