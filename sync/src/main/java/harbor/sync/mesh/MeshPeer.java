@@ -84,7 +84,6 @@ public final class MeshPeer {
     else if (item instanceof Item.Stand stand) heard(stand);
     else if (item instanceof Item.Subscribe change) heard(change);
     else if (item instanceof Item.Resubscribe) treePeer.resubscribe();
-    else if (item instanceof Item.Want want) tellTrees(want.hints());
   }
 
   /** Whether more is said in rooms that the peer does not want than spare air carries. */
@@ -230,17 +229,8 @@ public final class MeshPeer {
   }
 
   private void heard(Item.Routes told) {
-    mesh.adopted(this, routes.take(told));
+    routes.take(told);
     mesh.reroute();
-  }
-
-  /** So that the asker knows which parent has failed it, and which children wait. */
-  private void tellTrees(List<Integer> hints) {
-    for (int hint : hints) {
-      Item origin = mesh.borrowedTreeOf(hint);
-      if (origin != null && lane.budget.affordsNames(Frame.encode(origin).length))
-        lane.send(Priority.CONTROL, origin);
-    }
   }
 
   private void restarted() {

@@ -9,7 +9,6 @@ import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -77,20 +76,16 @@ final class RouteExchange {
     return heard.get(root);
   }
 
-  /** Returns the roots for which the peer has newly chosen this node. */
-  Set<Integer> take(Item.Routes routes) {
+  void take(Item.Routes routes) {
     open = true;
     changesHeard.add(routes.routes().size());
     if (routes.routes().isEmpty()) heard.clear();
-    Set<Integer> adopted = new HashSet<>();
     for (Item.Route route : routes.routes()) {
-      Item.Route before = heard.remove(route.root());
+      heard.remove(route.root());
       if (route.distance() == Item.Route.UNREACHABLE) continue;
       heard.put(route.root(), route);
       if (heard.size() > 2 * RouteTable.ROOTS_MAX) heard.pollLastEntry();
-      if (route.throughYou() && (before == null || !before.throughYou())) adopted.add(route.root());
     }
-    return adopted;
   }
 
   /** Routes are worth another try only if there is talk to send along them. */

@@ -78,17 +78,13 @@ class MeshPeerTest {
   }
 
   @Test
-  void anAuthorWithoutATreeBorrowsTheNearestAndSaysWhichToOneWhoAsks() {
+  void anAuthorWithoutATreeBorrowsTheNearest() {
     offerRoots(200, root -> root == 77 ? 1 : 2, 10_000);
     Event event = Samples.numbered(1);
     post(event);
     rig.pass(5_000);
     Item.Origin origin = new Item.Origin(event.id().hint(), 77, false);
     assertThat(tap.sent(Item.Origin.class)).containsOnly(origin);
-
-    tap.sent().clear();
-    hear(new Item.Want(null, List.of(origin.hint()), List.of(), false, Item.Manner.PLAIN), 1_000);
-    assertThat(tap.sent(Item.Origin.class)).containsExactly(origin);
   }
 
   @Test
