@@ -3,7 +3,6 @@ package harbor.sync.mesh;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.RoomEvent;
-import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Item;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.SyncContext;
@@ -29,16 +28,11 @@ public final class TreeForwarder {
   /** Where nothing is lost, a reminder only tests a parent, and a few are enough. */
   private static final long REMINDER_GAP_MILLIS = 10_000;
 
-  private static final int NEWCOMERS_MAX = 256;
-
   private final Link link;
   private final SyncContext context;
   private final List<MeshPeer> partners;
   private final Tree tree;
   private final Topics topics;
-
-  /** The last devices to enrol, whom few can know yet. */
-  private final Map<DeviceId, Enrolment> newcomers = new BoundedMap<>(NEWCOMERS_MAX);
 
   /** Talk that did not go up from here, with the peer that had a parent of its own for it. */
   private final Map<Integer, Integer> leftToSource = new BoundedMap<>(64);
@@ -58,8 +52,6 @@ public final class TreeForwarder {
 
   /** For every new event, whether or not there are peers. */
   void note(Arrival arrival) {
-    if (!arrival.bulk() && arrival.event() instanceof Enrolment fresh)
-      newcomers.put(fresh.device(), fresh);
     if (link.isLossless() && !arrival.bulk() && !isSecondHand(arrival, sourceOf(arrival)))
       tree.upstreamLog.add(arrival.event().id().hint());
   }
@@ -74,10 +66,6 @@ public final class TreeForwarder {
     boolean calm = topics.isCalm(room);
     boolean claimed = arrival.from() == null && arrival.claimed();
     boolean isSecondHand = !tree.hasRoutes() && isSecondHand(arrival, source);
-    Enrolment signer =
-        !arrival.bulk() && arrival.event() instanceof RoomEvent act && act.kind().isState()
-            ? newcomers.get(act.device())
-            : null;
     Enrolment fetched = calm ? justFetchedSignerOf(arrival) : null;
     List<MeshPeer> alsoWant = new ArrayList<>();
     // The trunk takes its talk to both servers, and the parent hangs from one of them.
@@ -96,10 +84,7 @@ public final class TreeForwarder {
         passUpSecondHand(meshPeer, arrival, source);
       } else if (meshPeer == parent || arrival.bulk() || !tree.sharesBroadcasts(meshPeer, room)) {
         // Each hop would otherwise wait a round trip for it.
-        if (signer != null && meshPeer != parent && meshPeer.treePeer.wants(room))
-          meshPeer.queue.introduce(signer);
-        else if (fetched != null && mayLackSigners(meshPeer, room))
-          meshPeer.queue.introduce(fetched);
+        if (fetched != null && mayLackSigners(meshPeer, room)) meshPeer.queue.introduce(fetched);
         meshPeer.queue.add(
             arrival, tree.hasRoutes() ? preface : List.of(), calm, claimed, meshPeer == parent);
       }

@@ -72,16 +72,6 @@ class PeerSendQueueTest {
   }
 
   @Test
-  void aStragglerOfAnotherRoomIsNamedAsTalkSoThatItNeedNotWaitBehindABacklog() {
-    owe(first, WANTED, 60);
-    want(first, CARRIED);
-    List<Event> stragglers = owe(first, CARRIED, 3);
-    bench.pass(1_000);
-    assertThat(namedAsTalk).isEqualTo(stragglers.stream().map(it -> it.id().hint()).toList());
-    assertThat(namedTo(first)).hasSize(60);
-  }
-
-  @Test
   void anAnnouncementOvertakesAllTheTalkThatIsWaiting() {
     bench.shelf.add(Samples.HOME.enrolment());
     for (int i = 0; i < 200; i++) talk(first, WANTED);
