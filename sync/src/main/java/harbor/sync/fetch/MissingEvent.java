@@ -24,9 +24,6 @@ final class MissingEvent {
   /** Waiting for more repairs would not help. */
   boolean pressing;
 
-  /** It is old, but live talk cannot be shown without it, so it goes ahead of the backlog. */
-  boolean urgent;
-
   /** How many pieces it has; 0 until a repair or a slice tells. */
   int count;
 
@@ -169,11 +166,7 @@ final class MissingEvent {
   int roundTripMillis(Lane lane) {
     // No request is lost there. An answer that is late is waiting for air, and would come twice.
     boolean waitsForAir = queued && !lane.isBroadcast() && !lane.isStream();
-    if (!yieldsToLiveTalk()) return lane.roundTripMillis() + (waitsForAir ? AIR_WAIT_MILLIS : 0);
+    if (!bulk) return lane.roundTripMillis() + (waitsForAir ? AIR_WAIT_MILLIS : 0);
     return Math.max(lane.bulkRoundTripMillis(), waitsForAir ? CONNECTION_PATIENCE_MILLIS : 0);
-  }
-
-  boolean yieldsToLiveTalk() {
-    return bulk && !urgent;
   }
 }
