@@ -224,13 +224,11 @@ final class FrameDispatcher {
         if (from.lane.ownTalk.isWaiting() || handler.fetchServer.isVolunteering()) return;
         eventReceiver.antiEntropy.asked(ofStore, from);
       }
+      // The page would be out of date at once, and its asker repeats the query after the rush.
       if (item instanceof Item.Query query
-          && query.question() instanceof Question.PageOf asked
-          && from.lane.isInACrowd()) {
-        handler.fetchServer.announceRoom(asked.page().room());
-        // The page would be out of date at once, and its asker repeats the query after the rush.
-        if (from.lane.rush.isSurging()) return;
-      }
+          && query.question() instanceof Question.PageOf
+          && from.lane.isInACrowd()
+          && from.lane.rush.isSurging()) return;
       eventReceiver.pull.heard(pulling, from);
     } else if (item instanceof Item.Shortage shortage) {
       handler.fetchServer.take(shortage);

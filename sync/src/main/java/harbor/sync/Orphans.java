@@ -32,7 +32,6 @@ final class Orphans {
   private static final int TRIES_MAX = 4;
   private static final long KEEP_MILLIS = 90_000;
   private static final long ROSTER_WAIT_MAX_MILLIS = 75_000;
-  private static final long TURN_SPAN_MILLIS = 10_000;
   private static final int MANY = 16;
 
   private record Orphan(Arrival arrival, DeviceId device, long atMillis) {}
@@ -50,8 +49,6 @@ final class Orphans {
   private final Map<Integer, Orphan> byHint = new LinkedHashMap<>();
   private final Map<DeviceId, Search> searches = new BoundedMap<>(DEVICES_MAX);
   private int bytes;
-  private long turnMillis;
-  private long turnDrawnAt = Timers.LONG_AGO;
 
   Orphans(SyncContext context) {
     this.timers = context.timers;
@@ -71,7 +68,7 @@ final class Orphans {
     boolean bulk = arrival.bulk() && from.lane.isWindowed();
     Search known = searches.get(event.device());
     if (known == null || (known.bulk() && !bulk))
-      searches.put(event.device(), new Search(from, bulk, 0, dueAt(from.lane, 0)));
+      searches.put(event.device(), new Search(from, bulk, 0, timers.now()));
     // It may be only a moment behind.
     if (!ask.isSet() || from.lane.isWindowed())
       ask.within(
@@ -110,39 +107,12 @@ final class Orphans {
     return adopted;
   }
 
-  /** Another has asked for these devices, and all will hear the answer. */
-  void overheard(List<DeviceId> asked, Lane lane) {
-    if (lane.falseIdBackoff.isGrave()) leaveToAnother(asked);
-    else if (lane.isAmongStrangers() && !lane.isSpeaker())
-      for (DeviceId device : asked)
-        searches.computeIfPresent(
-            device,
-            (same, search) ->
-                new Search(
-                    search.source(),
-                    search.bulk(),
-                    search.tries(),
-                    dueAt(lane, lane.roundTripMillis())));
-  }
-
   /**
-   * A leaf that lacks many enrolments is seldom alone in that. It keeps one turn for all of them,
-   * which leaves the asking to the same few.
+   * Another has asked for these. Devices can be made up, and then everyone in earshot must not ask
+   * after each.
    */
-  private long dueAt(Lane lane, long patienceMillis) {
-    if (lane.isWindowed()) return timers.now() + patienceMillis;
-    if (!lane.isAmongStrangers() || lane.isSpeaker()) return timers.now();
-    if (timers.since(turnDrawnAt) > TURN_SPAN_MILLIS) {
-      turnDrawnAt = timers.now();
-      turnMillis = lane.turnMillis();
-    }
-    return timers.now()
-        + patienceMillis
-        + turnMillis * Math.min(MANY, MANY / 4 + searches.size()) / MANY;
-  }
-
-  /** Devices can be made up, and then everyone in earshot must not ask after each. */
-  private void leaveToAnother(List<DeviceId> asked) {
+  void overheard(List<DeviceId> asked, Lane lane) {
+    if (!lane.falseIdBackoff.isGrave()) return;
     for (DeviceId device : asked) {
       Search search = searches.remove(device);
       if (search != null) search.source().lane.falseIdBackoff.noteFutile();
@@ -184,15 +154,6 @@ final class Orphans {
     return waited < (searches.size() < MANY ? Rush.WAKE_MILLIS : ROSTER_WAIT_MAX_MILLIS);
   }
 
-  /** An author may have been heard by luck, and a leaf's parent has checked all of a rush. */
-  private static Neighbour whomToAsk(Search search) {
-    Lane lane = search.source().lane;
-    boolean isLeaf = lane.isAmongStrangers() && !lane.isSpeaker();
-    return isLeaf && lane.rush.mayFillTheChannel() && search.tries() % 2 == 0
-        ? lane.rush.supplierOr(search.source())
-        : search.source();
-  }
-
   private void ask() {
     Map<Question, List<DeviceId>> bySource = new LinkedHashMap<>();
     searches.replaceAll(
@@ -209,13 +170,12 @@ final class Orphans {
           }
           bySource
               .computeIfAbsent(
-                  new Question(whomToAsk(search), search.bulk()), each -> new ArrayList<>())
+                  new Question(search.source(), search.bulk()), each -> new ArrayList<>())
               .add(device);
           Lane lane = search.source().lane;
-          long patience =
-              lane.isWindowed() ? retryMillis(lane, search.bulk()) : lane.roundTripMillis();
+          long patience = lane.isWindowed() ? retryMillis(lane, search.bulk()) : 0;
           return new Search(
-              search.source(), search.bulk(), search.tries() + 1, dueAt(lane, patience));
+              search.source(), search.bulk(), search.tries() + 1, timers.now() + patience);
         });
     bySource.forEach(
         (question, devices) -> {

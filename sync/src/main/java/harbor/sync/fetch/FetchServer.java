@@ -150,36 +150,6 @@ public final class FetchServer implements Lane.Backlog {
 
   /** These go ahead of the catch-up that cannot be checked without them. */
   public void take(Item.WhoIs question) {
-    if (!lane.isInACrowd() || question.devices().size() < PARCEL_FROM_EVENTS) {
-      answerEach(question);
-      return;
-    }
-    // One by one, each would be missed by some of a crowd, and be asked for again.
-    for (DeviceId device : question.devices()) {
-      for (Event event : context.enrolments(device)) {
-        if (lane.hintLog.wasParcelledWithin(2L * lane.roundTripMillis(), event.id().hint()))
-          continue;
-        favour(List.of(event.id().hint()));
-        orderInParcel(event, context.self());
-      }
-    }
-    if (!bulk.isEmpty()) gatherBulk.within(lane.roundTripMillis() / 8);
-  }
-
-  /**
-   * Whoever joins a room waits for its creation. If each of a crowd had to fetch that, their joins
-   * would pile up for two round trips, and then all go at once.
-   */
-  public void announceRoom(EventId room) {
-    if (!lane.hintLog.mayServe(room.hint(), lane.roundTripMillis() / 16)) return;
-    for (Event creation : context.withHint(room.hint())) {
-      if (!creation.id().equals(room) || !affordsWhole(creation)) continue;
-      lane.hintLog.served(room.hint());
-      lane.sendEvent(Priority.LIVE, creation, true, false, Item.Slice.HOPS_MAX);
-    }
-  }
-
-  private void answerEach(Item.WhoIs question) {
     Priority usual = question.bulk() ? Priority.RECONCILIATION : Priority.LIVE;
     boolean isBehind = question.bulk() && lane.queuedBytes(usual) > 0;
     for (DeviceId device : question.devices()) {

@@ -9,7 +9,6 @@ import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
-import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 import java.util.Collections;
 import java.util.Comparator;
@@ -42,14 +41,12 @@ public final class RepairReceiver {
   private static final int HOPELESS_DEFICIT = 4;
 
   private static final int ROOMY_CROWD = 45;
-  private static final double REQUESTS_PER_SECOND_MAX = 25;
 
   private final Lane lane;
   private final SyncContext context;
   private final Reassembler reassembler;
   private final Map<DeviceId, RepairSession> streams = new LinkedHashMap<>();
   private final Timers.Alarm review;
-  private final DecayingCounter requestsHeard;
   private long turnAt = Timers.NEVER;
   private @Nullable DeviceId parent;
 
@@ -60,7 +57,6 @@ public final class RepairReceiver {
     this.lane = lane;
     this.context = context;
     this.reassembler = reassembler;
-    this.requestsHeard = new DecayingCounter(context.timers, 1_000);
     this.review = context.timers.alarm(this::review);
   }
 
@@ -99,7 +95,6 @@ public final class RepairReceiver {
   }
 
   public void overheard(Item.More request) {
-    requestsHeard.add(1);
     RepairSession stream = streams.get(request.to());
     if (stream == null || !stream.isBehind() || !stream.isMetBy(request, patienceMillis())) return;
     // Those who took the same turn make one try between them.
@@ -167,19 +162,8 @@ public final class RepairReceiver {
       return;
     }
     if (turnAt == Timers.NEVER) turnAt = now + turnMillis(first);
-    if (turnAt <= now && isCrowded()) turnAt = now + context.about(lane.roundTripMillis() / 2.0);
     if (turnAt > now) review.within(turnAt - now);
     else if (!lane.holdsBack(review)) ask(first);
-  }
-
-  /**
-   * So many are asking that the hub's radio is behind, and one more request would bring nothing.
-   */
-  private boolean isCrowded() {
-    double crowding = requestsHeard.perSecond() / REQUESTS_PER_SECOND_MAX;
-    return lane.isAmongStrangers()
-        && crowding > 1
-        && context.random.nextDouble() * crowding * crowding > 1;
   }
 
   /** A small crowd asks by name, but the last names before a rest are not said again. */
