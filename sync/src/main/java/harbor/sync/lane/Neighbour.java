@@ -22,7 +22,6 @@ public final class Neighbour {
   public final Lane lane;
   public final DeviceId device;
   private @Nullable PeerSyncState peerSyncState;
-  final MinRoundTrip minRoundTrip = new MinRoundTrip();
 
   private final Timers timers;
   private final long metAt;

@@ -234,7 +234,7 @@ final class Pacer {
    *
    * @param othersQueue being late is no reason to slow down
    */
-  boolean pong(int answered, boolean othersQueue, MinRoundTrip minRoundTrip) {
+  boolean pong(int answered, boolean othersQueue) {
     Probe probe = probes.remove(answered);
     if (probe == null) return false;
     long sample = timers.since(probe.sentAt());
@@ -248,8 +248,6 @@ final class Pacer {
       baseRoundTrip = sample;
       baseAt = timers.now();
     }
-    minRoundTrip.note(sample, !isLimited() || rate < usualRate / 6);
-    sample -= minRoundTrip.beyond(baseRoundTrip);
     unanswered = 0;
     ceiling.note(sample, baseRoundTrip, bytesSent - probe.bytesBefore());
     long notOwn = sample - probe.ownQueueMaxMillis();

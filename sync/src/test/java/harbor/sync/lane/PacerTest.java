@@ -20,7 +20,6 @@ class PacerTest {
 
   private final Timers timers = new Timers(0);
   private final Pacer pacer = new Pacer(Link.Medium.BLUETOOTH, timers);
-  private final MinRoundTrip minRoundTrip = new MinRoundTrip();
   private final Random random = new Random(1);
   private final Random serials = new Random(2);
   private final PriorityQueue<Pong> pongs =
@@ -93,7 +92,7 @@ class PacerTest {
     Pacer wifi = new Pacer(Link.Medium.WIFI, timers);
     int first = wifi.ping(serials);
     timers.moveTo(15_000);
-    wifi.pong(first, false, minRoundTrip);
+    wifi.pong(first, false);
     assertThat(wifi.roundTripMillis()).isLessThan(500);
     assertThat(wifi.wantsPing()).isTrue();
   }
@@ -103,21 +102,21 @@ class PacerTest {
     Pacer wifi = new Pacer(Link.Medium.WIFI, timers);
     int quick = wifi.ping(serials);
     timers.moveTo(20);
-    wifi.pong(quick, false, minRoundTrip);
+    wifi.pong(quick, false);
     for (int round = 0; round < 3; round++) {
       int queued = wifi.ping(serials);
       for (int tenth = 0; tenth < 20; tenth++) {
         wifi.noteUnpaced(200_000);
         bytesPerMilliOver(100, wifi);
       }
-      wifi.pong(queued, false, minRoundTrip);
+      wifi.pong(queued, false);
     }
     assertThat(bytesPerMilliOver(400, wifi)).isLessThan(30);
 
     for (int ping = 0; ping < 5; ping++) {
       int serial = wifi.ping(serials);
       bytesPerMilliOver(20, wifi);
-      wifi.pong(serial, false, minRoundTrip);
+      wifi.pong(serial, false);
       bytesPerMilliOver(180, wifi);
     }
     assertThat(bytesPerMilliOver(1_000, wifi)).isBetween(85L, 100L);
@@ -137,7 +136,7 @@ class PacerTest {
     longestWaitMillis = 0;
     for (long end = timers.now() + millis; timers.now() < end; timers.moveTo(timers.now() + 1)) {
       while (!pongs.isEmpty() && pongs.element().atMillis() <= timers.now())
-        pacer.pong(pongs.remove().serial(), false, minRoundTrip);
+        pacer.pong(pongs.remove().serial(), false);
       while (pacer.waitMillis() == 0) {
         drainedAt = Math.max(drainedAt, (double) timers.now()) + FRAME_BYTES / bytesPerMilli;
         longestWaitMillis = Math.max(longestWaitMillis, drainedAt - timers.now());
