@@ -6,7 +6,6 @@ package harbor.sync.time;
  */
 public final class CatchUpPeriod {
   private static final long GRACE_MILLIS = 10_000;
-  private static final long HEARSAY_MILLIS = 90_000;
 
   /** Under a false claim, every round of a real catch-up waits so long after the last. */
   private static final long LULL_MILLIS = 4_000;
@@ -50,27 +49,15 @@ public final class CatchUpPeriod {
     claimedAt = timers.now();
   }
 
-  public void boreFruit() {
-    bore(1);
-  }
-
   /** As much has come as so many usual events. */
   public void boreFruit(int events) {
-    for (int i = 0; i < events; i++) boreFruit();
-  }
-
-  /**
-   * A real event came in a parcel, for someone else. Anyone can replay those, and with a long
-   * history for ever, so they count only at first.
-   */
-  public void servedAnother() {
-    if (timers.since(beganAt) < HEARSAY_MILLIS) bore(0.25);
+    for (int i = 0; i < events; i++) bore();
   }
 
   /** A parcel takes seconds, and bears all its fruit at once. */
-  private void bore(double amount) {
+  private void bore() {
     flow.add(1);
-    fruit.add(amount);
+    fruit.add(1);
     if (fruit.count() < FRUIT_MIN) return;
     long lull =
         (long) Math.min(LULL_MAX_MILLIS, LULL_MILLIS + LULL_PER_FRUIT_MILLIS * fruit.count());

@@ -12,24 +12,15 @@ class CatchUpPeriodTest {
   private final List<Long> trickleSeconds = new ArrayList<>();
 
   @Test
-  void replaysAloneAreNotBelievedForEver() {
-    pass(80, 40, catchUpPeriod::servedAnother);
-    assertThat(catchUpPeriod.isBelieved()).isTrue();
-
-    pass(30, 40, catchUpPeriod::servedAnother);
-    assertThat(catchUpPeriod.isBelieved()).isFalse();
-  }
-
-  @Test
   void aTrickleIsNoticedAtDoublingAges() {
-    pass(200, 5, catchUpPeriod::boreFruit);
+    pass(200, 5, () -> catchUpPeriod.boreFruit(1));
 
     assertThat(trickleSeconds).containsExactly(15L, 30L, 60L, 120L);
   }
 
   @Test
   void oneRadiosPaceIsNoTrickle() {
-    pass(200, 40, catchUpPeriod::boreFruit);
+    pass(200, 40, () -> catchUpPeriod.boreFruit(1));
 
     assertThat(trickleSeconds).isEmpty();
   }
