@@ -70,11 +70,6 @@ final class BroadcastHandler extends LaneHandler implements BroadcastRelay.Freig
   }
 
   @Override
-  public void hurryNeedsOf(Event talk) {
-    fetchServer.hurryNeedsOf(talk);
-  }
-
-  @Override
   public boolean isUnderWay() {
     return fetchServer.isVolunteering();
   }
@@ -114,11 +109,6 @@ final class BroadcastHandler extends LaneHandler implements BroadcastRelay.Freig
   @Override
   boolean isOthersHub(Neighbour neighbour) {
     return broadcastRelay.isOthersHub(neighbour);
-  }
-
-  @Override
-  boolean isOfAnotherPartition(Item.Presence presence) {
-    return broadcastRelay.isOfAnotherPartition(presence);
   }
 
   @Override

@@ -118,8 +118,6 @@ final class FrameDispatcher {
         if (eventReceiver.antiEntropy.missingCount() >= Pull.FAR_BEHIND_FROM)
           eventReceiver.pull.compareAll();
       }
-      if (item instanceof Item.Presence presence && handler.isOfAnotherPartition(presence))
-        eventReceiver.antiEntropy.heardHub(from);
       if (item instanceof Item.Presence presence) gatewayRoute.heard(presence, from);
       if (callsForEnrolment(item) && context.holdings.enrolments(from.device).isEmpty())
         from.askWhoItIs();

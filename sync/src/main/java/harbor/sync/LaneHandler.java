@@ -101,11 +101,6 @@ abstract class LaneHandler {
     return false;
   }
 
-  /** Whether the beacon comes from nodes that have been cut off from this one. */
-  boolean isOfAnotherPartition(Item.Presence presence) {
-    return false;
-  }
-
   /** Whether a difference that this summary shows is one to look into. */
   boolean heeds(Item.Summary summary) {
     return true;

@@ -196,19 +196,6 @@ public final class FetchServer implements Lane.Backlog {
     source = from.lane;
   }
 
-  /**
-   * A request would not move these, since they are on their way to everyone already. Only state
-   * events go ahead: a badge can sign few of those, and so cannot bring a whole flood forward.
-   */
-  public void hurryNeedsOf(Event talk) {
-    if (bulk.size() <= CATCH_UP_FROM) return;
-    for (EventId need : talk.blockingNeeds()) {
-      RequestedEvent requestedEvent = bulk.get(need);
-      if (requestedEvent != null && requestedEvent.backlog && requestedEvent.event.kind().isState())
-        favour(List.of(need.hint()));
-    }
-  }
-
   /** A flood begins as talk, so most of the line may be a backlog while its head is not. */
   private boolean isSendingBacklog() {
     if (bulk.size() <= CATCH_UP_FROM) return false;

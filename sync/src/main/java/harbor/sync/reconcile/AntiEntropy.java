@@ -195,15 +195,6 @@ public final class AntiEntropy {
   }
 
   /**
-   * A hub that was never heard before has walked in. A quiet one's digest may be long in coming.
-   */
-  public void heardHub(Neighbour hub) {
-    boolean settled = context.timers.since(context.startedAt) > SUSPICION_GAP_MILLIS;
-    suspect(
-        hub, settled && hub.knownMillis() < STRANGER_MILLIS && !hub.lane.falseIdBackoff.isRaised());
-  }
-
-  /**
    * A neighbour's talk is far ahead of what is held here. That tells of a split before any digest.
    */
   public void heardFarAhead(Neighbour neighbour) {
