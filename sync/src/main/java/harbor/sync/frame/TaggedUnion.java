@@ -36,6 +36,10 @@ final class TaggedUnion<T> {
   }
 
   byte[] write(T value) {
-    return requireNonNull(byType.get(value.getClass())).write(value);
+    Kind<?> kind = requireNonNull(byType.get(value.getClass()));
+    byte[] bytes = kind.write(value);
+    if (kind.code != byHead[bytes[0] & 0xff].code)
+      throw new IllegalStateException("too few heads for " + kind.type);
+    return bytes;
   }
 }
