@@ -373,7 +373,9 @@ final class CatchUpState {
   }
 
   boolean getsEarlierEvents() {
-    return isUnsure() && clock.steadyMillis() - earlierEventAt < EARLIER_EVENT_WAIT_MILLIS;
+    // A parcel shows nothing until it is whole. Anyone can begin one, so it only doubles the wait.
+    long waitMillis = (progress.isCompletingAParcel() ? 2 : 1) * EARLIER_EVENT_WAIT_MILLIS;
+    return isUnsure() && clock.steadyMillis() - earlierEventAt < waitMillis;
   }
 
   /** Nobody may ever come: a venue needs no node but its gateway. */

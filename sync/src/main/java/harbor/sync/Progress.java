@@ -5,6 +5,7 @@ import harbor.room.identity.DeviceId;
 import harbor.sync.fetch.Fetcher;
 import harbor.sync.held.HeldSet;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.parcel.FecReceiver;
 import harbor.sync.pull.Pull;
 import harbor.sync.reconcile.AntiEntropy;
 import harbor.sync.reconcile.HomeLag;
@@ -17,6 +18,7 @@ import java.util.function.Predicate;
 public final class Progress {
   private final HeldSet held;
   private final Fetcher fetcher;
+  private final FecReceiver fecReceiver;
   private final AntiEntropy antiEntropy;
   private final Pull pull;
   private final ReconciliationPolicy reconciliationPolicy;
@@ -29,6 +31,7 @@ public final class Progress {
       NeighbourCounter neighbourCounter) {
     this.held = held;
     this.fetcher = eventReceiver.fetcher;
+    this.fecReceiver = eventReceiver.fecReceiver;
     this.antiEntropy = eventReceiver.antiEntropy;
     this.pull = eventReceiver.pull;
     this.reconciliationPolicy = reconciliationPolicy;
@@ -43,6 +46,11 @@ public final class Progress {
   /** Whether it {@link #isBehind} by something more than a count that the pull remembers. */
   public boolean isFetching() {
     return wantsBacklog() || antiEntropy.isBehind() || (pull.isBehind() && pull.hasOrders());
+  }
+
+  /** Whether shares of a parcel have come, whose events cannot be read until it is whole. */
+  public boolean isCompletingAParcel() {
+    return fecReceiver.hasOpenParcel();
   }
 
   /** Whether others have lately spoken of events that it lacks, even if it cannot get them now. */

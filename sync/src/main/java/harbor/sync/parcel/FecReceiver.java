@@ -121,6 +121,11 @@ public final class FecReceiver {
     return false;
   }
 
+  /** Whether some shares of a parcel have come, and not yet enough. */
+  public boolean hasOpenParcel() {
+    return !open.isEmpty();
+  }
+
   /** Whether a parcel that had begun to come from that neighbour by then may yet be completed. */
   public boolean awaitsParcel(Neighbour sender, long begunByMillis) {
     for (Map.Entry<Label, Heap> each : open.entrySet()) {

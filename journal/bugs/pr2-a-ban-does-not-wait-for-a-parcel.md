@@ -1,0 +1,12 @@
+# PR2. A ban from an old store was signed while its subject's talk was arriving
+
+- **Status:** fixed
+- **Found by:** the project's own tests, after a change to sync had redrawn them
+- **Test:** `RecoveryTest.aBanFromAnOldStoreKeepsWhatSheHadSeenWhateverTheClocksSay`, on the draw of this fix's commit
+- **Cost:** a liar who sends false shares just after a moderator's start can hold her ban up for 28 s, and not 14
+
+**How it showed.** A moderator's phone came back with an old store, and her ban withdrew 400 messages that she had seen.
+
+**Cause.** Such a ban waits until no earlier event has come for 14 s. Her first question was heard only after 9 s. A hundred shares of the first parcel had then come, but it lacked one more, so no event had.
+
+**Fix.** While a parcel is half received, the wait is 28 s (`CatchUpState.getsEarlierEvents`). A catch-up of which nothing at all has come after 14 s is still withdrawn, as [the documents say](../../docs/starting.md).
