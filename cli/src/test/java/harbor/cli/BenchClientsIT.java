@@ -14,12 +14,12 @@ class BenchClientsIT {
   void everyoneInASmallCrowdGetsEverythingThroughEveryTrouble() throws Exception {
     String options =
         "bench clients --gateway --clients=20 --rooms=2 --rates=10 --seconds=3 --warm-up=1"
-            + " --stock=0.5 --trouble=SLOW,GREEDY,FORGED,BANS,RESTART --harbor=../harbor --folder=";
+            + " --joins=20 --votes --stock=0.5 --trouble=SLOW,GREEDY,FORGED,BANS,RESTART --harbor=../harbor --folder=";
     try (Launched bench = new Launched((options + folder).split(" ", -1))) {
       assertThat(bench.exitCode()).as(bench::transcript).isZero();
       assertThat(bench.transcript())
           .containsPattern("announcements: .* of 20\n")
-          .contains("after a restart", "every reader got every message");
+          .contains("every screen was right", "after a restart", "every reader got every message");
     }
     assertThat(folder).isEmptyDirectory();
   }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import harbor.matrix.stage.Poll;
+import harbor.matrix.poll.Poll;
 import harbor.matrix.view.Ids;
 import harbor.room.Action;
 import harbor.room.event.EventId;

@@ -1,8 +1,8 @@
 package harbor.cli.export;
 
+import harbor.matrix.poll.Poll;
 import harbor.matrix.stage.Chairs;
 import harbor.matrix.stage.Mark;
-import harbor.matrix.stage.Poll;
 import harbor.matrix.stage.Reaction;
 import harbor.matrix.stage.StageItem;
 import harbor.matrix.stage.Tally;
@@ -122,7 +122,7 @@ final class Transcript {
       Reaction reaction = each.room().equals(room.id()) ? Reaction.in(room.entry(each)) : null;
       if (reaction == null) continue;
       String key = reaction.key();
-      if (poll != null && (poll.choicesIn(key) != null || Tally.isClosing(key))) continue;
+      if (poll != null && (poll.choicesIn(key) != null || Poll.isClosing(key))) continue;
       people.computeIfAbsent(Mark.shortened(key), same -> new HashSet<>()).add(reaction.sender());
     }
     Map<String, Integer> counts = new TreeMap<>();

@@ -5,9 +5,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
-import harbor.matrix.stage.Poll;
-import harbor.matrix.stage.Tags;
-import harbor.matrix.stage.Tally;
+import harbor.matrix.poll.Poll;
+import harbor.matrix.poll.Tags;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Relations;
 import harbor.room.event.Body;
@@ -78,7 +77,7 @@ public final class PollJson {
       ArrayNode answers = content.putObject(RESPONSE).putArray("answers");
       for (int choice : chosen) answers.add(idOf(choice));
       event.put("type", RESPONSE).set("content", content);
-    } else if (Tally.isClosing(reaction.key())) {
+    } else if (Poll.isClosing(reaction.key())) {
       content.put(TEXT, "The poll has ended.").putObject(END);
       event.put("type", END).set("content", content);
     }

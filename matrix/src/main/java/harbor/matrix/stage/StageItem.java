@@ -2,6 +2,8 @@ package harbor.matrix.stage;
 
 import static java.util.Objects.requireNonNull;
 
+import harbor.matrix.poll.Poll;
+import harbor.matrix.poll.Tags;
 import harbor.matrix.stage.Mark.Status;
 import harbor.room.Entry;
 import harbor.room.event.Body;

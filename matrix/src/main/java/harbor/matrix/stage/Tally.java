@@ -1,5 +1,6 @@
 package harbor.matrix.stage;
 
+import harbor.matrix.poll.Poll;
 import harbor.room.Entry;
 import harbor.room.graph.Placed;
 import harbor.room.graph.Relation;
@@ -11,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record Tally(
     List<Integer> counts, Map<UserId, List<Integer>> ballots, @Nullable Reaction closing) {
-  private static final String CLOSING = "🔒";
-
-  private static final Pattern CLOSING_KEY =
-      Pattern.compile(CLOSING + "( [0-9]{1,5}(,[0-9]{1,5})*)?");
-
   /** How the result compares with the counts that its closing names. */
   public enum Drift {
     NONE,
@@ -45,7 +40,7 @@ public record Tally(
     Reaction closing = null;
     for (Reaction each : reactions) {
       List<Integer> chosen = poll.choicesIn(each.key());
-      if (chosen == null && isClosing(each.key()) && mayClose.test(each.sender())) {
+      if (chosen == null && Poll.isClosing(each.key()) && mayClose.test(each.sender())) {
         closing = each;
         break;
       }
@@ -73,21 +68,19 @@ public record Tally(
     return of(poll, reactions, chairs.orAuthor(message.roomEvent().sender()));
   }
 
-  public static boolean isClosing(String key) {
-    return CLOSING_KEY.matcher(key).matches();
-  }
-
   /** The reaction that closes the poll with this result. */
   public String closingKey() {
-    return CLOSING + " " + counts.stream().map(String::valueOf).collect(Collectors.joining(","));
+    return Poll.CLOSING
+        + " "
+        + counts.stream().map(String::valueOf).collect(Collectors.joining(","));
   }
 
   public Drift drift() {
-    if (closing == null || closing.key().equals(CLOSING) || closing.key().equals(closingKey()))
+    if (closing == null || closing.key().equals(Poll.CLOSING) || closing.key().equals(closingKey()))
       return Drift.NONE;
     int more = 0;
     for (int count : counts) more += count;
-    for (String count : closing.key().substring(CLOSING.length() + 1).split(",", -1))
+    for (String count : closing.key().substring(Poll.CLOSING.length() + 1).split(",", -1))
       more -= Integer.parseInt(count);
     return more < 0 ? Drift.MISSING : Drift.LATE;
   }

@@ -2,7 +2,7 @@ package harbor.matrix.view;
 
 import static java.util.Objects.requireNonNull;
 
-import harbor.matrix.stage.Poll;
+import harbor.matrix.poll.Poll;
 import harbor.node.store.OwnEvent;
 import harbor.room.Entry;
 import harbor.room.event.Body;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import harbor.matrix.poll.Poll;
+import harbor.matrix.poll.Tags;
 import harbor.matrix.view.Ids;
 import harbor.room.event.EventId;
 import harbor.room.graph.OrderKey;

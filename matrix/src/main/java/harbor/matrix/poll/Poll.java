@@ -1,4 +1,4 @@
-package harbor.matrix.stage;
+package harbor.matrix.poll;
 
 import harbor.room.Entry;
 import harbor.room.event.Body;
@@ -18,7 +18,11 @@ public record Poll(String question, List<String> choices, Tags tags) {
   /** The ballot that takes a vote back. */
   public static final String BLANK = "∅";
 
-  static final String MARK = "📊 ";
+  public static final String MARK = "📊 ";
+  public static final String CLOSING = "🔒";
+
+  private static final Pattern CLOSING_KEY =
+      Pattern.compile(CLOSING + "( [0-9]{1,5}(,[0-9]{1,5})*)?");
   private static final char VARIATION_SELECTOR = '\ufe0f';
   private static final char KEYCAP = '\u20e3';
   private static final Pattern BALLOT =
@@ -66,7 +70,11 @@ public record Poll(String question, List<String> choices, Tags tags) {
   /** Whether it has the form of a ballot or a closing, and so has no words in it. */
   public static boolean mayBeAnsweredBy(Placed placed) {
     return placed.roomEvent().body() instanceof Body.Reaction reaction
-        && (BALLOT.matcher(reaction.key()).matches() || Tally.isClosing(reaction.key()));
+        && (BALLOT.matcher(reaction.key()).matches() || isClosing(reaction.key()));
+  }
+
+  public static boolean isClosing(String key) {
+    return CLOSING_KEY.matcher(key).matches();
   }
 
   public String text() {

@@ -1,4 +1,4 @@
-package harbor.matrix.stage;
+package harbor.matrix.poll;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
