@@ -19,8 +19,11 @@ final class BackfillTurn {
   /** So many are about to fill the air, and they come first. */
   private static final int PAGES_OF_A_JAM = 4;
 
-  /** Other traffic may keep the air full for good, and then backfill takes its share. */
-  private static final long JAM_WAIT_MAX_MILLIS = 30_000;
+  /**
+   * Other traffic may keep the air full for good, and then backfill takes its share. With half of
+   * this, the jam of {@code doors-open} may never drain, and a phone inside it waits for minutes.
+   */
+  private static final long JAM_WAIT_MAX_MILLIS = 60_000;
 
   /** Anyone with a badge can advertise a crowd. */
   private static final long WAIT_MAX_MILLIS = 120_000;

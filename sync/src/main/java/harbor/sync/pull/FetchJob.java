@@ -26,6 +26,9 @@ final class FetchJob {
 
   private static final long PACE_MILLIS = 8_000;
 
+  /** The request itself may take longer than that to leave. */
+  private static final long PACE_IN_A_JAM_MILLIS = 24_000;
+
   private final SyncContext context;
   private final PullContext pullContext;
   private final Transfers transfers;
@@ -91,7 +94,8 @@ final class FetchJob {
       return;
     }
     keptPaceAt = Math.min(keptPaceAt, context.timers.now());
-    if (context.timers.since(keptPaceAt) > PACE_MILLIS)
+    boolean isJammed = source.lane.link.surroundings().isJammed();
+    if (context.timers.since(keptPaceAt) > (isJammed ? PACE_IN_A_JAM_MILLIS : PACE_MILLIS))
       for (int hint : awaited) transfers.abandon(hint, source);
   }
 

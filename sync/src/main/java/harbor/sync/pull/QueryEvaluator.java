@@ -49,6 +49,9 @@ final class QueryEvaluator {
   /** The last of a crowd finds its way in within so long. */
   private static final long WAY_IN_MILLIS = 120_000;
 
+  /** What has just been said may be dated by a slow clock. */
+  private static final int MARGIN_MIN = 2;
+
   private static final int COUNTED_MAX = 4_096;
 
   /**
@@ -211,8 +214,8 @@ final class QueryEvaluator {
     if (mine == null) return query;
     long since = Math.max(0, context.eventAges.nowMillis() - WAY_IN_MILLIS);
     int lately = mine.count(new Range(Range.positionOf(since, 0), Range.ALL.to()));
-    return PageQuery.newest(
-        query.room(), Math.min(PageQuery.OPENING_MESSAGES, PageQuery.SHOWN_MESSAGES + lately));
+    int messages = PageQuery.SHOWN_MESSAGES + MARGIN_MIN + lately;
+    return PageQuery.newest(query.room(), Math.min(PageQuery.OPENING_MESSAGES, messages));
   }
 
   private Answer selection(List<? extends Event> events, boolean whole) {

@@ -41,9 +41,9 @@ class BackfillTurnTest {
   }
 
   @Test
-  void aJamThatNeverEndsHoldsBackfillUpForHalfAMinute() {
+  void aJamThatNeverEndsHoldsBackfillUpForAMinute() {
     Surroundings jammed = new Surroundings(0, 0, true);
-    assertThat(fetchingAfter(29, jammed)).isZero();
+    assertThat(fetchingAfter(59, jammed)).isZero();
     assertThat(fetchingAfter(2, jammed)).isEqualTo(CROWD);
     assertThat(fetchingAfter(600, jammed)).isEqualTo(CROWD);
   }

@@ -23,7 +23,7 @@ class OpeningPageTest {
   private final List<PageQuery> read = new ArrayList<>();
 
   @ParameterizedTest(name = "at {0} s, {1} messages are asked for and {2} given")
-  @CsvSource({"100, 60, 60", "217, 60, 53", "3600, 60, 50", "3600, 200, 200"})
+  @CsvSource({"100, 60, 60", "217, 60, 55", "3600, 60, 52", "3600, 200, 200"})
   void itsMarginIsWhatHasLatelyBeenSaid(int seconds, int asked, int given) {
     List<Event> talk = IntStream.range(0, 100).mapToObj(i -> PullTest.said(1_000 * i)).toList();
     PullTest.withRoom(talk).forEach(holder.shelf::add);
