@@ -186,7 +186,7 @@ final class RequestPipeline {
     boolean isQuiet = timers.since(progressAt) > (mayBeComing ? comingMax : roundTrip / 4);
     int triesMax =
         lane.isBroadcast()
-            ? lane.falseIdBackoff.tries(2 * TRIES_MAX) + (hasDelivered ? 2 : 0)
+            ? lane.falseIdBackoff.tries(2 * TRIES_MAX) + (hasDelivered || isShort() ? 2 : 0)
             : 2 * TRIES_MAX;
     int backOffMax = hasDelivered ? 2 : triesMax;
     boolean hasEnded = !isMending && !source.gaveCatchUpWithin(roundTrip / 2);
