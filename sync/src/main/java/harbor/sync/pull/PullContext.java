@@ -40,6 +40,9 @@ public interface PullContext {
   /** The node lacks the event, and must go on knowing that even if it cannot get it. */
   void noteGap(int hint, Neighbour namedBy);
 
+  /** Has an event stored that came for another node, and is now wanted here too. */
+  void take(Event event, Neighbour from);
+
   /** Sends held events in parcels, which mend their own losses. A marker is sent as its proof. */
   void parcel(List<Integer> hints, Neighbour to, boolean urgent);
 

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Relays are given a forgery that has the hint of a real message. */
-class RelayedForgeryTest {
+class RelayCacheTest {
   private static final List<Event> TWINS = twins();
   private static final Event REAL = TWINS.get(0);
   private static final Event FORGED = TWINS.get(1);
