@@ -12,7 +12,7 @@ One attendee, with a Matrix password from Settings, sent the same link 300 times
 | Count her stored events, as slow mode does | It holds across restarts and hosts, but reads the store on the node's thread for each of 4,000 sends a second |
 | **A token bucket for each badge at her own node or host, before anything is signed or drafted** | Chosen. It costs one lock and one look-up on the connection's thread |
 
-The defaults are 60 messages a minute and 30 rooms an hour, with a third of each at once. 60 a minute is a typist of 120 words a minute who sends every second word. The two floods above then give 29 messages and 10 rooms.
+The defaults are 60 messages a minute and 30 rooms an hour, with a third of each at once. 60 a minute is a typist of 120 words a minute who sends every second word. On a real phone's node, the two floods above then gave 28 messages and 10 rooms.
 
 ## What had to be right
 

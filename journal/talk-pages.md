@@ -27,7 +27,7 @@ One gateway and a new phone, as real processes on an emulated Bluetooth of 100 k
 
 The wrong guess was that a room which nobody follows costs a phone nothing. What it paid grew by about five bytes for each event, whatever their size, which fits the listing of a sweep. Joining a room straight afterwards took 0.5 s, and a live message 0.25 s, with abstracts and without.
 
-**A phone with air to spare still takes all abstracts in the background,** behind talk, since its appetite counts events and not bytes. Alone with a gateway, that is two minutes of air for 1,100 talks. A megabyte of abstracts also spends the allowance of two of the venue's 36 own badges.
+**A phone with air to spare still takes all abstracts in the background,** behind talk, since its appetite counts events and not bytes. Alone with a gateway, that is two minutes of air for 1,100 talks. A megabyte of abstracts also spends the allowance of up to two of the venue's 36 own badges.
 
 ## Marks
 
@@ -44,6 +44,8 @@ A made-up programme of 1,100 talks in 35 halls, in Chromium with its processor s
 | Opening the browser's copy | 194 ms | 281 ms |
 | A search that finds all; one | 229; 47 ms | 282; 63 ms |
 | A talk's page | 35 ms | 219 ms |
+
+On the same machine at a load of 80, fetching and opening took 435 (731) ms, and the wide search 357 (450) ms. Reloading the whole app until the programme showed then took 1,070 (1,333) ms.
 
 ## Not done
 

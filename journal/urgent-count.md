@@ -27,6 +27,10 @@ The sender's page asks every 4 s for two minutes, and then every 30 s. Other org
 - **Only Safari is unlocked by a first tap.** At first every page made an `AudioContext` at its first click. Other browsers remember the tap by themselves.
 - **The code of conduct steps back for an announcement,** since a modal dialog would hide the banner.
 
+## On real processes
+
+A home server, two gateways and four phones shared one multicast network, and one gateway had only its line. An organiser's phone got the right counts in the whole venue, with the home server gone and her gateway killed, after the heal, and after her own restart. A crowd of thousands was not tried.
+
 ## Not done
 
 An installed app on an iPhone is still a second sign-in, which cannot read earlier private talk. The offer says so. No real phone has sounded: the tests see Chromium make the calls.
