@@ -77,20 +77,12 @@ public final class SideChannel {
 
   /** Whether or not anything has been heard on them. */
   public List<Lane> streams() {
-    List<Lane> streams = new ArrayList<>();
-    for (Port port : ports.all())
-      for (LaneHandler handler : port.stations.values())
-        if (handler.lane.isStream()) streams.add(handler.lane);
-    return streams;
+    return ports.lanes(handler -> handler.lane.isStream());
   }
 
   /** Those on which someone may answer, and would be heard. */
   public List<Lane> lanes() {
-    List<Lane> lanes = new ArrayList<>();
-    for (Port port : ports.all())
-      for (LaneHandler handler : port.stations.values())
-        if (!handler.isIgnored() && handler.lane.hasListeners()) lanes.add(handler.lane);
-    return lanes;
+    return ports.lanes(handler -> !handler.isIgnored() && handler.lane.hasListeners());
   }
 
   public static int datagramBytesMax(Lane lane) {

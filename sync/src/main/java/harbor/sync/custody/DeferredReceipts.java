@@ -8,7 +8,8 @@ import java.util.ArrayDeque;
 /**
  * When the internet returns, the receipts for all that was said here come together with all that
  * was said elsewhere. People wait for the talk, so a hub's Bluetooth radio sends that first. The
- * receipts then trickle out, which leaves room for the catch-up's last repairs.
+ * receipts then trickle out, which leaves room for the catch-up's last repairs. {@code HallsTest}
+ * needs it.
  */
 final class DeferredReceipts {
   /** Whoever misses a receipt asks for it. */

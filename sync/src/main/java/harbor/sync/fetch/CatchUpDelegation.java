@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 /**
  * Shares out catch-up that a bridge has volunteered, since its one radio is slower than the
  * channel. A neighbour who is on the same Wi-Fi has the events too, and is simply asked for them.
- * What it is not heard to send, the bridge takes back.
+ * What it is not heard to send, the bridge takes back. {@code HallsTest} needs it.
  */
 final class CatchUpDelegation {
   private static final int CANDIDATES_MAX = 8;

@@ -4,7 +4,8 @@ import harbor.sync.time.Timers;
 
 /**
  * Notices a connection whose frames keep coming seconds late. At the very edge of its range a radio
- * repeats each frame dozens of times, and the connection neither ends nor is of use.
+ * repeats each frame dozens of times, and the connection neither ends nor is of use. {@code
+ * LaggingParentTest} needs it.
  */
 final class LagDetector {
   private static final long LATE_MILLIS = 2_500;

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * that has grown longer and a neighbour's busy radio all make pongs late, and no pace cures them.
  *
  * <p>The node's own queue is at most what it would be on the slowest link that must work. Whatever
- * delay is left beyond that is the lane's.
+ * delay is left beyond that is the lane's. {@code PacerTest} needs it.
  */
 final class RoundTripCeiling {
   /** In bytes a millisecond. */

@@ -6,7 +6,7 @@ import harbor.sync.time.Timers;
 /**
  * Finds out whether a parent on Wi-Fi is still there. Nothing tells of a gateway's death, and
  * heartbeats would cost every idle phone air and battery. So it is pinged only on a sign that
- * something is amiss.
+ * something is amiss. {@code ParentProbeTest} needs it.
  */
 final class ParentProbe {
   private static final long SILENCE_MILLIS = 700;

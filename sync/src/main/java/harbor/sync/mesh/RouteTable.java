@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * a tree of shortest paths from each root, as in DVMRP.
  *
  * <p>The roots are the nodes with the lowest names: in a small mesh, all. So every node comes to
- * keep the same ones, and each tree spans the mesh, however large that is.
+ * keep the same ones, and each tree spans the mesh, however large that is. {@code LinksTest} needs
+ * it.
  */
 final class RouteTable {
   static final int ROOTS_MAX = 128;

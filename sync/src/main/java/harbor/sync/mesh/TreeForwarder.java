@@ -193,7 +193,10 @@ public final class TreeForwarder {
     return !isFlooded() && (meshPeer == tree.parent() || comparesWith(meshPeer));
   }
 
-  /** Whether what the event refers to is of a room that the feed leaves out. */
+  /**
+   * Whether what the event refers to is of a room that the feed leaves out. {@code BasinTest} needs
+   * it.
+   */
   boolean willBringPastOf(Event event) {
     return isFed() && tree.wanted().readersOf(Topics.roomOf(event)) == 0;
   }

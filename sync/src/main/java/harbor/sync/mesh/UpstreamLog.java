@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * sent into a connection that was breaking, or to a root that has since joined another tree.
  *
  * <p>A new parent fetches all that it is named, and passes it up. So it is named only what is in
- * doubt, and nothing while an election is still under way.
+ * doubt, and nothing while an election is still under way. {@code CarriedRoomsTest} needs it.
  */
 final class UpstreamLog {
   /** A broken connection is noticed after 4 s, and is slow for a while before. */

@@ -8,7 +8,7 @@ import java.util.Map;
 /**
  * Differences that looking into has not ended, as where one side refuses what the other holds. Each
  * is looked into at ever longer gaps. It is known by the sum of the hints that make it, which no
- * other event, range or salt changes.
+ * other event, range or salt changes. {@code StalemateTest} needs it.
  */
 final class DifferenceBackoff {
   private static final long EAGER_MILLIS = 60_000;

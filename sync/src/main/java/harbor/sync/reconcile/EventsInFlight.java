@@ -9,7 +9,8 @@ import java.util.function.BiConsumer;
 
 /**
  * What a server has named while its log shows this node to be level with it. Under steady talk some
- * such events are always on their way, so one is a gap only once it is overdue.
+ * such events are always on their way, so one is a gap only once it is overdue. {@code
+ * LevelUnderTalkTest} needs it.
  */
 final class EventsInFlight {
   private static final int EVENTS_MAX = 4_096;

@@ -8,7 +8,8 @@ import java.util.function.IntSupplier;
 /**
  * The wait before a sweep. On a broadcast lane many notice one difference at once, and the events
  * that one asks for serve all. So speakers go first, and the rest after a random wait, which starts
- * anew when another is heard to ask the same, and for as long as catch-up flows briskly.
+ * anew when another is heard to ask the same, and for as long as catch-up flows briskly. {@code
+ * StrangerTest} needs it.
  */
 final class SweepSuppression {
   /** Anyone can ask, and then leave it at that. */

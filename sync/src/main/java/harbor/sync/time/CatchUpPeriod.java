@@ -70,7 +70,7 @@ public final class CatchUpPeriod {
 
   /**
    * Whether it brings just enough to be believed, as from a stranger who doles out real events. The
-   * link may only be slow, so this is said at doubling ages.
+   * link may only be slow, so this is said at doubling ages. {@code TrickleTest} needs it.
    */
   public boolean noticesTrickle() {
     long age = timers.since(beganAt);
