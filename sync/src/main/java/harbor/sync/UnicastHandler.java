@@ -119,7 +119,7 @@ final class UnicastHandler extends LaneHandler {
   @Override
   void heardAgain(Arrival arrival) {
     super.heardAgain(arrival);
-    if (!arrival.bulk()) meshPeer.delivered();
+    if (!arrival.bulk()) meshPeer.heardAgain(arrival.event().id().hint());
   }
 
   @Override

@@ -172,7 +172,8 @@ public sealed interface Item {
   enum Tone {
     LIVE,
     BULK,
-
+    /** Yours was the first copy that I got. */
+    THANKS,
     /** I would have pushed these, had there been room. Pull those that you lack. */
     OWED
   }

@@ -18,6 +18,7 @@ import java.util.function.IntPredicate;
 /** One peer of a unicast link. */
 public final class MeshPeer {
   private static final long NEWS_MILLIS = 120_000;
+  private static final long THANKS_LINGER_MIN_MILLIS = 1_500;
 
   /** A parent that has let more events go by in a row is frozen, or lies. */
   private static final int LAPSES_MAX = 1;
@@ -26,13 +27,14 @@ public final class MeshPeer {
   private static final long REDIAL_MILLIS = 30_000;
 
   /** With so few peers a node is in a row or a ring, where copies do not multiply. */
-  static final int ROW_PEERS_MAX = 3;
+  private static final int ROW_PEERS_MAX = 3;
 
   private static final long SHUN_MIN_MILLIS = 120_000;
   private static final long SHUN_MAX_MILLIS = 3_600_000;
 
   final Lane lane;
   final RouteExchange routes;
+  final NoveltyRate noveltyRate;
   final TreePeer treePeer;
   final PeerSendQueue queue;
   final ParentProbe probe;
@@ -52,6 +54,7 @@ public final class MeshPeer {
     this.timers = context.timers;
     this.held = context.held;
     this.routes = new RouteExchange(this, context, mesh.table, mesh::reroute);
+    this.noveltyRate = new NoveltyRate(lane, timers);
     this.treePeer = new TreePeer(this, context);
     this.queue = new PeerSendQueue(this, context, mesh.crowdJoins);
     this.probe = new ParentProbe(lane, timers, mesh::reroute);
@@ -63,10 +66,12 @@ public final class MeshPeer {
 
   public void heard(Item item, Neighbour from) {
     if (item instanceof Item.Have have) {
-
+      for (int hint : have.hints()) noveltyRate.settle(hint, have.tone() == Item.Tone.THANKS);
       if (have.tone() == Item.Tone.LIVE) mesh.treeForwarder.heardNamed(have.hints(), this);
       if (have.tone() == Item.Tone.LIVE && !have.hints().stream().allMatch(held::hasHint))
         mesh.tree.suspectParent(this);
+    } else if (item instanceof Item.Want want) {
+      for (int hint : want.hints()) noveltyRate.settle(hint, true);
     }
     if (lane.isStream()) {
       if (item instanceof Item.Subscribe change) treePeer.take(change);
@@ -84,6 +89,14 @@ public final class MeshPeer {
     else if (item instanceof Item.Stand stand) heard(stand);
     else if (item instanceof Item.Subscribe change) heard(change);
     else if (item instanceof Item.Resubscribe) treePeer.resubscribe();
+  }
+
+  /** The peer sent an event that was held already. */
+  public void heardAgain(int hint) {
+    delivered();
+    boolean crossed = noveltyRate.settle(hint, false);
+    if (!crossed && !treePeer.isFeeding())
+      lane.mentionWithin(lane.lingerMillis(), Item.Tone.LIVE, hint);
   }
 
   /** Whether more is said in rooms that the peer does not want than spare air carries. */
@@ -173,6 +186,12 @@ public final class MeshPeer {
     if (!lane.channel.isFull()) lane.mentionWithin(withinMillis, tone, hint);
   }
 
+  /** Its copy was the first. On a stream, silence says so. */
+  void thank(int hint) {
+    if (!lane.isStream())
+      name(hint, Item.Tone.THANKS, Math.max(THANKS_LINGER_MIN_MILLIS, 2L * lane.roundTripMillis()));
+  }
+
   void nameSurely(List<Integer> hints) {
     nameSurely(hints, Item.Tone.LIVE);
   }
@@ -188,8 +207,7 @@ public final class MeshPeer {
     }
   }
 
-  /** It has brought an event, whether or not that was the first copy. */
-  public void delivered() {
+  void delivered() {
     lapses = 0;
   }
 
