@@ -50,6 +50,7 @@ public final class AntiEntropy {
   private final Digests digests;
   private final HomeLag homeLag;
   private final KnownGaps knownGaps;
+  private final ServerSweeps serverSweeps;
   private final EventsInFlight inFlight;
   private final DifferenceBackoff differenceBackoff;
   private final InitialSyncCheck initialSyncCheck;
@@ -78,6 +79,7 @@ public final class AntiEntropy {
     this.homeLag =
         new HomeLag(context, pull, home -> !isComparingWith(home) && compare(home, null, 0));
     this.knownGaps = new KnownGaps(context);
+    this.serverSweeps = new ServerSweeps(context, pull, knownGaps);
     this.inFlight = new EventsInFlight(context, this::noteGap);
     this.differenceBackoff = new DifferenceBackoff(context.timers);
     this.initialSyncCheck = new InitialSyncCheck(context.timers);
@@ -176,6 +178,7 @@ public final class AntiEntropy {
     homeLag.heard(neighbour);
     reviewPostponed();
     boolean isFree = mayAsk && !isComparing() && !lane.isGathering();
+    if (serverSweeps.isDue(neighbour, isFree)) compare(neighbour, null, 0);
     // A hub hears few digests, and would be long in learning that it lacks nothing.
     if (initialSyncCheck.callsForSweep(
             neighbour, isFree && context.canStore() && backlogCount() < 6 * SLIGHT)
