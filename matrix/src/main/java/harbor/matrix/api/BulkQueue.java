@@ -31,6 +31,11 @@ final class BulkQueue {
 
   static final int PER_ROUND = 64;
   static final int PER_ROUND_WHILE_BEHIND = 4;
+
+  /** The trickle is one in so long, or a node whose links make its rounds long would admit few. */
+  static final long TRICKLE_GAP_MILLIS = 20;
+
+  private static final int TRICKLE_PER_ROUND_MAX = PER_ROUND / 2;
   private static final int MORE_PER_ROUND = 8;
   static final long BEHIND_FROM_MILLIS = LoadShedder.RATIONED_FROM_MILLIS / 2;
 
@@ -96,7 +101,7 @@ final class BulkQueue {
     boolean hasPlace;
     synchronized (this) {
       beginsRound = !isInRound;
-      if (beginsRound) beginRound(delay);
+      if (beginsRound) beginRound(delay, 0);
       hasPlace = places > 0;
       if (hasPlace) places--;
       else waiting.computeIfAbsent(user, same -> new ArrayDeque<>(2)).add(waiter);
@@ -105,10 +110,12 @@ final class BulkQueue {
     return hasPlace;
   }
 
-  private void beginRound(long delay) {
+  /** The node has just answered, so only the last round's length tells how far behind it is. */
+  private void beginRound(long delay, long lastRoundMillis) {
+    int trickle = (int) Math.min(TRICKLE_PER_ROUND_MAX, lastRoundMillis / TRICKLE_GAP_MILLIS);
     perRound =
-        delay > BEHIND_FROM_MILLIS
-            ? PER_ROUND_WHILE_BEHIND
+        Math.max(delay, lastRoundMillis) > BEHIND_FROM_MILLIS
+            ? Math.max(PER_ROUND_WHILE_BEHIND, trickle)
             : Math.min(PER_ROUND, perRound + MORE_PER_ROUND);
     places = perRound;
     roundBeganAt = clock.steadyMillis();
@@ -121,8 +128,7 @@ final class BulkQueue {
     List<Waiter> admitted = new ArrayList<>();
     synchronized (this) {
       refused = takeOverdue();
-      // The node has just answered, so only the round's length tells how far behind it is.
-      beginRound(Math.max(delay, clock.steadyMillis() - roundBeganAt));
+      beginRound(delay, clock.steadyMillis() - roundBeganAt);
       for (; places > 0 && !waiting.isEmpty(); places--) admitted.add(takeNext());
       isInRound = !admitted.isEmpty();
     }

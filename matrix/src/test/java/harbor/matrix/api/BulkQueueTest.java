@@ -88,11 +88,22 @@ class BulkQueueTest {
     endRoundAfter(LoadShedder.RATIONED_FROM_MILLIS - 100);
     delayMillis = LoadShedder.RATIONED_FROM_MILLIS - 100;
     endRoundAfter(BulkQueue.ROUND_MILLIS);
-    assertThat(begun(turns)).isEqualTo(BulkQueue.PER_ROUND + 2 * BulkQueue.PER_ROUND_WHILE_BEHIND);
+    assertThat(begun(turns)).isEqualTo(BulkQueue.PER_ROUND + 15 + BulkQueue.PER_ROUND_WHILE_BEHIND);
 
     delayMillis = 0;
     for (int round = 0; round < 19; round++) endRoundAfter(BulkQueue.ROUND_MILLIS);
     assertThat(begun(turns)).isEqualTo(1_000);
+  }
+
+  @Test
+  void theTrickleIsFiftyASecondUntilRoundsAreVeryLong() {
+    List<CompletableFuture<?>> turns = ask(ANA, 1_000);
+
+    for (int round = 0; round < 5; round++) endRoundAfter(400);
+    assertThat(begun(turns)).isEqualTo(BulkQueue.PER_ROUND + 100);
+
+    endRoundAfter(5_000);
+    assertThat(begun(turns)).isEqualTo(BulkQueue.PER_ROUND + 100 + BulkQueue.PER_ROUND / 2);
   }
 
   @Test
