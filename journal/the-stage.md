@@ -41,8 +41,33 @@ A closing carries the counts that its author saw. So "a late vote has changed th
 Giving every stock client MSC3381's types would have taken polls from nheko and from bots, which read them as text. Nothing in a request says what a client can draw, so the `User-Agent` decides. Hydrogen and Cinny run in browsers and draw none, so their logins are marked by the name that they give. Another such client shows no poll.
 Element's own ids for answers would have cost up to 330 bytes in each poll's text. They are replaced by numbers, and matrix-js-sdk takes its poll from the copy that comes back.
 
+## A hall votes
+
+    ./harbor bench clients --gateway --clients 3000 --joins 3000 --votes --stock 0 --seconds 10 --warm-up 5 --rates 50 --seed 172
+
+All 3,000 are on one gateway under HTTPS, sign their own votes, read the stream, and read the list at the app's pace. The generator and the gateway shared ten cores with other work, so the times are rough, and only the bytes are steady.
+
+| Seed 71, one run each | Streams | Other rooms' p99 | The list, p50 | The screen |
+| --- | --- | --- | --- | --- |
+| First version, with an empty list read 11,000 times | 173 MB/s | 730 ms | 17 ms | 409 ms |
+| A reaction has columns in the compact stream. The list has 60 questions, and waits in the queue for pages | 66 | 663 | 2,799 | 217 |
+| It has a queue of its own, and a page counts a poll that it has loaded: 3,200 readings | 67 | 80 | 5 | 134 |
+
+| The last version | Other rooms' p99 | The screen |
+| --- | --- | --- |
+| Seeds 172, 173, 174 | 348, 461, 93 ms | 198, 478, 168 ms |
+| Three home servers, seed 176 | 854 | 669 |
+| 2% and 5% are stock clients, seed 177 | 465, 747 | 303, 510 |
+| **20% are stock clients,** seed 175 | **12,817** | **6,147** |
+
+With 600 stock clients the gateway grew to 5 GiB and refused 76 sends. That is not traced. A guess is that concurrent votes arrive out of order, which takes their long polls off `PlainSync` and has them read the room again.
+Each vote still goes to each member: 22 kB/s for every phone, and 540 Mbit/s for the hall. Sending a crowd's ballots only as counts would remove that, and the stream has no way to say so yet.
+
+In one trial in Chromium, with 3,000 votes imported over ten seconds, a screen was right 0.9 s after the last. Two pages that were slowed four times were right within 1.8 s, and had no task over 135 ms.
+
 ## What failed
 
 - **Moving a screen by fitness alone.** Two gateways lost each other while browsers could reach both. One noticed first, so its screen moved to the other, and stayed there while the chair closed the poll at the first. A screen at a lonely host now goes where the chair's last decision is.
 - **A link with the room's id and 128 random bits.** It had 73 characters, and a hall's computer with no internet and no badge has no way to be sent one. A hall's link now has 16 digits. Its digest is public, so finding it takes about 2⁶³ hashes, for what is on a wall.
 - **Taking the voter's own choices from the node's list.** Between the echo of one ballot and the next reading, a second tap forgot the first choice.
+- **Counting in the page without those whom its user has blocked.** A poll then had another result for her, and stayed open if she had blocked its chair. Ballots and closings have no words, so they now pass an ignore list.

@@ -32,6 +32,9 @@ export function StagePane({ room, talkId }: { room: Room; talkId?: string }) {
   const isChoosing = talkId === ALL_TALKS || (!talkId && (talks.length > 0 || lacksProgramme));
   const id = !talkId || talkId === WHOLE_ROOM ? "" : talkId;
   const talk = all.find((each) => each.id === id);
+  // Its chair and its screen have gone with it, so a question here would reach nobody.
+  const movedTo = talk && talk.room !== room.id && !talk.isCancelled ? talk.room : undefined;
+  useEffect(() => void (movedTo && replaceRoute(hrefOf("room", movedTo, "stage", id))), [movedTo]);
   return (
     <section class="pane stage" aria-label={t("Questions and polls")}>
       <Bar up={hrefOf("room", room.id)}>
