@@ -36,6 +36,8 @@ final class GapFill {
   private final OrderKey beginning;
   private final LooseEnds ofPages;
   private final LooseEnds ofRoom;
+  private final long openedAt;
+  private long filledAt;
 
   /** How far back the fetched pages go. */
   private OrderKey goal;
@@ -59,6 +61,8 @@ final class GapFill {
     this.clock = clock;
     this.room = room;
     this.goal = goal;
+    openedAt = clock.steadyMillis();
+    filledAt = openedAt;
     beginning = new OrderKey(0, room);
     ofPages = new LooseEnds(storage.store.events(), room, this::isAccepted, clock::steadyMillis);
     ofRoom = ofPages.another();
@@ -99,7 +103,7 @@ final class GapFill {
    */
   void claimWhole(boolean byKeeper, boolean holdsMore) {
     isClaimed = true;
-    if (byKeeper) ofRoom.giveUp(talk -> true, holdsMore ? LONG_SEARCH_MILLIS : 0);
+    if (byKeeper && hasComeToRest()) ofRoom.giveUp(talk -> true, holdsMore ? LONG_SEARCH_MILLIS : 0);
   }
 
   /** Something is missing after all. */
@@ -110,7 +114,16 @@ final class GapFill {
   /** A keeper has given all that it has of what this talk cites. */
   void searchedBefore(EventId talk) {
     ofPages.giveUp(talk::equals, 0);
-    ofRoom.giveUp(talk::equals, 0);
+    if (hasComeToRest()) ofRoom.giveUp(talk::equals, 0);
+  }
+
+  /**
+   * Whether nothing has come into the gap for as long as it had been filling. Where history
+   * trickles, a keeper may still be catching up itself and not know it. To close the gap on its word
+   * would hide talk that has been shown.
+   */
+  private boolean hasComeToRest() {
+    return clock.steadyMillis() - filledAt >= Math.min(filledAt - openedAt, LONG_SEARCH_MILLIS);
   }
 
   /** The loose end that has held the window back the longest. */
@@ -126,6 +139,7 @@ final class GapFill {
       ofPages.placed(placed);
       ofRoom.placed(placed);
       if (placed.key().compareTo(goal) < 0) doubt();
+      if (isInGap(placed.key())) filledAt = clock.steadyMillis();
     }
   }
 
