@@ -103,7 +103,8 @@ final class GapFill {
    */
   void claimWhole(boolean byKeeper, boolean holdsMore) {
     isClaimed = true;
-    if (byKeeper && hasComeToRest()) ofRoom.giveUp(talk -> true, holdsMore ? LONG_SEARCH_MILLIS : 0);
+    if (byKeeper && hasComeToRest())
+      ofRoom.giveUp(talk -> true, holdsMore ? LONG_SEARCH_MILLIS : 0);
   }
 
   /** Something is missing after all. */
@@ -119,8 +120,8 @@ final class GapFill {
 
   /**
    * Whether nothing has come into the gap for as long as it had been filling. Where history
-   * trickles, a keeper may still be catching up itself and not know it. To close the gap on its word
-   * would hide talk that has been shown.
+   * trickles, a keeper may still be catching up itself and not know it. To close the gap on its
+   * word would hide talk that has been shown.
    */
   private boolean hasComeToRest() {
     return clock.steadyMillis() - filledAt >= Math.min(filledAt - openedAt, LONG_SEARCH_MILLIS);

@@ -11,11 +11,6 @@ final class SpareAir implements ReconciliationPolicy.Air {
   /** Slow broadcasts are needed for talk. Beside connections they mend no more than in a hall. */
   private static final int COPIES_BESIDE_CONNECTIONS = 200;
 
-  private static final int PEERS_IN_A_CROWD = 4;
-
-  /** Reckoned by six peers each, the mending in a cell of 70 fills its channel for minutes. */
-  private static final int HIDDEN_CROWD = 20;
-
   private final Ports ports;
 
   SpareAir(Ports ports) {
@@ -32,16 +27,7 @@ final class SpareAir implements ReconciliationPolicy.Air {
     if (lane.isBroadcast() && !lane.isSlow() && !hasTree) return 1;
     LaneHandler handler = stationOf(lane);
     if (handler != null && handler.leavesCatchUpToConnections()) return COPIES_BESIDE_CONNECTIONS;
-    int crowd = connections == null ? 1 : connections.mesh.crowd();
-    return Math.max(mayHideACrowd(lane) ? HIDDEN_CROWD : lane.neighbourTable.size(), crowd);
-  }
-
-  @Override
-  public boolean mayHideACrowd(Lane lane) {
-    return !lane.isBroadcast()
-        && !lane.isHurried()
-        && !lane.link.isLossless()
-        && lane.channel.laneCount() >= PEERS_IN_A_CROWD;
+    return Math.max(lane.neighbourTable.size(), connections == null ? 1 : connections.mesh.crowd());
   }
 
   @Override

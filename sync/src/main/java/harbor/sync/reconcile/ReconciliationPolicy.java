@@ -22,9 +22,6 @@ public final class ReconciliationPolicy {
     /** How many nodes would each need a copy of their own, if all lacked the same. At least 1. */
     int copies(Lane lane);
 
-    /** Whether it is one of several fixed Bluetooth links, whose radio sights no others. */
-    boolean mayHideACrowd(Lane lane);
-
     /** Whether talk leaves no air to spare. */
     boolean isSwamped(Lane lane);
 
@@ -110,8 +107,7 @@ public final class ReconciliationPolicy {
 
   /** Whether to ask for old events that are merely named, with so many on order already. */
   public boolean takesMore(Lane lane, int onOrder) {
-    boolean takesAll = !isPartial() && !air.mayHideACrowd(lane);
-    return context.isServer || takesAll || lane.isToChild() || onOrder < own(lane).events();
+    return context.isServer || !isPartial() || lane.isToChild() || onOrder < own(lane).events();
   }
 
   /** Whether so many newest events hardly reach back into what this node has missed on purpose. */
