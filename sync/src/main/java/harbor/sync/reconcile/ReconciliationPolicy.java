@@ -45,6 +45,9 @@ public final class ReconciliationPolicy {
   private static final int BESIDE_A_ROSTER_MAX = 12;
 
   private static final int CROWD_FROM = 16;
+  private static final int HIDDEN_CROWD = 20;
+  private static final int PEERS_IN_A_CROWD = 4;
+  private static final int LARGE_STORE_FROM = 2_000;
   private static final long REFILL_MILLIS = 120_000;
   private static final long ABANDONED_MILLIS = 300_000;
 
@@ -107,7 +110,8 @@ public final class ReconciliationPolicy {
 
   /** Whether to ask for old events that are merely named, with so many on order already. */
   public boolean takesMore(Lane lane, int onOrder) {
-    return context.isServer || !isPartial() || lane.isToChild() || onOrder < own(lane).events();
+    boolean takesAll = !isPartial() && !mayHideACrowd(lane);
+    return context.isServer || takesAll || lane.isToChild() || onOrder < own(lane).events();
   }
 
   /** Whether so many newest events hardly reach back into what this node has missed on purpose. */
@@ -119,9 +123,9 @@ public final class ReconciliationPolicy {
     int shared = air.servesAllAtOnce(lane) ? (int) (MISSED_PER_HEARD * talk.count()) : 0;
     // In a crowd of such phones, small differences between pairs would add up to the whole backlog.
     int alone =
-        hasMissed && !context.isServer && air.copies(lane) >= CROWD_FROM
+        hasMissed && !context.isServer && copies(lane) >= CROWD_FROM
             ? 0
-            : COPIES_MAX / air.copies(lane);
+            : COPIES_MAX / copies(lane);
     if (context.roster.isInDemand() && !context.isServer && !lane.isHurried())
       alone = Math.min(alone, lane.isBroadcast() ? BESIDE_A_ROSTER_MAX : 0);
     int spare = air.isSwamped(lane) || context.held.hasEvicted() ? 0 : alone + shared;
@@ -134,7 +138,23 @@ public final class ReconciliationPolicy {
     if (lane.neighbourTable.lastHeard() == null
         || air.isSwamped(lane)
         || (lane.isBroadcast() && !air.servesAllAtOnce(lane))) return false;
-    return isPartial() || 2L * count * air.copies(lane) >= COPIES_MAX;
+    return isPartial() || 2L * count * copies(lane) >= COPIES_MAX;
+  }
+
+  private int copies(Lane lane) {
+    return Math.max(air.copies(lane), mayHideACrowd(lane) ? HIDDEN_CROWD : 1);
+  }
+
+  /**
+   * A Bluetooth radio with fixed links sights no others. Reckoned by six peers each, the mending of
+   * a large venue's store fills a cell of 70 for minutes, as in {@code summit-links}.
+   */
+  private boolean mayHideACrowd(Lane lane) {
+    return !lane.isBroadcast()
+        && !lane.isHurried()
+        && !lane.link.isLossless()
+        && lane.channel.laneCount() >= PEERS_IN_A_CROWD
+        && Math.max(context.held.size(), mostCounted) >= LARGE_STORE_FROM;
   }
 
   private boolean hasAbandoned(Neighbour neighbour) {
