@@ -6,6 +6,7 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
+import java.util.function.DoubleSupplier;
 
 /**
  * Chooses a crowd's next hub from all who could stand: the one that hears the most orphans, of
@@ -18,12 +19,16 @@ final class Bidding {
   /** Anyone can bid, so after so many rounds without a new hub, higher bids count for nothing. */
   private static final int IDLE_ROUNDS_MAX = 3;
 
+  /** What a walker or a newcomer takes off its bid, for each round trip that it would wait. */
+  private static final double RELUCTANCE_SHARE = 0.15;
+
   private static final long CALLS_SPAN_MILLIS = 4_000;
 
   private final Election election;
   private final HubTable hubs;
   private final Lane lane;
   private final SyncContext context;
+  private final DoubleSupplier reluctance;
   private long openedAt = Timers.LONG_AGO;
   private long bidAt = Timers.LONG_AGO;
   private long newHubAt = Timers.LONG_AGO;
@@ -33,7 +38,8 @@ final class Bidding {
   private int idleRounds;
   private boolean outbid;
 
-  Bidding(Election election, HubTable hubs, Lane lane, SyncContext context) {
+  Bidding(Election election, HubTable hubs, Lane lane, SyncContext context, DoubleSupplier reluctance) {
+    this.reluctance = reluctance;
     this.election = election;
     this.hubs = hubs;
     this.lane = lane;
@@ -100,12 +106,11 @@ final class Bidding {
     openedAt = context.timers.now();
     impatientAt = openedAt + lane.turnMillis();
     outbid = false;
-    // A walker has heard those of every place that it has passed.
-    double places = 1 + hubs.leftBehindCount();
-    double served = StrictMath.log1p(calls.count() / places);
-    double centrality = StrictMath.log1p(lane.neighbourTable.size() / places);
+    double served = StrictMath.log1p(calls.count());
+    double centrality = StrictMath.log1p(lane.neighbourTable.size());
     // One that hears no hub well would need a further hub to connect it.
-    bid = (int) Math.min(255, hubs.isNearParent() ? 32 + 28 * served + 8 * centrality : 9 * served);
+    double worth = hubs.isNearParent() ? 32 + 28 * served + 8 * centrality : 16 + 7 * served;
+    bid = (int) Math.max(0, Math.min(255, worth * (1 - RELUCTANCE_SHARE * reluctance.getAsDouble())));
   }
 
   private long roundMillis() {

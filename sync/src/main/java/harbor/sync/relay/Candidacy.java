@@ -51,7 +51,7 @@ final class Candidacy {
     this.lane = lane;
     this.context = context;
     this.uncoveredNeighbours = new UncoveredNeighbours(lane, context.timers);
-    this.bidding = new Bidding(election, hubs, lane, context);
+    this.bidding = new Bidding(election, hubs, lane, context, this::reluctance);
     this.volunteer = context.timers.alarm(this::volunteer);
     this.solicit = context.timers.alarm(this::solicit);
     this.greet = context.timers.alarm(election::announce);
@@ -68,7 +68,7 @@ final class Candidacy {
     }
     if (presence.office() == Office.BIDDER) {
       bidding.heard(presence, from);
-      if (volunteer.isSet() && bidding.isRequired()) volunteer.within(bidding.turnMillis() / 2);
+      if (bidding.isRequired() && shouldVolunteer()) volunteer.within(bidding.turnMillis() / 2);
     } else if (presence.office() == Office.ORPHAN) {
       bidding.heardOrphan();
       // One that is on a faster network is a better hub than any neighbour, and Wi-Fi reaches all.
@@ -192,7 +192,7 @@ final class Candidacy {
    */
   private long volunteerMillis() {
     if (bidding.isRequired())
-      return lane.roundTripMillis() / 2 + bidding.turnMillis() + reluctanceMillis();
+      return lane.roundTripMillis() / 2 + bidding.turnMillis();
     int served = uncoveredNeighbours.count() + 2 * Math.max(0, election.landmarks().size() - 2);
     boolean few = election.keepsSpares();
     double roundTrips = (few ? 0.25 : 0.5) + 0.75 / (1 + served / 3.0);
@@ -234,8 +234,8 @@ final class Candidacy {
     return (long) (others * lane.roundTripMillis()) + lane.turnMillis() + reluctanceMillis();
   }
 
-  /** Mains power comes first. One that started with nothing would be the worst of hubs. */
-  private long reluctanceMillis() {
+  /** In round trips. Mains power comes first, and one that started with nothing would be the worst of hubs. */
+  private double reluctance() {
     double roundTrips = context.power() == Power.MAINS ? -0.5 : 0;
     if (election.isPassing() && !election.keepsSpares()) roundTrips += 1;
     roundTrips += 0.5 * Math.min(LEFT_BEHIND_MAX, hubs.leftBehindCount());
@@ -243,7 +243,11 @@ final class Candidacy {
     if (context.startedEmpty && context.timers.since(context.startedAt) < NEWCOMER_MILLIS)
       roundTrips += 4;
     if (hubs.isAsleep()) roundTrips += 10;
-    return (long) (roundTrips * lane.roundTripMillis());
+    return roundTrips;
+  }
+
+  private long reluctanceMillis() {
+    return (long) (reluctance() * lane.roundTripMillis());
   }
 
   private boolean isForeign(Item.Presence presence) {

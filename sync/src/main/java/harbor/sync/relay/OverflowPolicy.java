@@ -69,6 +69,12 @@ final class OverflowPolicy {
             ? isQueued || isOfRush
             : frames > FRAMES_QUEUED_MAX
                 || (repeating && isQueued && pace > 2 * Rush.EVENTS_PER_SECOND);
+    // A full channel draws a rush out, and its rest must not go both live and in parcels.
+    overflows |=
+        repeating
+            && lane.rush.isAtItsHeight()
+            && lane.rush.mayFillTheChannel()
+            && wasWithin(Rush.WAKE_MILLIS);
     if (overflows || (repeating && wasWithin(Rush.WAKE_MILLIS) && parcelling)) {
       if (!isOfRush) quietTalk.add(1);
       boolean isRare = repeating && !isOfRush && quietTalk.perSecond() < URGENT_PER_SECOND_MAX;
