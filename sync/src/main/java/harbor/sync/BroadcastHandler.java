@@ -33,7 +33,6 @@ final class BroadcastHandler extends LaneHandler implements BroadcastRelay.Freig
             lane,
             context,
             ports,
-            ports::bluetoothPeers,
             repairReceiver,
             unsettled -> context.canStore() && mayBeHeard() ? summary(unsettled) : Optional.empty(),
             this);

@@ -1,14 +1,14 @@
 package harbor.lab.load;
 
+import harbor.lab.KnownMiss;
+import harbor.lab.check.Promise;
 import harbor.lab.mesh.Plan;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rushes that still miss their limits. */
 class OpenRushesTest {
   @Test
-  @ExpectedToFail(value = "The rush jams the channel", withExceptions = AssertionError.class)
   void aHallWithSeveralHubsOnANarrowChannelIsLevelWithinAMinute() {
     Plan plan = new Plan(150);
     List<String> phones = plan.nodes("p", "phone", 150, 0, 30);
@@ -17,6 +17,6 @@ class OpenRushesTest {
     plan.room("keynote", phones);
     plan.talk("keynote", phones, 10, 20, 100);
     plan.expectCaughtUp(20, 60);
-    plan.assertHolds();
+    plan.assertHolds(new KnownMiss(Promise.CAUGHT_UP, "40 to 80 s by the draw, for 60"));
   }
 }

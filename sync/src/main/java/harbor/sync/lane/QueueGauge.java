@@ -48,14 +48,6 @@ final class QueueGauge {
     return clock == null ? 0 : clock.queueMillis();
   }
 
-  /** The longest queue that any hub has just shown. */
-  long longestMillis() {
-    long longest = 0;
-    for (OneWayDelay clock : hubs.values())
-      if (clock.silentMillis() < STALE_MILLIS) longest = Math.max(longest, clock.queueMillis());
-    return longest;
-  }
-
   /** This node is the hub, and the others watch the queue for it. */
   void noteOwnStamp() {
     ownStampAt = timers.now();

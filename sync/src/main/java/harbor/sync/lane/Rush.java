@@ -4,7 +4,6 @@ import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * More talk on a broadcast lane than its hubs can repeat as it comes. Each hub then parcels all of
@@ -23,7 +22,6 @@ public final class Rush {
   private final Timers timers;
   private final DecayingCounter talk;
   private final DecayingCounter burst;
-  private @Nullable Neighbour standIn;
   private long talkedAt = Timers.LONG_AGO;
   private long seenAt = Timers.LONG_AGO;
   private long heavyAt = Timers.LONG_AGO;
@@ -94,11 +92,6 @@ public final class Rush {
     return wasHeavyWithin(AFTERMATH_MAX_MILLIS);
   }
 
-  /** Sets a connection's peer, who is asked by name in place of a parent that is heard badly. */
-  public void setStandIn(@Nullable Neighbour peer) {
-    standIn = peer;
-  }
-
   /**
    * Sets the hubs that this node cannot do without. A leaf has one, and those that it has left in a
    * rush.
@@ -132,7 +125,6 @@ public final class Rush {
    * After a rush a leaf's parent has all of it, and is heard better than whoever named an event.
    */
   public Neighbour inPlaceOf(Neighbour source) {
-    if (standIn != null && standIn.lane.isOpen()) return standIn;
     return lane.isSpeaker() || timers.since(suppliedAt) > WAKE_MILLIS ? source : supplierOr(source);
   }
 

@@ -38,7 +38,8 @@ final class Bidding {
   private int idleRounds;
   private boolean outbid;
 
-  Bidding(Election election, HubTable hubs, Lane lane, SyncContext context, DoubleSupplier reluctance) {
+  Bidding(
+      Election election, HubTable hubs, Lane lane, SyncContext context, DoubleSupplier reluctance) {
     this.reluctance = reluctance;
     this.election = election;
     this.hubs = hubs;
@@ -110,7 +111,8 @@ final class Bidding {
     double centrality = StrictMath.log1p(lane.neighbourTable.size());
     // One that hears no hub well would need a further hub to connect it.
     double worth = hubs.isNearParent() ? 32 + 28 * served + 8 * centrality : 16 + 7 * served;
-    bid = (int) Math.max(0, Math.min(255, worth * (1 - RELUCTANCE_SHARE * reluctance.getAsDouble())));
+    bid =
+        (int) Math.max(0, Math.min(255, worth * (1 - RELUCTANCE_SHARE * reluctance.getAsDouble())));
   }
 
   private long roundMillis() {

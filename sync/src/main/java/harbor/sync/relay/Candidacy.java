@@ -191,8 +191,7 @@ final class Candidacy {
    * serve the most goes first. A small crowd has few candidates, who need not spread out much.
    */
   private long volunteerMillis() {
-    if (bidding.isRequired())
-      return lane.roundTripMillis() / 2 + bidding.turnMillis();
+    if (bidding.isRequired()) return lane.roundTripMillis() / 2 + bidding.turnMillis();
     int served = uncoveredNeighbours.count() + 2 * Math.max(0, election.landmarks().size() - 2);
     boolean few = election.keepsSpares();
     double roundTrips = (few ? 0.25 : 0.5) + 0.75 / (1 + served / 3.0);
@@ -234,7 +233,10 @@ final class Candidacy {
     return (long) (others * lane.roundTripMillis()) + lane.turnMillis() + reluctanceMillis();
   }
 
-  /** In round trips. Mains power comes first, and one that started with nothing would be the worst of hubs. */
+  /**
+   * In round trips. Mains power comes first, and one that started with nothing would be the worst
+   * of hubs.
+   */
   private double reluctance() {
     double roundTrips = context.power() == Power.MAINS ? -0.5 : 0;
     if (election.isPassing() && !election.keepsSpares()) roundTrips += 1;

@@ -317,20 +317,7 @@ final class HubRecord {
         && neighbour.silentMillis() <= patience * beacons * pace
         && timers.since(presentAt) <= patience * 8 * pace
         && !ignoresTalk(patience)
-        && !isOnlyAnAuthor()
-        && !wasHeardByChance();
-  }
-
-  /**
-   * A large crowd elects many at once, and nearly all resign. One that stays soon sends more
-   * beacons, so this one is gone or far away, and must not keep a corner from asking for a hub.
-   */
-  private boolean wasHeardByChance() {
-    return office() == Office.NEW_HUB
-        && !wasEstablished
-        && !hasRepaired
-        && timers.since(presentAt) > 2L * neighbour.lane.bulkRoundTripMillis()
-        && HubTable.isLargeQuickCrowd(neighbour.lane);
+        && !isOnlyAnAuthor();
   }
 
   /**

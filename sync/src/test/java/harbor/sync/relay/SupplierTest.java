@@ -47,13 +47,13 @@ class SupplierTest {
   }
 
   @Test
-  void aParentThatIsHeardFarWorseThanUsualIsNoSupply() {
+  void aParentThatIsHeardFarWorseThanUsualIsNotNear() {
     hubs.rounds(10, 1, 1).noteRepair();
-    assertThat(hubs.table.isWellSupplied()).isTrue();
+    assertThat(hubs.table.isNearParent()).isTrue();
 
     hubs.rounds(10, 1, 5);
     assertThat(hubs.table.parent()).isSameAs(first);
-    assertThat(hubs.table.isWellSupplied()).isFalse();
+    assertThat(hubs.table.isNearParent()).isFalse();
   }
 
   @Test
