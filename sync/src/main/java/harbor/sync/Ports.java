@@ -189,11 +189,6 @@ final class Ports implements Attachments {
     return any(Link.Medium.BLUETOOTH, port -> port.mesh.tree.awaitsItsTurn());
   }
 
-  List<Neighbour> bluetoothPeers() {
-    Port port = connectionsOn(Link.Medium.BLUETOOTH);
-    return port == null ? new ArrayList<>() : port.peers();
-  }
-
   @Override
   public boolean isRushed() {
     return any(Link.Medium.BLUETOOTH, Ports::hasRushedCell);

@@ -50,7 +50,7 @@ final class Bidding {
 
   /** One that is on a faster network must be a hub wherever it stands. */
   boolean isRequired() {
-    return HubTable.isQuickCrowd(lane) && election.networks().isEmpty() && !lane.isCongested();
+    return lane.isInACrowd() && election.networks().isEmpty() && !lane.isCongested();
   }
 
   /** Calls are counted, and not callers, so that one who is heard badly counts for little. */
@@ -66,6 +66,8 @@ final class Bidding {
   }
 
   void heardNewHub() {
+    // Anyone can make hubs up, and while there is talk to relay they must leave time for a round.
+    if (!lane.rush.isSilent() && context.timers.since(newHubAt) < 2 * roundMillis()) return;
     newHubAt = context.timers.now();
     calls = new DecayingCounter(context.timers, CALLS_SPAN_MILLIS);
     openedAt = Timers.LONG_AGO;
