@@ -75,7 +75,7 @@ class AcceptanceTest {
           "doors-open",
           List.of(new KnownMiss(RECENT, "54.3 s, for 45")),
           "corridor",
-          List.of(new KnownMiss(AIRTIME, "c1 7.", "7.14 times, for 7; 4.7 before the roster")));
+          List.of(new KnownMiss(AIRTIME, "c1 7.", "up to 7.6 times on 3 seeds of 8, for 7")));
 
   private static final Path OUT = Path.of("target/acceptance");
 
