@@ -29,7 +29,11 @@ final class HubRecord {
 
   private static final double BEACONS_UNTIL_GONE = 3.5;
   private static final int COUNTS = 256;
-  private static final int OVERTAKEN_MAX = 4;
+  private static final int OVERTAKEN_MAX = 16;
+
+  /** With fewer, a far listener of a busy hub takes the count for one that has gone back. */
+  private static final int SENT_PER_HEARD_MAX = 8;
+
   private static final int PARCELS_MAX = 48;
   private static final long LEAP_MILLIS = 20_000;
 
@@ -117,7 +121,7 @@ final class HubRecord {
     if (sent > COUNTS - OVERTAKEN_MAX && millis < neighbour.lane.roundTripMillis() / 4) return;
     long gapMillis = presence.office() == Office.NEW_HUB ? Beacon.SOUNDING_MILLIS : 500;
     // A count that leaps was damaged or forged, or else the hub has started anew.
-    boolean plausible = sent <= 3 * heard + 4 + millis / gapMillis;
+    boolean plausible = sent <= SENT_PER_HEARD_MAX * heard + 4 + millis / gapMillis;
     boolean leaps = !plausible && !deafened && millis < LEAP_MILLIS;
     if (leaps && sent < COUNTS / 2) return;
     // One that goes back may be the true one, after forged ones that crept ahead of it.

@@ -25,6 +25,17 @@ class HubRecordTest {
   }
 
   @Test
+  void aFarListenerOfABusyHubDoesNotTakeItsCountForOneThatHasGoneBack() {
+    HubRecord far = hubs.rounds(10, 2, 7);
+    hubs.bench.pass(3_000);
+    hubs.sendUnheard(2, 143);
+    for (int frame = 0; frame < 22; frame++) hubs.bench.hear(hubs.lane, Bench.device(2));
+    hubs.beacon(2);
+
+    assertThat(far.isClear()).isFalse();
+  }
+
+  @Test
   void aHubThatWalksAwayBecomesUnclearAndClearAgainWhenItComesBack() {
     assertThat(hubs.rounds(200, HUB, 0).isClear()).isTrue();
     assertThat(hubs.rounds(20, HUB, 7).isClear()).isFalse();
