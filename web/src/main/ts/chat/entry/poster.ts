@@ -21,6 +21,8 @@ interface Application {
 export interface PosterState {
   open: boolean;
   admitted: number;
+  /** How many numbers this server can give just now. */
+  ready: number;
 }
 
 export const posterState = () => call<PosterState>("GET", POSTER);

@@ -3,7 +3,7 @@ import encodeQR from "qr";
 import { useEffect } from "preact/hooks";
 import { android } from "../../common/android";
 import { sentences, t } from "../../common/i18n";
-import { linkWith, posterState } from "../entry/poster";
+import { linkWith, type PosterState, posterState } from "../entry/poster";
 import { roomPath } from "../model/requests";
 import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
@@ -37,7 +37,7 @@ export function PosterControl({ session }: { session: Session }) {
 function Control({ room }: { room: Room }) {
   const open = useSignal<typeof Change | undefined>(undefined);
   const Open = open.value;
-  const admitted = useAdmitted();
+  const { admitted, ready } = useCounts() ?? {};
   const word = room.state.setting(WORD);
   const isShut = !word || room.state.setting(SHUT) === "true";
   const isMuted = room.state.setting(CLOSED_TO_VISITORS) === "true";
@@ -54,6 +54,7 @@ function Control({ room }: { room: Room }) {
               count: admitted,
               cap: Number(room.state.setting(CAP)) || 0,
             }),
+          !isShut && ready === 0 && t("This server has no badge to give just now."),
           isMuted && t("Guests can only read for now."),
         )}
       </p>
@@ -80,19 +81,19 @@ function Control({ room }: { room: Room }) {
 }
 
 /** Undefined on a phone's own node, which admits nobody. */
-function useAdmitted(): number | undefined {
-  const count = useSignal<number | undefined>(undefined);
+function useCounts(): PosterState | undefined {
+  const counts = useSignal<PosterState | undefined>(undefined);
   useEffect(() => {
     const ask = () =>
       posterState().then(
-        ({ admitted }) => (count.value = admitted),
+        (state) => (counts.value = state),
         () => {},
       );
     void ask();
     const timer = setInterval(ask, POLL_MILLIS);
     return () => clearInterval(timer);
   }, []);
-  return count.value;
+  return counts.value;
 }
 
 function Change({ room, onClose }: DialogProps) {

@@ -1,0 +1,68 @@
+# A poster admits people
+
+**The problem.** FOSDEM has no registration, and Harbor admitted nobody without a personal code. A server must now issue badges with nobody watching, and with no internet. A user is a number below 65,500, so two people who get one number are one user, and chance cannot keep them apart.
+
+## What a server can know
+
+A disk that was put back from an image looks exactly like one that lost its power. A set-up folder that is copied again after a loss looks exactly like a first start. So a server that is alone, and issues in the one case, issues the same numbers in the other. The same holds for two servers that lose both disks. Every design below is a choice of what to give up.
+
+| Option | |
+| --- | --- |
+| A ledger on the disk and a random start, as the desk has | Works alone. Two runs of 1,000 badges in a range of 6,400 overlap with a chance of about 30% |
+| The same, and tell a restored file by its inode and times | Misses a disk's image, a virtual machine's snapshot and a fresh copy of the set-up folder |
+| Numbers by the clock | 2,000 in two minutes for three days are four million numbers. A Raspberry Pi's clock also goes back at a power cut |
+| Any other node holds all but the last few issuances, and a restart skips that many | After the loss the server may meet another node than the one that holds them |
+| A majority of the servers grants numbers | With its own disk not counted, a gateway beside one other and no internet has no majority. That is the very case to serve |
+| **Each lot of numbers has one fixed witness** | Any two servers that share a lot can admit people. In a split, only the lots of the witnesses in reach are of use, so numbers are set aside generously |
+
+If two pairs of servers can each begin without the other, they must use different numbers. That is why the witness belongs to the lot, and not to the server.
+Only the last was built. The figures in the others are arithmetic.
+
+**No run reads what it may give from a disk.** It claims, and keeps its stock in memory. That one rule covers a kill, a wipe, a backup, an image, a standby and two copies of a folder, with no case for any of them.
+
+## How much to claim ahead
+
+The stock is both what a cut-off server can give and what a kill loses.
+
+| Option | |
+| --- | --- |
+| A few | One gateway and a home server would stop after a few people, whenever the internet fails |
+| A quarter of the lot | Ten quick crashes leave 6% |
+| **16, and one more for each second and each visitor, up to a quarter** | A crash soon after the start costs some tens. After ten minutes a lot of 2,000 has 250 to 500 ready |
+
+An orderly stop releases the stock, or each upgrade would cost a quarter. That is why claims are ranges with a nonce, and not one high-water mark.
+
+Claims are events, since gateways link through two hubs and the side channel reaches only neighbours. Every server then holds them too, so a third one saves a pair that has lost both disks. They are in a room that nobody is in, so they cost no Bluetooth air.
+
+## Telling a visitor's badge
+
+| Option | |
+| --- | --- |
+| A new form of badge | Changes what may be stored, and so the version of the rules |
+| A setting that lists the ranges | A node that has the enrolment and not the setting shows no mark |
+| **The size of the certificate's range** | Every desk of every release has had exactly 1,000 numbers. The venue has signed it, and it comes with the badge |
+
+A desk's key can announce that a badge replaces another. Every server now has such a key, so a lot's counts for nothing there.
+
+Closing a room to visitors is a setting that honest nodes observe, as slow mode is. As a verdict it would withdraw what was said in good faith across a split.
+
+The browser draws the badge's secret, and sends only the public key. Over plain HTTP the badge would else be there for anyone on the Wi-Fi, and the key makes the request safe to repeat.
+
+There is no limit on badges for each address, since a venue's router may put everyone behind one. So one script with the word can use the cap up, at the rate.
+
+## Figures
+
+    taskset -c 22-31 ./harbor bench clients --poster 2000 --clients 1000 --rates 50 --seconds 100 --cores 22-23:24-25 --seed 11
+
+Two gateways of two cores each, under TLS, that have never reached their home server. 70% of the visitors come to one. The machine was busy with other work. The crowd does not fetch the app's files.
+
+| Seed | The last is in after | Talk, p99 | From the word to the first message, p50 and p99 |
+| --- | --- | --- | --- |
+| 11 | 100.8 s | 234 ms | 219 and 1,263 ms |
+| 12 | 100.4 s | 194 ms | 174 and 587 ms |
+| 13 | 100.4 s | 266 ms | 191 and 1,000 ms |
+
+## What failed
+
+- **The first build gave a number twice on every seed of the property test.** A new run read the earlier claims by listing the store's opaque events, and no store lists that kind: it returned none, with no complaint. Runs now read the servers' own rooms.
+- A ticket with no name first got the start of its email as one. That name travels in every enrolment, and no email may. Its badge now has an empty name, and its holder chooses one as she signs in.
