@@ -47,7 +47,8 @@ function applicationWith(word: string): Application {
 
 /** Fails if this server would refuse the word. */
 export async function checkWord(word: string) {
-  if (!applicationWith(word).granted) await call("POST", `${POSTER}/word`, { body: { word } });
+  if (applicationWith(word).granted) return;
+  await inTurn(() => call("POST", `${POSTER}/word`, { body: { word } }));
 }
 
 /** The badge's secret is drawn here, and no server learns it. */

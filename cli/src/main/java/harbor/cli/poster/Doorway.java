@@ -7,6 +7,7 @@ import harbor.node.Replica;
 import harbor.node.poster.NumberSupply;
 import harbor.node.poster.PosterRules;
 import harbor.node.time.Clock;
+import harbor.room.History;
 import harbor.room.identity.Badge;
 import harbor.room.identity.VerifyingKey;
 import harbor.sync.time.BoundedMap;
@@ -39,6 +40,9 @@ final class Doorway {
   /** For a request that is repeated because its answer was lost. */
   private final Map<Applicant, Badge> issued = new BoundedMap<>(ANSWERS_KEPT);
 
+  /** A crowd behind one address that scans an old poster makes only one guess. */
+  private final Map<String, Boolean> wrongWords = new BoundedMap<>(ANSWERS_KEPT);
+
   private RateLimit entries;
   private int rate = 1;
 
@@ -52,13 +56,16 @@ final class Doorway {
 
   /** Fails unless the word would let someone in. */
   PosterRules check(String word, InetAddress caller) {
-    PosterRules rules = PosterRules.in(replica.history());
+    History history = replica.history();
+    if (history.end() == null && !history.hasRooms()) throw notYet();
+    PosterRules rules = PosterRules.in(history);
     if (!rules.isOpen())
       throw new MatrixError(403, "CHAT.HARBOR_POSTER_SHUT", "The poster admits nobody now.");
     // The right word must wait too, or the wait would hinder no guesser.
     wrongGuesses.check(caller);
-    if (!Secrets.same(PosterRules.lettersOf(rules.word()), PosterRules.lettersOf(word))) {
-      wrongGuesses.charge(caller);
+    String letters = PosterRules.lettersOf(word);
+    if (!Secrets.same(PosterRules.lettersOf(rules.word()), letters)) {
+      if (wrongWords.put(letters, true) == null) wrongGuesses.charge(caller);
       throw new MatrixError(403, "CHAT.HARBOR_WRONG_WORD", "That is not the poster's word.");
     }
     if (numbers.visitorCount() >= rules.cap() || numbers.isUsedUp())
@@ -76,10 +83,7 @@ final class Doorway {
     entries.check(this);
     if (!application.key().isValid()) throw MatrixError.invalid("That is no key.");
     NumberSupply.Grant grant = numbers.take();
-    if (grant == null)
-      throw new MatrixError(
-              503, "CHAT.HARBOR_POSTER_WAITS", "This server needs another's consent. Try again.")
-          .retryAfter(RETRY_MILLIS);
+    if (grant == null) throw notYet();
     entries.charge(this);
     Badge badge =
         Badge.issueToKey(
@@ -92,6 +96,12 @@ final class Doorway {
             random);
     issued.put(applicant, badge);
     return badge;
+  }
+
+  private static MatrixError notYet() {
+    return new MatrixError(
+            503, "CHAT.HARBOR_POSTER_WAITS", "This server has no number yet. Try again.")
+        .retryAfter(RETRY_MILLIS);
   }
 
   private static RateLimit limitOf(int perMinute, Clock clock) {

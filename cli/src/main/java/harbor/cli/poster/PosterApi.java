@@ -1,7 +1,5 @@
 package harbor.cli.poster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.cli.venue.plan.Holder;
@@ -11,6 +9,7 @@ import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.http.Routes;
 import harbor.matrix.session.Secrets;
+import harbor.matrix.view.Confusables;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.poster.Lot;
@@ -20,6 +19,8 @@ import harbor.room.event.Device;
 import harbor.room.identity.Badge;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.VerifyingKey;
+import harbor.room.wire.Limits;
+import harbor.room.wire.Malformed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class PosterApi {
   private static final Logger LOG = LoggerFactory.getLogger(PosterApi.class);
   private static final String PATH = "/_matrix/client/unstable/chat.harbor/poster";
-  private static final int WORD_LENGTH_MAX = 200;
+  private static final int TYPED_LENGTH_MAX = 200;
   private static final long RELEASE_MILLIS_MAX = 2_000;
 
   private final Path file;
@@ -109,7 +110,7 @@ public final class PosterApi {
   }
 
   private CompletableFuture<JsonNode> checkWord(Call call) {
-    String word = wordIn(call.body());
+    String word = textIn(call.body(), "word");
     return ask((door, replica) -> door.check(word, call.peer())).thenApply(rules -> Json.object());
   }
 
@@ -118,7 +119,7 @@ public final class PosterApi {
     byte[] key = Secrets.bytes(body.text("key"));
     if (key.length != VerifyingKey.BYTES) throw MatrixError.invalid("That is no key.");
     Doorway.Application application =
-        new Doorway.Application(wordIn(body), nameIn(body), new VerifyingKey(key));
+        new Doorway.Application(textIn(body, "word"), nameIn(body), new VerifyingKey(key));
     return ask((door, replica) -> answer(door.admit(application, call.peer()), replica));
   }
 
@@ -129,18 +130,21 @@ public final class PosterApi {
     return room.isEmpty() ? json : json.put("room_id", room);
   }
 
-  private static String wordIn(Fields body) {
-    String word = body.text("word");
-    if (word.length() > WORD_LENGTH_MAX) throw MatrixError.invalid("That word is too long.");
-    return word;
+  private static String textIn(Fields body, String field) {
+    String text = body.text(field);
+    if (text.length() > TYPED_LENGTH_MAX)
+      throw MatrixError.invalid("That " + field + " is too long.");
+    return text;
   }
 
   private static String nameIn(Fields body) {
-    String typed = body.text("name");
-    if (typed.getBytes(UTF_8).length > Badge.NAME_BYTES_MAX)
-      throw MatrixError.invalid("That name is too long.");
-    String name = Holder.tidy(typed);
-    if (name.isEmpty()) throw MatrixError.invalid("A badge needs a name.");
+    String name = Holder.tidy(textIn(body, "name"));
+    if (Confusables.tidy(name).isEmpty()) throw MatrixError.invalid("A badge needs a name.");
+    try {
+      Limits.text(name, Badge.NAME_BYTES_MAX);
+    } catch (Malformed e) {
+      throw MatrixError.invalid("That name is too long, or is no text.");
+    }
     return name;
   }
 }

@@ -181,6 +181,8 @@ class PosterIT extends BrowserTest {
     for (List<String> bad :
         List.of(
             List.of(" ", key),
+            List.of("\\u3164", key),
+            List.of("Ana\\ud800", key),
             List.of("x".repeat(65), key),
             List.of("Ana", "AAAA"),
             List.of("Ana", Secrets.text(new byte[32]))))
@@ -191,17 +193,17 @@ class PosterIT extends BrowserTest {
     Assertions.assertThat(first.has("badge")).isTrue();
     Assertions.assertThat(apply(east, "Ana", key)).isEqualTo(first);
     // A slow machine may let the minute pass, and then meets the cap.
-    JsonNode second = apply(east, "Ben", newKey());
-    if (second.has("badge")) second = apply(east, "Cy", newKey());
-    Assertions.assertThat(second.path("errcode").asText())
-        .isIn("M_LIMIT_EXCEEDED", "CHAT.HARBOR_POSTER_FULL");
+    String second = apply(east, "Ben", newKey()).path("errcode").asText();
+    if (second.isEmpty()) second = apply(east, "Cy", newKey()).path("errcode").asText();
+    Assertions.assertThat(second).isIn("M_LIMIT_EXCEEDED", "CHAT.HARBOR_POSTER_FULL");
 
+    // Nobody signs in, so each learns of the other's badges only by its report.
     Host west = gateways.get(1);
-    Tab vera = browsers.open(west.publicAddress() + "/#join=tulip");
-    vera.find(TEXTBOX, "Your name").fill("Vera");
-    vera.button("Start chatting").click();
-    awaitAnswer(east, "tulip", "CHAT.HARBOR_POSTER_FULL");
-    Shell.await("guesses are refused", () -> check(west, "rose").equals("M_LIMIT_EXCEEDED"));
+    apply(west, "Vera", newKey());
+    for (Host each : gateways) awaitAnswer(each, "tulip", "CHAT.HARBOR_POSTER_FULL");
+    for (int scan = 0; scan < 40; scan++)
+      Assertions.assertThat(check(west, "rose")).isEqualTo("CHAT.HARBOR_WRONG_WORD");
+    Shell.await("guesses are refused", () -> check(west, newKey()).equals("M_LIMIT_EXCEEDED"));
   }
 
   private static void closeTheRoom(Reader olga, String value) {

@@ -2,7 +2,6 @@ package harbor.node.poster;
 
 import harbor.room.identity.BadgeRange;
 import harbor.room.identity.Reservation;
-import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -12,7 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** What a server knows of one issuer's reservations. The order in which they come is no matter. */
+/**
+ * What a server knows of the reservations between one issuer and one witness. The order in which
+ * they come is no matter.
+ */
 final class Claims {
   private final Map<Long, Reservation> claims = new LinkedHashMap<>();
   private final Set<Long> consented = new HashSet<>();
@@ -39,14 +41,12 @@ final class Claims {
                         < Math.min(endOf(other), endOf(claim)));
   }
 
-  /** Those to which this witness may consent, and has not. */
-  List<Reservation> awaiting(UserId witness) {
+  /** Those to which the witness may consent, and has not. */
+  List<Reservation> awaiting() {
     List<Reservation> awaiting = new ArrayList<>();
     for (Reservation each : claims.values())
-      if (each.witness().equals(witness)
-          && !hasConsent(each)
-          && firstOf(each) < endOf(each)
-          && !isContested(each)) awaiting.add(each);
+      if (!hasConsent(each) && firstOf(each) < endOf(each) && !isContested(each))
+        awaiting.add(each);
     return awaiting;
   }
 
@@ -56,11 +56,6 @@ final class Claims {
     free.set(range.first().number(), range.last().number() + 1);
     for (Reservation each : claims.values()) free.clear(firstOf(each), endOf(each));
     return free;
-  }
-
-  /** Whether the number has ever been claimed. */
-  boolean include(UserId user) {
-    return claims.values().stream().anyMatch(each -> each.range().contains(user));
   }
 
   private static int firstOf(Reservation claim) {

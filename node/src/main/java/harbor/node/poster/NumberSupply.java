@@ -6,6 +6,7 @@ import harbor.node.Answer;
 import harbor.node.Listener;
 import harbor.node.Replica;
 import harbor.node.Request;
+import harbor.node.Status;
 import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.History;
@@ -18,6 +19,7 @@ import harbor.room.event.PowerLevels;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Badge;
+import harbor.room.identity.BadgeRange;
 import harbor.room.identity.Reservation;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
@@ -25,11 +27,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -44,22 +46,32 @@ import org.jspecify.annotations.Nullable;
 public final class NumberSupply implements Listener {
   private static final long REVIEW_MILLIS = 1_000;
 
+  /** For so long another server must have been in reach, and have brought nothing of the past. */
+  private static final long QUIET_MILLIS = 15_000;
+
   /** A number that no one has had. */
   public record Grant(UserId number, Lot lot) {}
+
+  /** Apart, so that no third server can spoil their lots. */
+  private record Pair(UserId issuer, UserId witness) {}
 
   private final Replica replica;
   private final UserId self;
   private final Clock clock;
   private final Random random;
   private final long startedAt;
-  private final Map<UserId, Claims> byIssuer = new TreeMap<>();
+  private final long startedAtWall;
+  private final Map<Pair, Claims> byPair = new LinkedHashMap<>();
   private final List<Stock> stocks = new ArrayList<>();
   private final Set<Reservation> beingSigned = new HashSet<>();
-  private final BitSet visitors = new BitSet();
+  private final BitSet everClaimed = new BitSet();
+  private final Headcount visitors = new Headcount();
   private @Nullable EventId room;
   private boolean isMakingRoom;
   private boolean hasCaughtUp;
   private boolean isClosed;
+  private long quietSince;
+  private long reportedAt;
   private long dueAt;
 
   public NumberSupply(Replica replica, Clock clock, Random random) {
@@ -68,13 +80,15 @@ public final class NumberSupply implements Listener {
     this.clock = clock;
     this.random = random;
     startedAt = clock.steadyMillis();
+    startedAtWall = clock.wallMillis();
+    quietSince = startedAt;
+    reportedAt = startedAt;
     dueAt = startedAt;
     History history = replica.history();
     history.forEachInServersOwnRooms(this::placed);
     // To read every badge would take seconds.
     for (UserId user : history.users())
-      if (byIssuer.values().stream().anyMatch(claims -> claims.include(user)))
-        visitors.set(user.number());
+      if (everClaimed.get(user.number())) visitors.heardOf(new BadgeRange(user, user));
     replica.listen(this);
   }
 
@@ -82,21 +96,34 @@ public final class NumberSupply implements Listener {
   public void add(List<Lot> lots) {
     for (Lot lot : lots)
       if (stocks.stream().noneMatch(each -> each.lot.range().equals(lot.range())))
-        stocks.add(new Stock(lot, claimsOf(self), random));
+        stocks.add(new Stock(lot, claimsOf(self, lot.witness()), random));
     dueAt = clock.steadyMillis();
   }
 
   @Override
   public void placed(Placed placed) {
     if (placed.event() instanceof Enrolment enrolment && enrolment.badge().isVisitors())
-      visitors.set(enrolment.author().number());
+      visitors.heardOf(new BadgeRange(enrolment.author(), enrolment.author()));
+    if (placed.event() instanceof RoomEvent event && event.clock() < startedAtWall)
+      quietSince = clock.steadyMillis();
     if (placed.kind() != Kind.OPAQUE) return;
     Reservation step =
         Issuances.read(placed, Reservation.OPAQUE_CODE, Reservation::decode).orElse(null);
     if (step == null || !step.signer().equals(placed.roomEvent().sender())) return;
     Badge signer = replica.history().badgeOf(step.signer());
     if (signer == null || (signer.role() != Role.GATEWAY && signer.role() != Role.HOME)) return;
-    claimsOf(step.issuer()).add(step);
+    if (replica.history().isBadgeRevoked(step.signer()) && step.step() == Reservation.Step.GIVEN)
+      return;
+    note(step);
+  }
+
+  private void note(Reservation step) {
+    if (step.step() == Reservation.Step.GIVEN) {
+      visitors.heardOf(step.range());
+      return;
+    }
+    claimsOf(step.issuer(), step.witness()).add(step);
+    everClaimed.set(step.range().first().number(), step.range().last().number() + 1);
     dueAt = clock.steadyMillis();
   }
 
@@ -109,7 +136,7 @@ public final class NumberSupply implements Listener {
       if (fullest == null || number == null) return null;
       History history = replica.history();
       if (history.badgeOf(number) != null || history.isBadgeRevoked(number)) continue;
-      visitors.set(number.number());
+      visitors.given(number);
       return new Grant(number, fullest.lot);
     }
   }
@@ -124,9 +151,9 @@ public final class NumberSupply implements Listener {
     return stocks.stream().allMatch(Stock::isUsedUp);
   }
 
-  /** Those who have signed in anywhere, as far as it has heard, or had a number of this run. */
+  /** Those who have had a number from any server, as far as it has heard. */
   public int visitorCount() {
-    return visitors.cardinality();
+    return visitors.total();
   }
 
   /** Leaves its stock to later runs. Completes once that is durable, or cannot be. */
@@ -147,8 +174,7 @@ public final class NumberSupply implements Listener {
     long now = clock.steadyMillis();
     if (now < dueAt) return dueAt;
     dueAt = now + REVIEW_MILLIS;
-    // If this disk is old, a third server may know what it and its partner have both forgotten.
-    hasCaughtUp = hasCaughtUp || (replica.isInTouch() && !replica.completeness().isCatchingUp());
+    hasCaughtUp = hasCaughtUp || hasHeardAllInReach(now);
     if (!hasCaughtUp || isClosed || isMakingRoom) return dueAt;
     if (room == null) room = Issuances.ownRoomOf(self, replica.history());
     if (room == null) {
@@ -156,8 +182,14 @@ public final class NumberSupply implements Listener {
       return now;
     }
     int before = beingSigned.size();
-    for (Claims claims : byIssuer.values())
-      for (Reservation each : claims.awaiting(self)) send(each.consent());
+    byPair.forEach(
+        (pair, claims) -> {
+          if (pair.witness().equals(self)) claims.awaiting().forEach(each -> send(each.consent()));
+        });
+    if (visitors.isReportDue() && now - reportedAt >= REVIEW_MILLIS) {
+      reportedAt = now;
+      for (Stock stock : stocks) visitors.reportsOn(stock.lot).forEach(this::send);
+    }
     for (Stock stock : stocks) {
       stock.release(false).forEach(this::send);
       Reservation claim = stock.claimMore((now - startedAt) / 1_000);
@@ -166,8 +198,20 @@ public final class NumberSupply implements Listener {
     return beingSigned.size() > before ? now : dueAt;
   }
 
-  private Claims claimsOf(UserId issuer) {
-    return byIssuer.computeIfAbsent(issuer, unknown -> new Claims());
+  /**
+   * If this disk is old, a third server may know what it and its partner have both forgotten. What
+   * only servers out of reach have is not waited for, or an outage would shut the door.
+   */
+  private boolean hasHeardAllInReach(long now) {
+    if (replica.isInTouch() && !replica.completeness().isCatchingUp()) return true;
+    Status status = replica.status();
+    boolean reachesHome = status.role() != Role.HOME && status.online();
+    if (!reachesHome && replica.gatewaysNear().isEmpty()) quietSince = now;
+    return now - quietSince >= QUIET_MILLIS;
+  }
+
+  private Claims claimsOf(UserId issuer, UserId witness) {
+    return byPair.computeIfAbsent(new Pair(issuer, witness), unknown -> new Claims());
   }
 
   private void makeRoom() {
@@ -178,7 +222,7 @@ public final class NumberSupply implements Listener {
             .whenComplete((left, refusal) -> isMakingRoom = false);
   }
 
-  /** A consent that is refused is tried again, and a claim is made anew. */
+  /** A consent or a report that is refused is tried again, and a claim is made anew. */
   private void send(Reservation step) {
     if (!beingSigned.add(step)) return;
     var unused =

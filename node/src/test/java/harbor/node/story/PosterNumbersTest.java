@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harbor.node.poster.Lot;
 import harbor.node.poster.NumberSupply;
 import harbor.node.store.MemoryStore;
+import harbor.room.Action;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.event.PowerLevels;
 import harbor.room.identity.BadgeRange;
 import harbor.room.identity.PrintedBadge;
+import harbor.room.identity.Reservation;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
@@ -62,10 +66,11 @@ class PosterNumbersTest {
       }
       hall.joinAll();
       hall.awaitAgreement();
+      for (Server each : hall.servers)
+        for (int i = 0; i < 10; i++)
+          hall.venue.within(300_000, () -> each.give() != null || each.supply.isUsedUp());
     }
 
-    for (Server each : hall.servers)
-      hall.venue.within(300_000, () -> each.supply.ready() > 0 || each.supply.isUsedUp());
     assertThat(hall.given).hasSizeGreaterThan(100);
   }
 
@@ -122,6 +127,62 @@ class PosterNumbersTest {
     }
 
     assertThat(first.supply.isUsedUp()).isTrue();
+  }
+
+  @Test
+  void aServerThatLacksWhatOnlyAnUnreachableHomeServerHasStillGivesNumbers() {
+    Hall hall = new Hall(6, 2, 100);
+    Server first = hall.servers.get(0);
+    Peer home = hall.venue.home();
+    home.act(new Action.Join());
+    for (Server each : hall.servers) hall.venue.internet.connect(each.peer);
+    hall.joinAll();
+    hall.drain(first, 5);
+    hall.splitAll();
+    hall.servers.get(1).peer.switchOff();
+    for (int i = 0; i < 50; i++) home.post("From afar " + i);
+    hall.venue.pass(60_000);
+
+    hall.venue.internet.cut();
+    first.peer.restartWith(new MemoryStore());
+    first.begin();
+    hall.servers.get(1).kill();
+    hall.joinAll();
+
+    hall.venue.within(90_000, () -> first.give() != null);
+  }
+
+  @Test
+  void badgesThatNobodyUsesCountEverywhereAndAfterALossAndCostFewEvents() {
+    Hall hall = new Hall(7, 2, 2_000);
+    Server first = hall.servers.get(0);
+    hall.joinAll();
+    hall.drain(first, 1_000);
+    hall.venue.pass(30_000);
+    first.wipe();
+
+    for (Server each : hall.servers) {
+      hall.venue.within(300_000, () -> each.supply.visitorCount() >= 990);
+      assertThat(each.supply.visitorCount()).isLessThanOrEqualTo(1_000);
+      assertThat(each.peer.held()).hasSizeLessThan(300);
+    }
+  }
+
+  @Test
+  void aThirdServerCannotSpoilALot() {
+    Hall hall = new Hall(8, 3, 40);
+    Server first = hall.servers.get(0);
+    Server thief = hall.servers.get(2);
+    EventId room =
+        thief.peer.actIn(EventId.VENUE, new Action.Create(JoinRule.INVITE, PowerLevels.USUAL)).id();
+    BadgeRange others = first.lots.get(0).range();
+    thief.peer.actIn(
+        room,
+        new Action.Reserve(
+            new Reservation(Reservation.Step.CONSENT, first.user(), thief.user(), 1, others)));
+    hall.joinAll();
+
+    hall.drain(first, 80);
   }
 
   @Test

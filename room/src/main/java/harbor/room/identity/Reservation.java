@@ -20,7 +20,9 @@ public record Reservation(Step step, UserId issuer, UserId witness, long nonce, 
     /** The witness knows of no other claim to any of it. */
     CONSENT,
     /** The issuer has not given this part of its claim to anyone, and never will. */
-    RELEASE
+    RELEASE,
+    /** The issuer has given these to people. It serves only to count them, and has no nonce. */
+    GIVEN
   }
 
   public static Reservation decode(byte[] bytes) {
