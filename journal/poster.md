@@ -66,6 +66,7 @@ Two gateways of two cores each, under TLS, that have never reached their home se
 
 - **The first build gave a number twice on every seed of the property test.** A new run read the earlier claims by listing the store's opaque events, and no store lists that kind: it returned none, with no complaint. Runs now read the servers' own rooms.
 - **Waiting until the node was no longer catching up shut the door in an outage.** On real processes, a gateway with an old disk and a frozen home server gave nothing for 127 s, until that came back, though the other gateway was there. So did a wiped home server that missed one gateway. A node that knows of events out of its reach is catching up for good. A run now also begins once a server has been in reach for 15 s and has brought no event from before its start.
+- **That wait alone let a pair with two empty disks give a number again,** though a third server that knew better was their neighbour on a slow radio: both found themselves level after 16 s. Waiting for that neighbour's enrolment still failed on 1 seed of 60. A run now waits for the own room of each witness that it hears, which only reconciliation brings. For a pair that loses both disks this stays a wait, and is no proof.
 - **The cap counted only enrolments,** and each run's own badges. After 8,973 badges that nobody signed in with, three servers counted 0, 1,344 and 418. Servers now report such badges, once they are a hundredth of all.
 - Claims were kept by issuer, so any server's consent could contest another pair's lot for good. They are kept by pair.
 - A name with half a surrogate pair was refused only after it had taken a number.

@@ -51,6 +51,8 @@ export function Onboarding({ code, problem: earlier, onLogin, onStay }: Props) {
 
   const enter = (name: string) =>
     attempt(async () => {
+      // Another tab has entered meanwhile, and a second badge would take the place of the first.
+      if (!holder && !kept && keptLogin()) return onStay();
       const [login, badge] = holder
         ? await enterAs(holder, name)
         : await enterByPoster(word!, name);

@@ -1,5 +1,5 @@
 /** Entering by the venue's poster: docs/poster.md. */
-import { call, HARBOR, Refusal } from "../../common/api";
+import { call, callUnlessSilent, HARBOR, Refusal } from "../../common/api";
 import { pause } from "../model/requests";
 import { drawKey, fromBase64, join, toBase64 } from "../roaming/signing";
 import { Badge } from "./Badge";
@@ -8,14 +8,21 @@ import { keepPending, pending } from "./pending";
 import { signIn } from "./signIn";
 
 const POSTER = `${HARBOR}/poster`;
+const SILENCE_MILLIS = 15_000;
 const PATIENCE_MILLIS = 60_000;
+
+interface Grant {
+  badge: string;
+  name: string;
+  room_id?: string;
+}
 
 /** It outlasts a reload and a lost answer, so that neither costs a second badge. */
 interface Application {
   word: string;
   seed: string;
   publicKey: string;
-  granted?: { badge: string; name: string; room_id?: string };
+  granted?: Grant;
 }
 
 export interface PosterState {
@@ -48,7 +55,7 @@ function applicationWith(word: string): Application {
 /** Fails if this server would refuse the word. */
 export async function checkWord(word: string) {
   if (applicationWith(word).granted) return;
-  await inTurn(() => call("POST", `${POSTER}/word`, { body: { word } }));
+  await ask("word", { word });
 }
 
 /** The badge's secret is drawn here, and no server learns it. */
@@ -56,11 +63,11 @@ export async function enterByPoster(word: string, name: string): Promise<[Login,
   const application = applicationWith(word);
   const keep = () => keepPending("application", JSON.stringify(application));
   keep();
-  const granted = (application.granted ??= await inTurn(() =>
-    call<Required<Application>["granted"]>("POST", `${POSTER}/badge`, {
-      body: { word, name, key: application.publicKey },
-    }),
-  ));
+  const granted = (application.granted ??= await ask<Grant>("badge", {
+    word,
+    name,
+    key: application.publicKey,
+  }));
   keep();
   const bytes = join(fromBase64(granted.badge), fromBase64(application.seed));
   const code = `harbor:badge/1/${toBase64(bytes)}`;
@@ -71,10 +78,10 @@ export async function enterByPoster(word: string, name: string): Promise<[Login,
 }
 
 /** A crowd waits for the rate, or for the server to get more numbers. */
-async function inTurn<T>(attempt: () => Promise<T>): Promise<T> {
+async function ask<T>(path: string, body: object): Promise<T> {
   for (const end = Date.now() + PATIENCE_MILLIS; ;) {
     try {
-      return await attempt();
+      return await callUnlessSilent<T>(SILENCE_MILLIS, "POST", `${POSTER}/${path}`, { body });
     } catch (failure) {
       const asked = failure instanceof Refusal ? failure.retryAfterMillis : undefined;
       if (asked === undefined || Date.now() + asked > end) throw failure;

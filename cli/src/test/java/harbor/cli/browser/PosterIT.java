@@ -5,7 +5,6 @@ import static com.microsoft.playwright.options.AriaRole.ALERT;
 import static com.microsoft.playwright.options.AriaRole.BUTTON;
 import static com.microsoft.playwright.options.AriaRole.COMBOBOX;
 import static com.microsoft.playwright.options.AriaRole.HEADING;
-import static com.microsoft.playwright.options.AriaRole.LINK;
 import static com.microsoft.playwright.options.AriaRole.SPINBUTTON;
 import static com.microsoft.playwright.options.AriaRole.TEXTBOX;
 import static java.util.Objects.requireNonNull;
@@ -107,7 +106,8 @@ class PosterIT extends BrowserTest {
     assertThat(nameless.button("Start chatting")).isDisabled();
     nameless.find(TEXTBOX, "Your name").fill("Zed");
     nameless.button("Start chatting").click();
-    nameless.find(LINK, "Settings").click();
+    nameless.awaitTrue("location.hash.includes('room')");
+    nameless.page().evaluate("() => { location.hash = '#/settings' }");
     assertThat(nameless.find(HEADING, "^Zed$")).isVisible();
   }
 

@@ -23,6 +23,7 @@ import harbor.room.identity.BadgeRange;
 import harbor.room.identity.Reservation;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
+import harbor.sync.lane.Neighbour;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -48,6 +49,9 @@ public final class NumberSupply implements Listener {
 
   /** For so long another server must have been in reach, and have brought nothing of the past. */
   private static final long QUIET_MILLIS = 15_000;
+
+  /** Any badge can pose as a neighbour, and must not shut the door by that. */
+  private static final long SILENT_WITNESS_MILLIS_MAX = 120_000;
 
   /** A number that no one has had. */
   public record Grant(UserId number, Lot lot) {}
@@ -174,13 +178,14 @@ public final class NumberSupply implements Listener {
     long now = clock.steadyMillis();
     if (now < dueAt) return dueAt;
     dueAt = now + REVIEW_MILLIS;
-    hasCaughtUp = hasCaughtUp || hasHeardAllInReach(now);
-    if (!hasCaughtUp || isClosed || isMakingRoom) return dueAt;
+    if (isClosed || isMakingRoom) return dueAt;
     if (room == null) room = Issuances.ownRoomOf(self, replica.history());
     if (room == null) {
       makeRoom();
       return now;
     }
+    hasCaughtUp = hasCaughtUp || hasHeardAllInReach(now);
+    if (!hasCaughtUp) return dueAt;
     int before = beingSigned.size();
     byPair.forEach(
         (pair, claims) -> {
@@ -203,11 +208,24 @@ public final class NumberSupply implements Listener {
    * only servers out of reach have is not waited for, or an outage would shut the door.
    */
   private boolean hasHeardAllInReach(long now) {
-    if (replica.isInTouch() && !replica.completeness().isCatchingUp()) return true;
+    Set<UserId> witnesses = new HashSet<>();
+    for (Stock each : stocks) witnesses.add(each.lot.witness());
+    Set<UserId> near = new HashSet<>();
+    for (Neighbour each : replica.sideChannel().neighbours()) near.add(each.device.user());
+    near.retainAll(witnesses);
+    // Two empty disks agree at once. One that is not has a room, which comes only with its past.
+    boolean isAnyUnheard =
+        now - startedAt < SILENT_WITNESS_MILLIS_MAX
+            && near.stream().anyMatch(each -> Issuances.ownRoomOf(each, replica.history()) == null);
     Status status = replica.status();
     boolean reachesHome = status.role() != Role.HOME && status.online();
-    if (!reachesHome && replica.gatewaysNear().isEmpty()) quietSince = now;
-    return now - quietSince >= QUIET_MILLIS;
+    boolean isInTouch = replica.isInTouch();
+    if (isAnyUnheard || !(isInTouch || reachesHome || !replica.gatewaysNear().isEmpty())) {
+      quietSince = now;
+      return false;
+    }
+    return now - quietSince >= QUIET_MILLIS
+        || (near.equals(witnesses) && isInTouch && !replica.completeness().isCatchingUp());
   }
 
   private Claims claimsOf(UserId issuer, UserId witness) {

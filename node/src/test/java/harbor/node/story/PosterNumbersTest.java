@@ -111,9 +111,10 @@ class PosterNumbersTest {
     assertThat(first.supply.isUsedUp()).isTrue();
   }
 
-  @Test
-  void aThirdServerRemembersForAPairThatHasLostBothDisks() {
-    Hall hall = new Hall(4, 3, 60);
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aThirdServerRemembersForAPairThatHasLostBothDisks(long seed) {
+    Hall hall = new Hall(seed, 3, 60);
     Server first = hall.servers.get(0);
     hall.joinAll();
     hall.drain(first, 100);
