@@ -10,13 +10,13 @@ The JVM inlines up to 15 levels deep. The node's code has many paths and no hot 
 
 | | The compiler's share of the core: in the first 100 s; two minutes later | All threads, at 50 messages a second |
 | --- | --- | --- |
-| As before (this one was the first hub) | 43%; 36% | 89% |
-| **Five levels, and methods of 100 bytes** | 16%; under 2% | 34% |
-| The same, with the compiler at a low priority | 14%; under 2% | 31% |
-| The same, with G1 | 19%; under 2% | 41% |
+| As before (this one was the first hub) | 43%; 36% | 95% |
+| **Five levels, and methods of 100 bytes** | 16%; under 2% | 37% |
+| The same, with the compiler at a low priority | 14%; under 2% | 33% |
+| The same, with G1 | 19%; under 2% | 44% |
 | The optimiser only for cryptography, sketches and the JDK's collections | 7%; under 2% | 57% |
-| Three levels, 50 bytes, and no escape analysis | 16%; under 2% | 60% |
-| No optimiser (the second hub) | 2%; under 2% | 70% |
+| Three levels, 50 bytes, and no escape analysis | 16%; under 2% | 62% |
+| No optimiser (the second hub) | 2%; under 2% | 71% |
 
 A low priority makes the JVM print a warning unless it is root, and a pause would wait for a thread that seldom runs. It is left out.
 **Wrong at first:** we credited the options with an arrival of 41 s for 170. But the slow gateway was the first hub, and with the new options it still took 135 s. There the compiler's share fell to 31% and then 5%.
@@ -32,13 +32,13 @@ On four cores, with 5,000 readers at 1,000 a second, on one machine in turn:
 
 ## The collector
 
-- **Rows that were read once filled the cache.** Phones' backfill and the passes over the history read 10,000 rows a second, and each stayed just long enough to be promoted. `RowCache` now keeps a row only if it is read again later. In the next run, which had no phones, no full collection came in the last three minutes. The two changes were not timed apart.
+- **Rows that were read once filled the cache.** Phones' backfill and the passes over the history read 10,000 rows a second, and each stayed just long enough to be promoted. `RowCache` now keeps a row only if it is read again later. With phones, full collections then came every 100 to 200 s, for 50, but were as long. Without phones, none came after the first minute. This was not timed apart from the other changes.
 - **G1 copied its caches up to 15 times.** With a tenuring threshold of 1, its pauses on four cores went from 30 to 45 ms to 22 to 28. The threshold is 2, since the serial collector shares it. With 512 MiB a full collection of 0.2 to 0.4 s now comes every 45 s, where it came every two minutes, and that was not traced to either change.
 - Transparent huge pages gained 2%, and are left out.
 
 ## The crowd's own pauses
 
-The p99 of 242 to 265 ms at 5,000 readers was the benchmark's. In 16 stages on two machines, the four in which its generator was on time had a p99 of 121 to 137 ms, and the others 154 to 264. Its collector paused for 120 to 190 ms. `harbor bench clients` now runs under ZGC. Shenandoah kept the generator on time too, but its readers fell behind.
+The p99 of 242 to 265 ms at 5,000 readers was the benchmark's. In 16 stages on two machines, the four in which its generator was on time had a p99 of 121 to 137 ms, and the others 154 to 264. Its collector paused for 120 to 190 ms. `harbor bench clients` now runs under ZGC. Shenandoah kept the generator on time too, but had p99s of 174 to 568 ms, on a slower machine.
 
 ## A gateway that never caught up
 
@@ -64,6 +64,7 @@ A hub stores and passes on every event of the venue, so its turns took 0.3 s. Th
 
 ## What is left
 
+- **The full collection of about a second** still starts [the crowd's moves](where-the-time-goes.md#what-stands-in-the-way). G1 has none, and took 44% of the core for 37% above. It needs room in the heap, so it is the next trial for a gateway of one core and 1 GiB or more.
 - The check of the store's rows takes 6% of the core for good, and the pass that looks for files 4% for the first minutes.
 - A hub does about twice another gateway's work, and should have two cores.
 - Every server checks four curve operations for each enrolment, which is a quarter of the node's thread while a venue signs in.
