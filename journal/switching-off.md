@@ -19,10 +19,9 @@ All of it is simulated, and a scenario ran on one seed. **No summit and no `cong
 | A crowd's guards for enrolments, creations and mixes (`announceroom`, `whoisparcel`, `orphanturns`, `orphansupplier`, `crowdedmore`) | | The roster has replaced them. With them off, `keynote` takes 1.95 times the air and `keynote-narrow` 2.14. `keynote-hall` held twice after the deletion |
 | Naming recent events to a new child of an author's tree, and telling an asker the tree (`adopted`, `telltrees`) | | `crowd-links` has a p90 of 5.4 s with them off, and `LinksTest` holds |
 | A least round trip for each neighbour (`minrt`) | | The fuzzer's file that it was made for holds |
-| `newsigner`, `straggler`, `spared`, `servedanother`, `newhub` | | No scenario needs them. Four unit tests or assertions that only pinned these and the rules above went with them |
+| `newsigner`, `straggler`, `servedanother`, `newhub` | | No scenario needs them. Four unit tests or assertions that only pinned these and the rules above went with them |
 
 The rows without a figure come to about 300 lines. They were measured together, and not each by itself.
-`spared` kept a plan selective while the home server spares its root heavy talk. Without it such a root may try the broadcasts again after a minute. No test shows a cost, and no run was long enough to exclude one.
 
 ## What failed
 
@@ -57,6 +56,7 @@ So a passing suite does not show that a rule is needless. Ask what it was for, a
 | --- | --- |
 | The digest of the newest events (`newest`), about 75 lines | [Its deletion](switching-off-newest.patch) passed most of the lab's tests with the others above. It came too late to be checked again |
 | `lefttonetwork`, `asksfirst`, `feedbacklog`, `othershub`, `firsttowait` | Suspects in the batches that failed |
+| `spared` | Nothing failed, and it was deleted and put back. Without it a root that is spared heavy talk may try the broadcasts again after a minute, and no test would show that |
 | `returning`, `crossingrush`, `abouttodrop`, `reforming`, `afterheavy` | Nothing failed, but they were made for the summits, or have a measured gain |
 | `resubscribe`, `remindone`, `hesitation`, `leavetoanother`, `budgetrepeats`, `silentcheck` | Nothing failed. They guard against liars or hung peers, so each needs a test that has one |
 | `slowway`, `earshot`, `heardonline`, `onemorepeer` | Nothing failed. They are guesses at who leads to a server. The signed beat cannot replace those, since only a gateway with no line asks for beats, and [standing beats](one-trunk.md#the-options) would double the idle air |

@@ -237,6 +237,11 @@ final class Ports implements Attachments {
   }
 
   @Override
+  public boolean isSparedHeavyTalk() {
+    return any(Link.Medium.INTERNET, port -> port.mesh.isSparedHeavyTalk());
+  }
+
+  @Override
   public Demand wantedBelow(Link.Medium medium) {
     Demand wanted = new Demand();
     if (medium != Link.Medium.WIFI) return wanted;

@@ -16,6 +16,9 @@ public interface Attachments {
   /** What the nodes that depend on this one want, on all its radios. */
   Demand wantedOnRadios();
 
+  /** Whether the home server is keeping heavy talk of other rooms from this phone. */
+  boolean isSparedHeavyTalk();
+
   /**
    * Whether the way to a peer carries all talk between a gateway with no line and the home server.
    */

@@ -75,7 +75,7 @@ public final class MeshPeer {
     }
     if (lane.isStream()) {
       if (item instanceof Item.Subscribe change) treePeer.take(change);
-      else if (item instanceof Item.Summary) mesh.heardOnStream(this);
+      else if (item instanceof Item.Summary summary) mesh.heardOnStream(summary, this);
       return;
     }
     // Its first name stays, or every new one would be told to the whole mesh.

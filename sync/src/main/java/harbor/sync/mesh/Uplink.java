@@ -1,11 +1,13 @@
 package harbor.sync.mesh;
 
+import harbor.sync.frame.Item;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Arrival;
 import harbor.sync.link.Attachments;
 import harbor.sync.link.Demand;
 import harbor.sync.time.BoundedMap;
+import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Uplink {
   private static final long REVIEW_MILLIS = 1_000;
+  private static final long SPARED_SPAN_MILLIS = 60_000;
 
   /** A child that has gone is mostly back in seconds, and a stream repeats nothing. */
   private static final long LINGER_MILLIS = 60_000;
@@ -29,7 +32,11 @@ final class Uplink {
   private final Topics topics;
   private final Timers.Alarm review;
 
+  /** The events that the server has gained and this phone has not. */
+  private final DecayingCounter spared;
+
   private final Map<Integer, Long> wantedAt = new BoundedMap<>(Demand.ROOMS_MAX);
+  private long serversLead = Long.MAX_VALUE;
   private boolean subscribes;
   private @Nullable MeshPeer greeted;
 
@@ -39,6 +46,7 @@ final class Uplink {
     this.attachments = attachments;
     this.topics = new Topics(context);
     this.review = context.timers.alarm(this::review);
+    this.spared = new DecayingCounter(context.timers, SPARED_SPAN_MILLIS);
   }
 
   void note(Arrival arrival) {
@@ -51,14 +59,22 @@ final class Uplink {
     if (subscribes) review.within(0);
   }
 
-  /** The server has sent a summary. */
-  void heard(MeshPeer stream) {
+  void heard(Item.Summary servers, MeshPeer stream) {
     // What was said as the networks changed has gone into a dead link, and is too new for a sweep.
     if (stream != greeted && context.hasInbox())
       stream.nameSurely(topics.lately(CHANGEOVER_MILLIS, room -> true));
     greeted = stream;
     subscribes |= context.hasInbox();
     reviewNow();
+    long lead = 0;
+    for (Item.Digest digest : servers.digests())
+      lead += digest.count() - (long) context.held.count(digest.range());
+    if (lead > serversLead) spared.add((double) (lead - serversLead));
+    serversLead = lead;
+  }
+
+  boolean isSparedHeavyTalk() {
+    return subscribes && spared.perSecond() > Topics.HEAVY_PER_SECOND;
   }
 
   private void review() {

@@ -14,6 +14,11 @@ abstract class FewAttachments implements Attachments {
   }
 
   @Override
+  public boolean isSparedHeavyTalk() {
+    return false;
+  }
+
+  @Override
   public boolean isOnTrunk(Link link, long peer) {
     return false;
   }
