@@ -2,7 +2,7 @@
 
 **The problem.** `sync/` had 39,701 lines, for an aim of under 36,000. Many of its rules were added for one scenario or one seed, and later changes may have made them needless.
 
-**The result is about 700 lines from the parts below, which is far short.** Little of sync is dead. The tests of sync, the node's stories and the lab's fuzzer, attacks and halls together ran all but 189 of 16,968 lines. A search for repeated runs of five lines found none worth merging.
+**The result is about 740 lines from the parts below, which is far short.** Little of sync is dead. The tests of sync, the node's stories and the lab's fuzzer, attacks and halls together ran all but 189 of 16,968 lines. A search for repeated runs of five lines found none worth merging.
 
 ## The method
 
@@ -14,7 +14,7 @@ All of it is simulated, and a scenario ran on one seed. **No summit and no `cong
 | What | Lines | Why it could go |
 | --- | --- | --- |
 | A reader and a writer for each item, and the envelopes that let earlier programs skip items | 276 | One layout serves both directions. A query, a reply and a request are two or three bytes shorter |
-| The mesh's forwarding methods, six tests for a gateway's role, and defaults that only tests used | 170 | Three scenarios gave the same records, bit for bit |
+| The mesh's forwarding methods, six tests for a gateway's role, and defaults that only tests used | 161 | Three scenarios gave the same records, bit for bit |
 | A third class of urgency for what talk needs (`hurry`, `hurryneeds`) | | The pull brings the newest page first. `CatchUpTest`, `KeepTest` and `HeldUpTalkTest` hold |
 | A crowd's guards for enrolments, creations and mixes (`announceroom`, `whoisparcel`, `orphanturns`, `orphansupplier`, `crowdedmore`) | | The roster has replaced them. With them off, `keynote` takes 1.95 times the air and `keynote-narrow` 2.14. `keynote-hall` held twice after the deletion |
 | Naming recent events to a new child of an author's tree, and telling an asker the tree (`adopted`, `telltrees`) | | `crowd-links` has a p90 of 5.4 s with them off, and `LinksTest` holds |

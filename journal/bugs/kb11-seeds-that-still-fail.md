@@ -42,3 +42,14 @@ Before that change, 1,000 plain seeds from 1000001 broke no promise of delivery,
 The rest was another author's talk, which the phone had pulled. [A deposit](../../docs/carrying.md#deposits) takes only eight such events. Each was on at least three other disks, so either device could have been lost. Nothing was changed.
 
 With the collapse mended, and before holders, the roster, the trunk and the line, the 2,000 plain seeds from 1200001 broke no promise of delivery, order or equal views. On 1200113, 1201078 and 1201976 one step was refused or unanswered.
+
+The 2,000 plain seeds from 1300001 were run while [mechanisms were being deleted](../switching-off.md), half on each of two commits. **One broke the promise of equal views.**
+
+| Seeds | What breaks | Cause |
+| --- | --- | --- |
+| 1301802 | The desk ends without 53 events that others hold | Not traced |
+| 1300712, 1301527 | Talk from after a ban is shown | Not traced. In both the home server's clock is slow, as in KB34 |
+| 1300325, 1301205, 1301818 | A step is refused, or is unanswered | Not traced |
+| 1300649, 1300827, 1301436, 1301916, 1301920 | Idle air | Not traced |
+
+Eight of these were run at `aff6483a` too, and all but 1301436 fail there in the same way. 1301818, 1301916 and 1301920 were not.
