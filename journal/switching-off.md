@@ -19,7 +19,7 @@ All of it is simulated, and a scenario ran on one seed. **No summit and no `cong
 | A crowd's guards for enrolments, creations and mixes (`announceroom`, `whoisparcel`, `orphanturns`, `orphansupplier`, `crowdedmore`) | | The roster has replaced them. With them off, `keynote` takes 1.95 times the air and `keynote-narrow` 2.14. `keynote-hall` held twice after the deletion |
 | Naming recent events to a new child of an author's tree, and telling an asker the tree (`adopted`, `telltrees`) | | `crowd-links` has a p90 of 5.4 s with them off, and `LinksTest` holds |
 | A least round trip for each neighbour (`minrt`) | | The fuzzer's file that it was made for holds |
-| `newsigner`, `straggler`, `servedanother`, `newhub` | | No scenario needs them. Four unit tests or assertions that only pinned these and the rules above went with them |
+| `newsigner`, `straggler`, `servedanother`, `newhub` | | No scenario needs them. Three unit tests or assertions that only pinned these and the rules above went with them |
 
 The rows without a figure come to about 300 lines. They were measured together, and not each by itself.
 

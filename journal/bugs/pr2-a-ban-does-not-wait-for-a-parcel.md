@@ -10,3 +10,6 @@
 **Cause.** Such a ban waits until no earlier event has come for 14 s. Her first question was heard only after 9 s. A hundred shares of the first parcel had then come, but it lacked one more, so no event had.
 
 **Fix.** While a parcel is half received, the wait is 28 s (`CatchUpState.getsEarlierEvents`). A catch-up of which nothing at all has come after 14 s is still withdrawn, as [the documents say](../../docs/starting.md).
+
+The test failed without the fix on the draw of the fix's own commit. Later changes redraw it, and it was not checked
+again, so it may pass without the fix now. A test that holds a parcel half received on purpose is still wanted.
