@@ -104,4 +104,4 @@ With a crowd counted from 10 and many strangers from 6, 18 phones and a gateway 
 ## A price that was found late
 
 With everything merged, `CrowdOfStrangersTest.fiveHundredJoinAndPostWithinTenSeconds` uses 3.66 times its messages' bytes on 1 Mbit/s, and 3.30 on 100 kbit/s, for a limit of 3. It had passed at `85f4c232`'s forerunners.
-The suspect is the mend for `corridor`, which begins a roster at 64 strangers in place of 24 or 48, so that more phones have begun to compare before it comes. That was not tried apart. The same mend leaves a crowd of 60 without a roster, and `TrickleTest` now has 64.
+The suspect is the mend for `corridor`, which begins a roster at 64 strangers in place of 24 or 48, so that more phones have begun to compare before it comes. That was not tried apart. [The suspicion was wrong](bidding-for-office.md#two-costs-that-were-blamed-on-the-roster). The same mend leaves a crowd of 60 without a roster, and `TrickleTest` now has 64.

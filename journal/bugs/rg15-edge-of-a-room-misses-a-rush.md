@@ -9,7 +9,7 @@
 
 **Cause.** A nearer hub was elected for a weak link only among over 100. Here nine phones heard their hub too badly to complete its parcels. They waited half a minute, and then each asked for about 200 events by name.
 
-**Fix.** A single room of over 45 elects for weak links too (`HubTable.mayBeRushed`).
+**Fix.** A single room of over 45 elects for weak links too (`HubTable.mayBeRushed`). [Bids](../bidding-for-office.md) have since replaced the test for weak links.
 
 | Trial | Mean, s | Misses |
 | --- | --- | --- |

@@ -4,7 +4,7 @@
 - **Found by:** an outside diagnosis of rushes, in the simulator
 - **Test:** `AcceptanceTest` (`keynote`, `keynote-narrow`, `keynote-hall`), `CrowdOfStrangersTest`, `RosterTest`
 - **Cost:** a crowd of strangers is sent about 250 bytes for each of its members, and 3 kB more for each newcomer, and each phone stores that. In a crowd of 500 a query can wait 12 s for its turn, more while many ask, and 45 s more in a heavy rush
-- **Known issue:** When 500 strangers join and post at once in a hall that needs several relays, a phone in a corner can take over a minute to be level, and traffic can be over three times the message bytes. If a crowd has switched on over ten minutes on a channel of 100 kbit/s, its rush takes 50 s and 4.7 times, and longer if a fifth of them come in the last minute.
+- **Known issue:** When 500 strangers join and post at once in a hall that needs several relays, traffic is sometimes over three times the message bytes. If a crowd has switched on over ten minutes on a channel of 100 kbit/s, its rush takes 50 s and 4.7 times, and longer if a fifth of them come in the last minute.
 
 [A coded roster](../a-coded-roster.md) has since replaced the roll call. The rest of this entry is from before that.
 

@@ -17,6 +17,6 @@ class OpenRushesTest {
     plan.room("keynote", phones);
     plan.talk("keynote", phones, 10, 20, 100);
     plan.expectCaughtUp(20, 60);
-    plan.assertHolds(new KnownMiss(Promise.CAUGHT_UP, "40 to 80 s by the draw, for 60"));
+    plan.assertHolds(new KnownMiss(Promise.CAUGHT_UP, "39 to 127 s by the draw, for 60"));
   }
 }
