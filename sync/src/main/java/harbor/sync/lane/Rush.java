@@ -16,6 +16,7 @@ public final class Rush {
   /** Time for the hubs to work off what has piled up. */
   public static final long WAKE_MILLIS = 20_000;
 
+  private static final double BRISK_PER_SECOND = 0.3;
   private static final long AFTERMATH_MAX_MILLIS = 120_000;
 
   private final Lane lane;
@@ -47,6 +48,10 @@ public final class Rush {
   /** Whether no new talk has come lately. */
   public boolean isSilent() {
     return timers.since(talkedAt) > WAKE_MILLIS;
+  }
+
+  public boolean isBrisk() {
+    return talk.perSecond() > BRISK_PER_SECOND;
   }
 
   public boolean isAtItsHeight() {

@@ -48,9 +48,15 @@ final class Bidding {
     this.calls = new DecayingCounter(context.timers, CALLS_SPAN_MILLIS);
   }
 
-  /** One that is on a faster network must be a hub wherever it stands. */
+  /**
+   * One that is on a faster network must be a hub wherever it stands. Brisk talk cannot wait for a
+   * round, unless it follows a rush, whose repairs each further hub would multiply.
+   */
   boolean isRequired() {
-    return lane.isInACrowd() && election.networks().isEmpty() && !lane.isCongested();
+    return lane.isInACrowd()
+        && election.networks().isEmpty()
+        && !lane.isCongested()
+        && (!lane.rush.isBrisk() || lane.rush.mayFillTheChannel());
   }
 
   /** Calls are counted, and not callers, so that one who is heard badly counts for little. */
