@@ -32,7 +32,7 @@ The election alone was run with 350 or 400 phones, on five seeds. Each row has t
 
 ## What ships
 
-TABLE
+The figures are still to come.
 
 **The floor.** The rush is 137 kB, and deflates to 490 shares, which are 129 kB on the air and 144 kB at a tenth lost. A hub's radio sends that in 11.5 s, beginning a second after the first word.
 So it ends 2.5 s after the last word, and with a second of flight for each of three hubs in a row, the floor is **5.5 s**. The floor of the air is the authors' 166 kB, three hubs' 432 and 24 of later talk: **0.9×**.
@@ -57,8 +57,8 @@ The excess is mostly queries and replies in the 40 s after the rush. That was on
 ## What it costs
 
 - Without a server, a silent crowd has its first hub after 18 s, and not 12.
-- Hubs that die are replaced more slowly. Where 35 of 90 phones were killed twice, talk's p90 was 7.5 and 9.7 s on two seeds, and 16.4 s on an earlier build. Without bids it was 4.1 and 3.2 s.
-  With bids only while nothing is said it was 5.3 and 6.4 s. That would give up the bids for any trickle of talk. Left to try: no bids only under brisk talk.
+- Hubs that die are replaced more slowly, and fewer are spare. Where 35 of 90 phones were killed twice, talk's p90 was 7.5 and 9.7 s on two seeds, and 16.4 s on an earlier build. Without any bids it was 4.1 and 3.2 s.
+  So nobody bids under brisk talk, except after a rush, and it is now 8.9 and 7.1 s. That gave back some of the gain in `hall`: 1.87× with bids throughout, and now 2.14×, on seed 1. A hall that talks briskly from its start is therefore elected nearly as before.
 
 ## What failed
 
@@ -66,7 +66,7 @@ The excess is mostly queries and replies in the 40 s after the rush. That was on
 - **Ignoring bids all at once** after rounds without a hub: 102 nodes took office in one second.
 - **Keeping silent once outbid.** A node behind the silent ones then took itself for the best.
 - **Beacons 150 ms apart** overtake each other, and each such pair froze the measure of a link for 20 s. To distrust every frozen measure left hardly a node that could bid.
-- **Made-up hubs** restarted every round of bids. `StrangerTest`'s false bridge then made 37% of the talk late, and now makes 13%.
+- **Made-up hubs** restarted every round of bids. `StrangerTest`'s false bridge then made 37% of the talk late, and 26 to 31% once their rate was limited. Without bids under brisk talk it makes 13%.
 - **Long top-ups last** ([the patch](bidding-for-office-top-ups-last.patch)). With 350 phones, three seeds took 12.9, 10.8 and 20.5 s, against 11.2, 12.4 and 20.9 s without it.
 
 ## Two costs that were blamed on the roster
