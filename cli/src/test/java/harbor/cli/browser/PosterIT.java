@@ -26,6 +26,7 @@ import java.util.Random;
 import java.util.regex.Pattern;
 import javax.imageio.ImageIO;
 import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Two gateways with no home server. Olga is the organiser. */
@@ -35,6 +36,11 @@ class PosterIT extends BrowserTest {
 
   private final Random random = new Random(1);
   private Organiser organiser;
+
+  @BeforeEach
+  void findTheFolder() {
+    organiser = new Organiser(folder);
+  }
 
   @Test
   void aStrangerIsInWithThreeTapsAndANameAndTakesHerBadgeToASecondDevice() throws Exception {
@@ -215,7 +221,6 @@ class PosterIT extends BrowserTest {
   }
 
   private List<Host> open(String moreLines) throws Exception {
-    organiser = new Organiser(folder);
     organiser.make(
         0,
         "name = Fest\naddress = %s\ngateways = East, West\norganisers = Olga\nposter = tulip\n%s[room Lobby]"
