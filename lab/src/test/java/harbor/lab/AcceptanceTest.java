@@ -2,7 +2,6 @@ package harbor.lab;
 
 import static harbor.lab.check.Promise.AIRTIME;
 import static harbor.lab.check.Promise.LATENCY;
-import static harbor.lab.check.Promise.RECENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -72,8 +71,6 @@ class AcceptanceTest {
       Map.of(
           "changeover",
           List.of(new KnownMiss(LATENCY, "room first2:", "79% in time")),
-          "doors-open",
-          List.of(new KnownMiss(RECENT, "54.3 s, for 45")),
           "corridor",
           List.of(new KnownMiss(AIRTIME, "c1 7.", "up to 7.6 times on 3 seeds of 8, for 7")));
 
