@@ -46,7 +46,7 @@ The enrolment was lost in two ways. Pages of different rooms name the same enrol
 
 ## The open window in `summit`
 
-It was neither run nor traced, so this is by reading. The gap between rounds **could** explain it.
+[The likelier cause](windows-that-stayed-open.md) was found later. What follows is by reading. The gap between rounds **could** explain it.
 A room with a gap is swept again only when `dueAt` comes. After a settled round on broadcasts, that is `gapMillis` times 1 + neighbours / 8, which is 9 in a cell of 70.
 So the wait is about 72 s after a round that gained something, and after rounds that gained nothing it is 144 s, 288 s and then 540 s, each give or take a quarter. A busy lane adds up to 60 s. A round that is not settled is repeated sooner, whatever the crowd.
 A settled round leaves the window open if a stranger's word meets a loose end, or if an earlier event is placed afterwards (`GapFill.look`). A late event prompts a new round only if it was not pulled.

@@ -91,4 +91,4 @@ A newcomer knows only a room's id, so whoever has a badge can test for a public 
 
 ## What went
 
-`SourceDiscovery` asked each peer for its count and shared out the orders. `RelayCache` stays: private rooms and fixed links still go through relays, and no run was made without it. Nor was one without `CatchUpDelegation`, which serves bridges from Wi-Fi.
+`SourceDiscovery` asked each peer for its count and shared out the orders. `RelayCache` and `CatchUpDelegation` [are still needed](what-the-pull-needs.md).

@@ -37,6 +37,20 @@ In `late-arrival` a phone joins its rooms one after another, and the first join 
 | Fewer greetings, with the page at once from the tree | No gain |
 | Joining small writes | It was a wrong guess that this was missing: most bytes already go in full writes |
 
+## The result
+
+| The newest talk's p90: median (worst), on seeds from 8201 | Before | After | Limit | Goal |
+| --- | --- | --- | --- | --- |
+| `doors-open`, ten seeds | 58.9 (60.0) | 34.8 (42.7) | 45 | 30 |
+| `overnight`, ten seeds | 17.6 (18.9) | 15.6 (16.6) | 25 | 12 |
+| `late-arrival`, four seeds, cut at 260 s | 19.4 (21.1) | 16.1 (16.8) | 25 | 15 |
+
+"Before" is from [other seeds](history-in-one-hop.md#what-it-gained). `real-phones` caught up in 42 s on its gate's seed, and in 80 s on one other.
+On real processes, 18 phones came back to a hall of 28, one every 2 s. Their p90 was 14.5 s, and every promise held. That was one run, on cores that were 98% busy.
+
+**On seed 8209 of `overnight` the last phone took 136 s, for a limit of 75.** Its page came through the tree, and two of the newest messages were shown only once the backfill had brought one more event.
+A room that waits for its turn is not swept meanwhile. To ask for the page again at each new parent might mend that, and was not tried.
+
 ## Where the time goes
 
 One traced run of each, on seed 8201. The floor counts each phone's newest 50 messages in each room, deflated and framed, sent once from the nearest holder. It is the time for which those fill the busiest spot's channel.

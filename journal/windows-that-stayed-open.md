@@ -36,4 +36,5 @@ A short order now has two more tries, and none of 16 seeds failed. Other changes
 ## Not found
 
 Three earlier runs had broken the lab's promise on windows for a wiped phone. Their records are gone, and three new runs with 30 wipes broke nothing.
-By reading, the checker can raise a false alarm there: it takes what a phone showed before its wipe for held, so a window that moves forward afterwards seems to skip too little. The checker was not changed. [N122](bugs/n122-window-stalls-after-a-lost-disk.md) is still open.
+By reading, the checker can raise a false alarm there: it takes what a phone showed before its wipe for held, so a window that moves forward afterwards seems to skip too little. The checker was not changed.
+A later audit with faults, on seed 31, saw a wiped phone's window lack one linked message for 5 s. That was not traced. [N122](bugs/n122-window-stalls-after-a-lost-disk.md) is still open.
