@@ -15,6 +15,7 @@ For so long the hall has two names. About 90 phones made crossings between them,
 | The same, with no crossing to a name that the phone has left in the last three minutes | 0.7 s |
 
 The rule holds only for partial phones in a dense crowd. If a Wi-Fi really splits there, the halves have only their lines and trunks for three minutes. `RenamedWifiTest` has a small hall: 150 kB, for 540.
+With this and [the other fixes](windows-that-stayed-open.md), one of those seeds of `congress` was run again, and kept every promise. Its p99 on Bluetooth was 4.1 s, from 64.
 
 ## `summit-links`
 
@@ -31,4 +32,5 @@ A radio with fixed links cannot sight its crowd, so each of 70 phones reckoned w
 | **All that as "20 radios at least", where stores have 2,000 events** | **32** |
 
 With the rule for stores of any size, `BasinTest` failed on three seeds of ten: its phones join rooms that spare air had brought them, and pull them too slowly on those links.
-The cell kept its promises even before, so it shows the air and not the lateness. Only `summit-links` itself can show that.
+The cell kept its promises even before, so it shows the air and not the lateness. `summit-links` then ran once, with the rule for stores of any size. Its p90 was 13.9 s, from 43.9, for a limit of 10, and no step was refused, where three had been.
+**But 782 views were still behind at its end, for 666 before.** That was not traced.

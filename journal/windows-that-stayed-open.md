@@ -9,7 +9,7 @@ The first guess was [the gap between sweeps](a-sweep-that-waited-for-orphans.md#
 So the time from a room's last old message to the closing of its gap was counted, for all 1,254 gaps in those two records. 1,130 took under 10 s, and **66 took 90 to 100 s,** which is how long orphans are kept.
 
 The joins of members who have said nothing are the last of a backfill. A sweep for a few events did not ask for their enrolments, a relay cannot say who has signed, and the sweep waited until they had lapsed. After a holder's round the loss was forgotten, so that could repeat.
-Now a room with a gap always asks for needs, a sweep that waits for nothing but orphans ends after 10 s, and a holder's round passes its loss on (`LostOrphanTest`). `congress` was not run again for this entry.
+Now a room with a gap always asks for needs, a sweep that waits for nothing but orphans ends after 10 s, and a holder's round passes its loss on (`LostOrphanTest`). One of those seeds then kept every promise.
 
 The first guess was a fault too. A settled sweep that leaves a gap open is now repeated after 6 s, doubling to 48 s, whatever the crowd (`GapClosingTest`).
 
