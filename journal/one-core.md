@@ -66,5 +66,5 @@ A hub stores and passes on every event of the venue, so its turns took 0.3 s. Th
 
 - **The full collection of about a second** still starts [the crowd's moves](where-the-time-goes.md#what-stands-in-the-way). G1 has none, and took 44% of the core for 37% above. It needs room in the heap, so it is the next trial for a gateway of one core and 1 GiB or more.
 - The check of the store's rows takes 6% of the core for good, and the pass that looks for files 4% for the first minutes.
-- A hub does about twice another gateway's work, and should have two cores.
+- A hub does about 1.5 times another gateway's work, and should have two cores.
 - Every server checks four curve operations for each enrolment, which is a quarter of the node's thread while a venue signs in.

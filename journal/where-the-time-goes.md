@@ -29,24 +29,24 @@ The benchmark's browsers leave a gateway sooner than the app does: after 1.6 s o
 | | The code | Result |
 | --- | --- | --- |
 | 1 | `aff6483a` | It died in the arrival, since [each enrolment moved two million entries](tiered-held-set.md) |
-| 2 | With that mended | The gateways' browsers had arrived after 181 s, and then moved 84,000 times. The p99 between gateways was over 20 s in 12 stages of 13. 498 requests were never answered, and readers lacked 414,511 deliveries when their shares ended |
+| 2 | With that mended | The gateways' browsers had arrived after 181 s, and then moved 85,000 times. The p99 between gateways was over 20 s in 12 stages of 13. 498 requests were never answered, and readers lacked 414,511 deliveries when their shares ended |
 | 3 | `b26b7ed7`, with [the changes for one core](one-core.md) | The table below. Every request was answered, and 144 of 19,785 sends were refused |
 
 The check of run 3 failed on four counts.
 
-- **Nine deliveries came after a later message of the same sender,** all in one share of gateways' browsers. That was not traced.
+- **Nine deliveries came after a later message of the same sender,** all in one share of gateways' browsers. That was not traced. Our guess is a reader who was still filling a gap when it moved to a gateway that was behind.
 - **29 phones had one to 265 members too few** in one room, five minutes after the talk. Each had every message. 78 phones were still fetching history.
 - Readers lacked 1,069 deliveries. All were of the first 24 s, when those readers had not yet arrived, and a newcomer does not scroll back.
 - Nine servers' histories were not read within the benchmark's three minutes. A script on each machine then compared all 1,002 rooms' talk of the run and their state: all ten servers were equal, in runs 2 and 3.
 
 ## The table
 
-Times are in seconds. A phase's figures are of machines or people, and a request's are of deliveries.
+Times are in seconds. A phase's figures are of machines, or of the people of the middle share, and a request's are of deliveries.
 
 | Phase | Limit | Half | 90% | The last | Why the last were last |
 | --- | --- | --- | --- | --- | --- |
-| A home server starts | 0.4 | 8 | 14 | 14 | It ran a profiler |
-| A gateway starts | 0.4 | 18 | 26 | 26 | It ran a profiler, and had the compiler on its one core |
+| A home server starts | 0.4 | 8 | 14 | 14 | A slower machine: it was also the last to copy its store |
+| A gateway starts | 0.4 | 18 | 26 | 26 | The same |
 | Browsers at home are reading | 2 | 53 | 62 | 66 | They queue for the node's one thread, which also feeds phones |
 | Browsers at gateways are reading | 14 | 110 | 124 | 135 | More work: the first hub passes on all events. Its browsers hold the shares' places at the door |
 | Phones are in their rooms | | 31 | 50 | 85 | Their machines were saturated. In run 2, servers were also still reading the rooms' hints |
@@ -97,4 +97,4 @@ The rest is the tunnel, the sampler and the host. A gateway's node thread also w
 
 1. **Moves feed on themselves.** A gateway's full collection stops it for about a second, every 100 to 200 s. Browsers leave it, and each move costs handshakes, a sign-in, a first sync and pages at the next, which then pauses too. Run 3 had 80,000 moves, where the faults called for about 11,000. The app is more patient, and how it fares at this size is not known.
 2. **Phones fetch their rooms' whole past,** up to 270,000 events each. In run 2 that was a fifth of a gateway's core, and it fills the phones' own. A server's ration for answers is 28% of a core, and does not yield to its guests.
-3. **The first hub has twice the work** of another gateway, and all talk passes it.
+3. **The first hub has about 1.5 times the work** of another gateway, and all talk passes it.
