@@ -36,6 +36,8 @@ On four cores, with 5,000 readers at 1,000 a second, on one machine in turn:
 - **G1 copied its caches up to 15 times.** With a tenuring threshold of 1, its pauses on four cores went from 30 to 45 ms to 22 to 28. The threshold is 2, since the serial collector shares it. With 512 MiB a full collection of 0.2 to 0.4 s now comes every 45 s, where it came every two minutes, and that was not traced to either change.
 - Transparent huge pages gained 2%, and are left out.
 
+With 512 MiB, two million events, 2,000 browsers and 50 messages a second, eight stages of five minutes had p99s of 182, 191, 152, 98, 169, **377**, 217 and 180 ms, for a limit of 250. The peak was 438 MiB, and every reader got every message. That was 40 minutes, and not the hour.
+
 ## The crowd's own pauses
 
 The p99 of 242 to 265 ms at 5,000 readers was the benchmark's. In 16 stages on two machines, the four in which its generator was on time had a p99 of 121 to 137 ms, and the others 154 to 264. Its collector paused for 120 to 190 ms. `harbor bench clients` now runs under ZGC. Shenandoah kept the generator on time too, but had p99s of 174 to 568 ms, on a slower machine.

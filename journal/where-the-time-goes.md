@@ -93,8 +93,37 @@ The rest is the tunnel, the sampler and the host. A gateway's node thread also w
 - Talk needs two commits and a write for each reader on a server, who are 250 in the largest room of a gateway. Phones add their link's delay.
 - In calm, a gateway's 3,100 deliveries and its heartbeats need 8% of its core. Without phones, it takes 37%.
 
+## Beyond the target
+
+One run at `be0c41c0` with the same changes, and no faults. Seven gateways had two cores each, as the manual advises, which they shared with the tunnel. They then use G1. Their browsers had arrived after 85 s, and **none moved until the rate was 32 times the target's.**
+
+| Messages a second: typical, slowest 1% | Home to home | Gateway to gateway | To phones |
+| --- | --- | --- | --- |
+| 50 | 0.11, 1.4 | 0.13, 0.64 | 0.52, 2.1 |
+| 200 | 0.08, 0.29 | 0.34, 1.7 | 0.63, 3.8 |
+| 400 | 0.10, 0.36 | 0.58, 2.0 | 0.72, **12** |
+| 50, while 15,000 join one room in 20 s | 0.11, 0.72 | 0.40, 1.5 | 1.4, **26** |
+| 800 | 0.10, 0.33 | 1.4, **31** | 1.3, 203 |
+| 1,600 | 0.20, 0.99 | 5.1, 60 | 1.6, 173 |
+
+The phones give first, at 400 a second, and the first hub at 800. It was 20,000 events behind after the 1,600, and level a minute later. Two sends were refused beside 64,338 messages, and a home server used 3.2 of its 8 cores.
+**Its check failed too.** Every browser got everything, but readers on phones lacked 1,411 deliveries 90 s after the talk. 37 phones had too few members in a room, and one of them also two messages too few, which was not traced. The benchmark read no server's history in time. All ten held as many events, and by the script they were equal in the 160 rooms that phones were in.
+
+## The simulations at full size
+
+| | At `aff6483a` | Later |
+| --- | --- | --- |
+| `congress`, seed 9501 | 19 refusals and 15 late rooms. The last latecomer took 189 s | |
+| 9502 | One unequal view, 10 refusals, 8 late rooms, 236 s | Every promise held, at `be0c41c0` |
+| 9503 | Two unequal views, 17 refusals, 10 late rooms, 312 s | One unequal view, and 122 s, at `54e598cc` |
+| `summit`, seeds 1 and 6811 | | Both held, at `54e598cc` |
+| `summit-floor` | Seed 1 held | Seed 1 held at `54e598cc`, and 6811 at `3bb22fcd` |
+| `summit-links`, seed 1 | A p90 of 43.9 s, 666 views behind, 3 refusals | 13.9 s, 782 and none, at `be0c41c0` |
+| 6811 | | 50.2 s, 857 and none, at `be0c41c0` |
+
 ## What stands in the way
 
 1. **Moves feed on themselves.** A gateway's full collection stops it for about a second, every 100 to 200 s. Browsers leave it, and each move costs handshakes, a sign-in, a first sync and pages at the next, which then pauses too. Run 3 had 80,000 moves, where the faults called for about 11,000. The app is more patient, and how it fares at this size is not known.
 2. **Phones fetch their rooms' whole past,** up to 270,000 events each. In run 2 that was a fifth of a gateway's core, and it fills the phones' own. A server's ration for answers is 28% of a core, and does not yield to its guests.
 3. **The first hub has about 1.5 times the work** of another gateway, and all talk passes it.
+4. **The benchmark seldom reads a server with two million events within its three minutes,** though a script on the server's machine takes about 25 s. The cause was not traced, and until it is mended no such run can pass the check.
