@@ -26,6 +26,9 @@ final class Air {
 
   final List<Said> said = new ArrayList<>();
 
+  /** Otherwise each listener misses a tenth of the frames. */
+  boolean isLossless;
+
   private final Conference conference;
   private final List<Set<Peer>> halls = new ArrayList<>();
   private Predicate<Item> jammed = item -> false;
@@ -149,7 +152,7 @@ final class Air {
       for (Set<Peer> hall : halls) if (hall.contains(owner)) listeners.addAll(hall);
       listeners.remove(owner);
       for (Peer each : listeners) {
-        if (conference.random.nextInt(10) > 0)
+        if (conference.random.nextInt(10) > 0 || isLossless)
           each.tell(replica -> replica.heard(each.radio, EVERYONE, frame));
       }
     }

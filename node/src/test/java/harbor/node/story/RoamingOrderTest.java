@@ -181,8 +181,11 @@ class RoamingOrderTest {
   void aPhoneAsksAnOfflineGatewayOnceAMinuteAndStopsWhenItHasBeenOnline() {
     Peer gateway = venue.gateway("gateway");
     List<Peer> phones = misleadWithFastPhones(gateway);
+    // A question or an answer that is lost is rightly made up for within the minute.
+    venue.air.isLossless = true;
     assertThat(pollsInTenMinutes()).isBetween(1L, 10L * phones.size());
 
+    venue.air.isLossless = false;
     venue.internet.connect(gateway);
     venue.pass(180_000);
     assertThat(pollsInTenMinutes()).isZero();
