@@ -32,7 +32,15 @@ The election alone was run with 350 or 400 phones, on five seeds. Each row has t
 
 ## What ships
 
-The figures are still to come.
+**`keynote-hall` meets both goals at the median, but about one seed in five still misses a limit.** Each row has new seeds. Nothing was lost in any run. The last change, which ends bids under brisk talk, came after all of them.
+
+| Build and seeds | Half of the phones level | Nine in ten | The last: median (worst) | Air: median (worst) | Runs that held |
+| --- | --- | --- | --- | --- | --- |
+| Before: 8101 to 8105 | 18.6 s | 20.2 s | 33.2 (**79.3**) s | **3.89 (5.54)×** | 0 of 5 |
+| The first bids: 8201 to 8210 | 13.0 s | 14.5 s | 17.3 (32.5) s | 2.13 (**4.49**)× | 7 of 10 |
+| Every candidate answers a bid, and slow clocks are allowed for: 8301 to 8310 | | | 15.1 (**46.5**) s | 2.48 (**3.58**)× | 8 of 10 |
+| A busy hub is measured rightly from afar: 8501 to 8504 | 11.5 s | 13.2 s | 18.3 (**66.3**) s | 2.20 (**3.13**)× | 3 of 4 |
+| The limit; the goal; the floor | | | 45; 20; 5.5 s | 3; 2.5; 0.9× | |
 
 **The floor.** The rush is 137 kB, and deflates to 490 shares, which are 129 kB on the air and 144 kB at a tenth lost. A hub's radio sends that in 11.5 s, beginning a second after the first word.
 So it ends 2.5 s after the last word, and with a second of flight for each of three hubs in a row, the floor is **5.5 s**. The floor of the air is the authors' 166 kB, three hubs' 432 and 24 of later talk: **0.9×**.
@@ -50,6 +58,9 @@ So it ends 2.5 s after the last word, and with a second of flight for each of th
 | In all: 2.24× | 1,552 |
 
 **Why the last are last.** They stand in corners, 16 to 17 m from their hub, and hear half of its frames. Their top-ups can double what that hub sends, and the hubs behind it wait for that.
+
+**Why some seeds still miss.** A gateway in a corner makes five hubs, which is about 3×. And where only two or three phones are left in a corner, their few calls say little, and the bonus for a central place decides.
+On seed 8501 six hubs in a row were so elected 15 to 20 m from that corner, whose last phone took 66 s. Left to try: such orphans call more often, so that a bidder can measure them as it does a hub.
 
 **As processes,** 70 phones and a gateway stood in a room of 24 by 6 m, on five cores. They were level after 19.7 s, and nothing was lost. But they took **6.8×**, where the simulator has 6.6 s and 2.8×.
 The excess is mostly queries and replies in the 40 s after the rush. That was one run, and it was not traced. So real processes do not confirm the gain.
