@@ -51,6 +51,8 @@ final class OneKey extends X509ExtendedKeyManager {
   public @Nullable String chooseEngineServerAlias(
       String type, Principal[] issuers, SSLEngine engine) {
     if (!type.equals(key.getAlgorithm())) return null;
+    // Android's library fails if it is asked for its session here, and no home server runs on it.
+    if (!engine.getClass().getName().startsWith("sun.")) return ALIAS;
     return engine.getHandshakeSession() instanceof ExtendedSSLSession session
             && session.getRequestedServerNames().contains(HomeListener.FULL_PACKETS)
         ? PADDED_ALIAS
