@@ -6,6 +6,7 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -106,9 +107,12 @@ final class TipPoll {
       return !shownLacking.isEmpty();
     }
 
-    /** Whether it has named a tip which is lacking here, and which the earlier round had not. */
+    /**
+     * Whether the tips that were lacking in the earlier round have all been superseded. A server
+     * that is catching up itself names ever newer tips too, but beside the same last one.
+     */
     boolean goesBeyond(Round earlier) {
-      return !earlier.shownLacking.containsAll(shownLacking);
+      return Collections.disjoint(earlier.shownLacking, shownLacking);
     }
 
     /** Whether a server that knows of no gap has named all its tips. */
