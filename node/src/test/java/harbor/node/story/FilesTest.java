@@ -88,14 +88,20 @@ class FilesTest extends FileStory {
     assertThat(millisToFetch(ben, blob, true)).isLessThan(30_000);
   }
 
+  /** The air loses about a tenth of the talk at first, file or not, so a p90 would be chance. */
   @Test
   void talkGoesAheadOfAFileOnTheSameRadio() {
-    assertThat(ninetiethWaitMillis(true)).isLessThan(ninetiethWaitMillis(false) + 500);
+    List<Long> alone = sortedWaits(false);
+    long promptMillis = alone.get(alone.size() / 2) + 500;
+    long late = alone.stream().filter(wait -> wait >= promptMillis).count();
+
+    assertThat(sortedWaits(true).stream().filter(wait -> wait >= promptMillis).count())
+        .isLessThan(late + alone.size() / 25);
   }
 
-  private long ninetiethWaitMillis(boolean withFile) {
+  private List<Long> sortedWaits(boolean withFile) {
     List<Long> waits = new ArrayList<>();
-    for (int seed = 1; seed <= 10; seed++) {
+    for (int seed = 1; seed <= 20; seed++) {
       conference = new Conference(seed);
       Peer ana = open(conference.member("ana" + seed + withFile));
       Peer ben = open(conference.member("ben" + seed + withFile));
@@ -116,7 +122,7 @@ class FilesTest extends FileStory {
       assertThat(fileBytesOnAir() > 200_000).isEqualTo(withFile);
     }
     Collections.sort(waits);
-    return waits.get(waits.size() * 9 / 10);
+    return waits;
   }
 
   @Test
