@@ -50,7 +50,7 @@ Ten gateways at 50 a second took 70 kbit/s each way, with a p99 of 0.44 s on 256
 
 ## On real processes
 
-`bench line` at `85f4c232` on a quiet machine, with seeds 401 to 403, lost nothing and **missed two limits**. The simulator shows neither, and their causes have not been traced.
+`bench line` at `85f4c232` on a quiet machine, with seeds 401 to 403, lost nothing and **missed two limits**. The simulator showed neither. [Both were traced later](the-line-on-real-processes.md).
 
 | Stage | p99 | Limit |
 | --- | --- | --- |
@@ -82,6 +82,5 @@ The machine had two to four times as many busy threads as cores during the follo
 ## What is left
 
 - Someone who said much during an outage waits for her own past, and for the past of what she answered. In a busy room that can be much of the room. With every talker of a 200 s outage still talking, the first five seconds on 2 Mbit/s had a p99 of 6 s in the simulator.
-- Files share the last class with the backlog, and do not wait for it.
 - A stolen gateway can win the election and carry nothing. Each other gateway then carries for itself within about 20 s, or 80 s if the liar says that it is behind. One that also trickles old events is not found out.
 - Deflating people's marks together lets the length of a batch say something of them, to whoever both writes marks and watches the line.
