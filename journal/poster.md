@@ -62,6 +62,18 @@ Two gateways of two cores each, under TLS, that have never reached their home se
 | 12 | 100.4 s | 194 ms | 174 and 587 ms |
 | 13 | 100.4 s | 266 ms | 191 and 1,000 ms |
 
+Those runs had a load of about 30 on 32 cores, and came before the headcount's reports. The final code, with other tests on the gateways' cores:
+
+| Seed | Load | The last is in after | Talk, p99 | From the word to the first message |
+| --- | --- | --- | --- | --- |
+| 14 | 72 to 80 | 101.8 s | 654 ms | 450 and 3,229 ms |
+| 11 | 80 to 67 | 101.0 s | 637 ms, and **43 sends were refused as overloaded** | 359 and 7,024 ms |
+| 12 | 67 to 30 | 100.6 s | 237 ms | 201 and 2,205 ms |
+
+The load is the likely cause, but no run on a quiet machine has shown that.
+
+Three real servers were also killed, frozen, wiped and rolled back in eight rounds. They gave 2,397 numbers, none twice, and each gave again within 19 s of its start. Their count for the cap ended 5% short, since a kill loses what has not been reported.
+
 ## What failed
 
 - **The first build gave a number twice on every seed of the property test.** A new run read the earlier claims by listing the store's opaque events, and no store lists that kind: it returned none, with no complaint. Runs now read the servers' own rooms.
