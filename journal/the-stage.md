@@ -72,3 +72,4 @@ In one trial in Chromium, with 3,000 votes imported over ten seconds, a screen w
 - **A link with the room's id and 128 random bits.** It had 73 characters, and a hall's computer with no internet and no badge has no way to be sent one. A hall's link now has 16 digits. Its digest is public, so finding it takes about 2⁶³ hashes, for what is on a wall.
 - **Taking the voter's own choices from the node's list.** Between the echo of one ballot and the next reading, a second tap forgot the first choice.
 - **Counting in the page without those whom its user has blocked.** A poll then had another result for her, and stayed open if she had blocked its chair. Ballots and closings have no words, so they now pass an ignore list.
+- **Taking a mark with no version to be for the first wording.** An asker wrote an insult and edited it into a question. A chair's plain 🆗 on that, as a stock client sends it, put the insult on the screen. A poll could hide behind an edit that was deleted later. Such a mark now approves nothing that was ever edited. The mark does not name the edit, so a host that lacks the edit is still deceived until it comes.

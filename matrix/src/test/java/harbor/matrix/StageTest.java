@@ -162,6 +162,22 @@ class StageTest {
   }
 
   @Test
+  void aPlainReactionToAnEditDoesNotApproveTheWordsBehindIt() {
+    String question = east.says(ana, "❓ Fool");
+    String poll = east.says(ana, "📊 Fool?\n1️⃣ Yes\n2️⃣ Very");
+    for (String each : List.of(question, poll)) {
+      String disguise = east.edits(ana, each, "❓ Why?");
+      east.reacts(east.chair(), each, "🆗");
+      assertThat(east.screen().toString()).doesNotContain("Fool");
+      east.deletes(ana, disguise);
+      assertThat(east.screen().toString()).doesNotContain("Fool");
+    }
+
+    east.marks(question, "🆗");
+    assertThat(east.projected()).containsExactly("Fool");
+  }
+
+  @Test
   void anUnnamedAskerStaysOffTheScreenWhateverSheEdits() {
     String question = east.says(ana, "❓ " + "ü".repeat(400) + "\n#harbor unnamed");
     east.marks(question, "🆗");

@@ -90,6 +90,7 @@ public sealed interface StageItem {
     }
 
     private static @Nullable String wordsNamedBy(Mark mark, Placed message, Chairs chairs) {
+      if (mark.nameDigest().isEmpty() && wasEdited(message, chairs)) return null;
       if (mark.edit() == null) return wordsOf(message);
       if (!chairs.room().editsOf(message.id()).contains(mark.edit())) return null;
       Placed edit = requireNonNull(chairs.history().placed(mark.edit()));
@@ -125,6 +126,7 @@ public sealed interface StageItem {
       for (Reaction each : reactions) {
         Mark mark = Mark.in(each);
         if (mark == null || !chairs.test(each.sender())) continue;
+        if (mark.status().isOnScreen() && wasEdited(entry.placed(), chairs)) continue;
         last = mark;
         if (mark.status().isOnScreen()) lastPutUp = each.order();
       }
@@ -156,6 +158,11 @@ public sealed interface StageItem {
       return Question.of(entry, reactions, chairs);
     Poll poll = Poll.in(entry);
     return poll == null ? null : TalliedPoll.of(entry, poll, reactions, chairs);
+  }
+
+  /** Then a mark that names no wording may be for other words, even if the edit is deleted. */
+  private static boolean wasEdited(Placed message, Chairs chairs) {
+    return !chairs.room().editsOf(message.id()).isEmpty();
   }
 
   private static String textOf(Placed wording) {
