@@ -57,7 +57,7 @@ class ScreeningIT extends BrowserTest {
     his.node().join(venue.room);
     olga = enter(organisers, venue.room).tab();
     ana = arrive(gateway, "u3");
-    his.say(venue.room, "A walrus asks");
+    his.say(venue.room, "❓ A walrus asks");
     ana.choose(ana.message("walrus"), "Reply");
     ana.send("A penguin answers");
     new Chat(olga).choose(new Chat(olga).message("walrus").first(), "^Pin");
