@@ -29,14 +29,15 @@ The witness, the notice of new peers, the rousing of subscribers and queries tha
 
 ## What went
 
-About 80 lines, and so **the aim was missed.**
+About 70 lines, and so **the aim was missed.**
 
-- A relay asked a newcomer for its enrolment when it heard its first urgent query.
 - Over slow connections, a relay that had missed nothing answered before it looked for a keeper.
 - What had been asked on slow broadcasts was given up as soon as there was a parent.
 - A phone with no parent asked every 6 s for a room that it had just joined.
 
 ## What failed
+
+**Asking a newcomer for its enrolment at its first urgent query was deleted and brought back.** Without it one seed of `CatchUpTest` showed live talk late. That is most likely the draw: 60 other seeds passed, and undoing any of two other changes passed that one too. Why the talk was late was not traced.
 
 **`RelayCache` was deleted and brought back.** Every test passed with it switched off. Then the draws changed, and in `CarriedRoomsTest` a phone's backfill stalled for 25 s and more, twice.
 Two members behind one relay fetched a room within seconds of each other. A source does not give one neighbour the same event twice in a moment, and it skips such a request silently. That fits the trace, and the test passed with the cache back.

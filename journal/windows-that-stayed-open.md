@@ -17,6 +17,7 @@ The first guess was a fault too. A settled sweep that leaves a gap open is now r
 
 Twenty-four phones start together, and their tree needs some seconds to reach the gateway. Meanwhile one takes a stranger's word, and then answers as a keeper. That word passes round, and all stay keepers once the gateway is in reach.
 In `CarryingTest` they lacked 30 messages for 120 to 217 s, by the draw. In a server's tree a phone is now a keeper only on a word that it got with a server in reach. Two such runs then caught up in 16 s.
+**A remainder is open.** A second opinion can come from a peer that has not yet heard of the gateway, and counts all the same. On one seed of four, a phone then waited 33 s for its next sweep, and caught up after 50 s.
 
 ## A gap that closed too soon
 
