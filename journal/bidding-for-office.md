@@ -70,6 +70,9 @@ The excess is mostly queries and replies in the 40 s after the rush. That was on
 - Without a server, a silent crowd has its first hub after 18 s, and not 12.
 - Hubs that die are replaced more slowly, and fewer are spare. Where 35 of 90 phones were killed twice, talk's p90 was 7.5 and 9.7 s on two seeds, and 16.4 s on an earlier build. Without any bids it was 4.1 and 3.2 s.
   So nobody bids under brisk talk, except after a rush, and it is now 8.9 and 7.1 s. That gave back some of the gain in `hall`: 1.87× with bids throughout, and now 2.14×, on seed 1. A hall that talks briskly from its start is therefore elected nearly as before.
+- **Slow radios bid too,** in a silent crowd that has just switched on, since a radio's speed is known only once it has sent long frames. `changeover` then starts with about 5 hubs, where it had 11.
+  With the server standing first in any crowd, its p90 while people walk was 10.2 to 10.8 s on three builds, and 6.3 s before. Where the server waits its turn it is 6.5 s. All that is of seed 1, and **it is not mended**.
+  [A patch](bidding-for-office-server-waits.patch) lets the server go first only among over 100. But that count is taken 4 s after the start, when `keynote`'s gateway has heard 55 of 500, so it would switch the rule off by chance. The mend is to know the radio's speed from the start.
 
 ## What failed
 
