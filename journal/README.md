@@ -36,6 +36,8 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [No rate for Bluetooth](no-rate-for-bluetooth.md)
 - [A coded roster](a-coded-roster.md), with [`a-coded-roster-first-message.patch`](a-coded-roster-first-message.patch)
 - [An offered event passed a relay's other children by](offers-through-a-relay.md)
+- [Bidding for office](bidding-for-office.md), with [`bidding-for-office-top-ups-last.patch`](bidding-for-office-top-ups-last.patch)
+- [Switching sync's mechanisms off](switching-off.md), with [`switching-off-newest.patch`](switching-off-newest.patch), [`switching-off-one-tree.patch`](switching-off-one-tree.patch), [`switching-off.patch`](switching-off.patch)
 
 ## Catching up
 
@@ -84,6 +86,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Backup and restore](backup.md)
 - [PostgreSQL's settings: translate or refuse](postgres-settings.md)
 - [One store in a data folder](one-store-in-a-folder.md)
+- [An enrolment moved two million entries](tiered-held-set.md)
 
 ## Servers
 
@@ -101,6 +104,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [A compact stream that all readers share](compact-stream.md)
 - [Gathering writes, and the JVM's own share](gathering-writes.md)
 - [Bulk work yields before talk is refused](bulk-before-talk.md)
+- [A gateway of one core in a full venue](one-core.md), with [`one-core-event-cost.patch`](one-core-event-cost.patch)
 
 ## Clients
 
@@ -115,6 +119,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [A guest's keys and her tokens are kept together](keys-and-tokens-together.md)
 - [A person's own state follows her](own-state.md)
 - [Why a person's own state is not sealed from the servers](sealing-own-state.md)
+- [A brake on spam](spam-brake.md)
 
 ## The web app
 
@@ -130,6 +135,9 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [One place decides whose words and names are shown](whose-words-are-shown.md)
 - [Languages](languages.md)
 - [A reload fetches nothing that the browser has](a-reload-fetches-nothing.md)
+- [How far an urgent announcement has come](urgent-count.md)
+- [A talk's questions, polls and screen](the-stage.md)
+- [A talk has a page](talk-pages.md)
 
 ## Android
 
@@ -149,6 +157,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Reports](reports.md)
 - [A demo that makes its point in a minute](demo.md)
 - [One package, and a network that does not fail in silence](installing-and-the-venues-network.md)
+- [A poster admits people](poster.md)
 
 ## The lab and the tests
 
@@ -197,6 +206,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [`congress` after the fixes](congress-after-the-fixes.md)
 - [A venue of 30,000 on rented machines](congress-machines.md)
 - [The congress, and what a phone starts with](congress.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Earlier designs of sync
 

@@ -639,3 +639,5 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y102](y102-wide-hall-costs-air.md) | A wide hall of 100 phones sends over three times the message bytes | **partly fixed** | `FuzzTest.whatOnceFailed`, with `wide-hall-taken-for-a-row`; expected to fail: `OpenBugsTest.aWideHallSendsAtMostThreeTimesTheMessageBytes` | Talk across six to nine Bluetooth cells in a row misses its 10 s again (K21) |
 | [Y107](y107-lossless-connections-overrun-the-channel.md) | On connections that lose nothing, a backlog can still outrun the rate of a congested channel | the rate is gone | None | See [no rate for Bluetooth](../no-rate-for-bluetooth.md) |
 | [Y108](y108-talk-is-late-after-a-burst.md) | After a burst on lossy Bluetooth connections, new talk misses its 10 s | fixed | `OpenBugsTest.talkIsInTimeSoonAfterABurstOnLossyConnections` | See [one queue](../one-queue.md) |
+| [PR1](pr1-a-silent-author-is-never-asked.md) | A node behind a hub that gives only stubs did not ask the silent author | fixed | `ErasureTest.aHubThatGivesOnlyStubsIsGoneAroundWhateverTheSeed` | One request in 5 s for each such stub |
+| [PR2](pr2-a-ban-does-not-wait-for-a-parcel.md) | A ban from an old store was signed while its subject's talk was arriving | fixed | `RecoveryTest.aBanFromAnOldStoreKeepsWhatSheHadSeenWhateverTheClocksSay`, on one draw | False shares can hold a ban up for 28 s, and not 14 |
