@@ -12,6 +12,7 @@ import harbor.lab.process.Loner;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,15 +95,20 @@ class MonitoringIT {
     home.awaitTexts(room, "here");
 
     spare.kill();
-    Shell.await("it is missed", () -> findings(home).contains("“Spare” is out of reach"));
+    String missed = "“Spare” is out of reach";
+    awaitFindings(home, "it is missed", now -> now.contains(missed));
 
     spare = venue.start(second);
-    Shell.await("it is back", () -> !findings(home).contains("Spare"));
+    // A server that is in reach has its own findings shown under its name, without quotes.
+    awaitFindings(
+        home,
+        "it is back",
+        now -> now.contains("Spare: No gateway has connected yet.") && !now.contains("“Spare”"));
 
     spare.kill();
-    Shell.await("it is missed again", () -> findings(home).contains("Spare"));
+    awaitFindings(home, "it is missed again", now -> now.contains(missed));
     venue.shell.runHarbor("venue revoke v u6 --keep-nothing --force");
-    Shell.await("none is missed", () -> !findings(home).contains("between the home servers"));
+    awaitFindings(home, "none is missed", now -> !now.contains("between the home servers"));
   }
 
   @Test
@@ -243,6 +249,15 @@ class MonitoringIT {
   private void awaitReadiness(RunningNode node, String part) throws Exception {
     Shell.await(
         "readiness says " + part, () -> get(venue.shell, node, "/health/ready", "").contains(part));
+  }
+
+  private static void awaitFindings(RunningNode node, String what, Predicate<String> condition)
+      throws Exception {
+    try {
+      Shell.await(what, () -> condition.test(findings(node)));
+    } catch (AssertionError e) {
+      throw new AssertionError(e.getMessage() + ", and the findings are " + findings(node), e);
+    }
   }
 
   private static JsonNode overview(RunningNode node) throws Exception {
