@@ -641,3 +641,4 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y108](y108-talk-is-late-after-a-burst.md) | After a burst on lossy Bluetooth connections, new talk misses its 10 s | fixed | `OpenBugsTest.talkIsInTimeSoonAfterABurstOnLossyConnections` | See [one queue](../one-queue.md) |
 | [PR1](pr1-a-silent-author-is-never-asked.md) | A node behind a hub that gives only stubs did not ask the silent author | fixed | `ErasureTest.aHubThatGivesOnlyStubsIsGoneAroundWhateverTheSeed` | One request in 5 s for each such stub |
 | [PR2](pr2-a-ban-does-not-wait-for-a-parcel.md) | A ban from an old store was signed while its subject's talk was arriving | fixed | `RecoveryTest.aBanFromAnOldStoreKeepsWhatSheHadSeenWhateverTheClocksSay`, on one draw | False shares can hold a ban up for 28 s, and not 14 |
+| [nf1](nf1-a-test-takes-a-report-for-an-absence.md) | A test took a home server's report for its absence | fixed | `MonitoringIT.aHomeServerThatDiesIsNamedByTheOther` | The test waits up to 10 s longer |
