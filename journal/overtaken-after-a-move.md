@@ -1,0 +1,29 @@
+# Nine deliveries that seemed to be overtaken
+
+**The fix is not in the benchmark yet.** It is in [the patch](overtaken-after-a-move.patch), with its test.
+
+## The problem
+
+In [the venue's third run](where-the-time-goes.md#three-runs), nine deliveries came after a later message of the same sender. The record has only their count, so **their cause is likely, and not proved.**
+
+## A false alarm in the reader
+
+`Reading` remembers each sender's latest message across a move to another host. That is too strict:
+
+1. A limited timeline leaves out a message, and the reader has not scrolled back to it. A newcomer never does.
+2. The host gives that sender's next message.
+3. The reader moves to a gateway that is behind, and starts afresh there.
+4. That gateway catches up, and gives both messages in their order. The first is new to the reader, and is counted as overtaken.
+
+Both hosts are right, and [a client inserts by the order key](../docs/client-api.md). `ReadingTest.aHostThatCatchesUpOvertakesNothingThatAnotherHostGave` plays these steps, and fails without the fix.
+The fix forgets the senders' latest messages at a limited timeline. The check is then weaker by just that: it compares no two messages that have a limited timeline between them.
+
+## Why it is the likely cause
+
+All nine were in one of the three shares of gateways' browsers. Rooms and gateways are drawn for each person, whatever the share. So a gateway that gave talk out of order would most likely have shown in all three, while one reader's move shows in one.
+The run also had what the steps need: newcomers who did not scroll back, many moves, and gateways up to 146 s behind.
+
+## What was not ruled out
+
+A sender may move to a gateway that lacks its last message, and have the next one drafted there with no link to it. Readers there would then get the two in the wrong order. That was not tried.
+The benchmark should record the reader, the host and both messages of such a fault. It was not run again, and only `ReadingTest` was run with the patch.
