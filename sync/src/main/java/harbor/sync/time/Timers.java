@@ -18,7 +18,11 @@ public final class Timers {
     }
   }
 
-  private final PriorityQueue<Entry> entries = new PriorityQueue<>();
+  /** A queue that has held more than this gives its memory back once it has drained. */
+  private static final int ENTRIES_KEPT = 4_096;
+
+  private PriorityQueue<Entry> entries = new PriorityQueue<>();
+  private int mostEntries;
   private long nowMillis;
   private long serial;
 
@@ -49,6 +53,11 @@ public final class Timers {
   }
 
   private long ringDue() {
+    mostEntries = Math.max(mostEntries, entries.size());
+    if (mostEntries > ENTRIES_KEPT && entries.size() < mostEntries / 8) {
+      entries = new PriorityQueue<>(entries);
+      mostEntries = entries.size();
+    }
     for (Entry next = entries.peek(); next != null; next = entries.peek()) {
       boolean current = next.alarm.atMillis == next.atMillis;
       if (current && next.atMillis > nowMillis) return next.atMillis;
