@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -40,7 +42,7 @@ public final class LooseEnds {
   private static final int STEP_EVENTS = 128;
   private static final int STEPS_AT_ONCE = 16;
 
-  private record End(Placed talk, long foundAt, boolean needsLink) {
+  private record End(Placed talk, long foundAt) {
     UserId author() {
       return talk.roomEvent().sender();
     }
@@ -54,6 +56,10 @@ public final class LooseEnds {
 
   /** By the hint of what is missing. */
   private final Map<Integer, List<End>> awaiting = new HashMap<>();
+
+  /** Talk whose link is not placed and points to before the goal, the latest link first. */
+  private final Queue<Placed> linkingIntoGap =
+      new PriorityQueue<>(Comparator.comparingLong(talk -> -talk.roomEvent().linkTimeBound()));
 
   private Map<UserId, Integer> strikes = new HashMap<>();
 
@@ -108,6 +114,8 @@ public final class LooseEnds {
    */
   public OrderKey wholeFrom(OrderKey goal) {
     goalTime = goal.time();
+    while (!linkingIntoGap.isEmpty() && mayLinkIntoWindow(linkingIntoGap.element()))
+      file(new End(linkingIntoGap.remove(), clock.getAsLong()));
     for (int step = 0; step < STEPS_AT_ONCE && !hasRead(goal); step++) {
       List<Placed> page = new ArrayList<>(store.pageBefore(room, readFrom, STEP_EVENTS));
       page.removeIf(each -> each.key().compareTo(goal) < 0);
@@ -174,18 +182,29 @@ public final class LooseEnds {
         && (talkBySpan.merge(placed.time() / RUSH_SPAN_MILLIS, 1, Integer::sum) >= RUSH_EVENTS
             || talk.parentHints().size() == RoomEvent.PARENTS_MAX)
         && isAccepted.test(placed)) lastRushAt = placed.time();
-    file(new End(placed, clock.getAsLong(), talk.linkTimeBound() > goalTime));
+    file(new End(placed, clock.getAsLong()));
   }
 
   private void file(End end) {
     if (isUnheeded(end)) return;
     RoomEvent talk = end.talk.roomEvent();
-    boolean seeksLink = end.needsLink && end.talk.previous() == null;
+    boolean lacksLink =
+        end.talk.previous() == null && !talk.previousHint().stream().allMatch(this::isPlaced);
+    boolean seeksLink = lacksLink && mayLinkIntoWindow(end.talk);
     for (int hint : seeksLink ? parentsAndLinkOf(talk) : parentsOf(talk)) {
-      if (store.placedWithHint(hint).stream().anyMatch(each -> each.room().equals(room))) continue;
+      if (isPlaced(hint)) continue;
       ends.put(end.talk.key(), end);
       awaiting.computeIfAbsent(hint, same -> new ArrayList<>(1)).add(end);
       return;
     }
+    if (lacksLink) linkingIntoGap.add(end.talk);
+  }
+
+  private boolean mayLinkIntoWindow(Placed talk) {
+    return talk.roomEvent().linkTimeBound() > goalTime;
+  }
+
+  private boolean isPlaced(int hint) {
+    return store.placedWithHint(hint).stream().anyMatch(each -> each.room().equals(room));
   }
 }
