@@ -29,7 +29,6 @@ class OpenSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Each fails in its own way", withExceptions = AssertionError.class)
   void theOtherSeedsKeepEveryPromise() {
     assertHold(Generator::scenario, 910713);
     assertHold(ThirdDay::scenario, 70068);

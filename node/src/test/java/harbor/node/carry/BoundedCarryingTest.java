@@ -54,6 +54,7 @@ class BoundedCarryingTest {
     Set<EventId> ownRooms = new HashSet<>();
     Set<EventId> own = new HashSet<>();
     Set<EventId> everHeld = new HashSet<>();
+    RoomEvent join = null;
     try (Carrier carrier = new Carrier(crowd, folder, TINY, seed % 2 == 1)) {
       for (int step = 0; step < 1_500; step++) {
         if (crowd.random.nextInt(40) == 0) carrier.failAfter(1 + crowd.random.nextInt(60));
@@ -62,7 +63,10 @@ class BoundedCarryingTest {
           people.set(step % people.size(), crowd.enrol(Role.ATTENDEE));
         Device author = crowd.oneOf(people);
         EventId room = crowd.oneOf(rooms);
-        if (step == 100 || step == 1_000) crowd.act(carrier.device, room, new Action.Join());
+        if (step == 100 || step == 1_000) join = crowd.act(carrier.device, room, new Action.Join());
+        // A failure can drop her own join, and nobody here answers a request for it.
+        if (join != null && step % 500 == 250 && !carrier.held().contains(join.id()))
+          giveWithItsPast(crowd, carrier, join);
         EventId answered = crowd.random.nextInt(8) == 0 ? lastPosts.get(room) : null;
         RoomEvent post = crowd.post(author, room, 1 + crowd.random.nextInt(300), answered);
         lastPosts.put(room, post.id());
