@@ -36,8 +36,9 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [No rate for Bluetooth](no-rate-for-bluetooth.md)
 - [A coded roster](a-coded-roster.md), with [`a-coded-roster-first-message.patch`](a-coded-roster-first-message.patch)
 - [An offered event passed a relay's other children by](offers-through-a-relay.md)
-- [Bidding for office](bidding-for-office.md), with [`bidding-for-office-top-ups-last.patch`](bidding-for-office-top-ups-last.patch)
+- [Bidding for office](bidding-for-office.md), with [`bidding-for-office-server-waits.patch`](bidding-for-office-server-waits.patch), [`bidding-for-office-top-ups-last.patch`](bidding-for-office-top-ups-last.patch)
 - [Switching sync's mechanisms off](switching-off.md), with [`switching-off-newest.patch`](switching-off-newest.patch), [`switching-off-one-tree.patch`](switching-off-one-tree.patch), [`switching-off.patch`](switching-off.patch)
+- [Other rooms that filled the air](other-rooms-that-filled-the-air.md)
 
 ## Catching up
 
@@ -60,6 +61,10 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [One trunk, checked by signed beats](one-trunk.md)
 - [History in one hop](history-in-one-hop.md), with [`history-in-one-hop-diverted-orders.patch`](history-in-one-hop-diverted-orders.patch)
 - [Citing the other side of a split](citing-late-branches.md)
+- [The doors open](the-doors-open.md)
+- [Windows that stayed open, and keepers that were none](windows-that-stayed-open.md)
+- [What the pull needs](what-the-pull-needs.md)
+- [A window widens over a link that it lacks](a-link-into-a-wider-window.md)
 
 ## Carrying for others
 
@@ -76,6 +81,8 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Forty gateways without the internet](many-gateways.md)
 - [One line for the whole venue, and talk before any backlog](one-line.md)
 - [A line that drops large packets](small-packets.md)
+- [Two stars that only a false peer joins](two-stars.md), with [`two-stars.patch`](two-stars.patch)
+- [Why the line was slower on real processes than in the simulator](the-line-on-real-processes.md), with [`the-line-on-real-processes-benchmarks.patch`](the-line-on-real-processes-benchmarks.patch), [`the-line-on-real-processes-needs.patch`](the-line-on-real-processes-needs.patch)
 
 ## The store
 
@@ -179,6 +186,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [The whole suite, side by side](test-suite.md)
 - [An honest lab](an-honest-lab.md)
 - [Judging the waits of real processes](pooled-waits.md)
+- [Nine deliveries that seemed to be overtaken](overtaken-after-a-move.md), with [`overtaken-after-a-move.patch`](overtaken-after-a-move.patch)
 
 ## Attacks and reviews
 

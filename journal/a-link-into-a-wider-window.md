@@ -1,7 +1,5 @@
 # A window widens over a link that it lacks
 
-**The fix is not in the product yet.** It is in [the patch](a-link-into-a-wider-window.patch), with its test.
-
 ## The problem
 
 In `audit faults --seed 31`, on real processes, a wiped phone called a window whole that lacked one message for 5 s.
@@ -37,4 +35,4 @@ Talk whose link points into the gap is kept in a queue, by the time of that link
 
 ## What was run
 
-With the patch, `ProvedWindowTest`, `BackfillTest` and `ScrollingBackTest` pass. The audit, the scenarios, the fuzzer's range and the other tests were not run. `overnight` and `doors-open` should be, since large rooms have more such links.
+`ProvedWindowTest.aWindowDoesNotWidenOverALinkThatItsHolderLacks` fails without the fix. The build's gates have run with it, but the audit and the fuzzer's range have not. That the lab's three runs had this cause is a guess.
