@@ -42,6 +42,16 @@ With 512 MiB, two million events, 2,000 browsers and 50 messages a second, eight
 
 The p99 of 242 to 265 ms at 5,000 readers was the benchmark's. In 16 stages on two machines, the four in which its generator was on time had a p99 of 121 to 137 ms, and the others 154 to 264. Its collector paused for 120 to 190 ms. `harbor bench clients` now runs under ZGC. Shenandoah kept the generator on time too, but had p99s of 174 to 568 ms, on a slower machine.
 
+On a quiet machine, `aff6483a` and `b51a0984` ran in turn, three times each, both under that generator. The two loads ran side by side, on cores of their own.
+
+| | p99 in ms, before | After | Thousand deliveries a core-second, median: before; after |
+| --- | --- | --- | --- |
+| 15,000 readers, eight cores, 2,000 a second | 6,686, 107, 105 | **107, 101, 102**, for a limit of 100 | 179; 178 |
+| 5,000 readers, four cores, 1,000 a second: the first 12 s | 333, 98, 130 | 99, 96, 97 | 101; 105 |
+| The next 12 s | 116, 94, 94 | 91, 94, 90 | 103; 99 |
+
+So on a large machine the options only spare a cold server its bad runs, and a delivery costs what it did. 15,000 still take 10 s to enter their rooms.
+
 ## A gateway that never caught up
 
 After 30,000 sign-ins, six of seven gateways stayed about 6,000 events behind for three minutes, idle, and caught up only when the talk stopped. [An earlier run](congress-machines.md#what-it-found) had seen such pauses, and suspected the `Fetcher`.

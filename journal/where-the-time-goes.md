@@ -115,10 +115,10 @@ The phones give first, at 400 a second, and the first hub at 800. It was 20,000 
 | --- | --- | --- |
 | `congress`, seed 9501 | 19 refusals and 15 late rooms. The last latecomer took 189 s | |
 | 9502 | One unequal view, 10 refusals, 8 late rooms, 236 s | Every promise held, at `be0c41c0` |
-| 9503 | Two unequal views, 17 refusals, 10 late rooms, 312 s | One unequal view, and 122 s, at `54e598cc` |
-| `summit`, seeds 1 and 6811 | | Both held, at `54e598cc` |
-| `summit-floor` | Seed 1 held | Seed 1 held at `54e598cc`, and 6811 at `3bb22fcd` |
-| `summit-links`, seed 1 | A p90 of 43.9 s, 666 views behind, 3 refusals | 13.9 s, 782 and none, at `be0c41c0` |
+| 9503 | Two unequal views, 17 refusals, 10 late rooms, 312 s | One unequal view at `54e598cc`. At `3bb22fcd` it missed only its last latecomer, with 123 s |
+| `summit`, seeds 1 and 6811 | | Both held, at `54e598cc` and `3bb22fcd` |
+| `summit-floor` | Seed 1 held | Seeds 1 and 6811 held, at `3bb22fcd` |
+| `summit-links`, seed 1 | A p90 of 43.9 s, 666 views behind, 3 refusals | 13.8 s, 815 and none, at `3bb22fcd` |
 | 6811 | | 50.2 s, 857 and none, at `be0c41c0` |
 
 ## What stands in the way
