@@ -57,7 +57,7 @@ The two seeds now take 8.8 and 11.6 s. The slowest of the test's 28 takes 12.8 s
 ## After bids, and the shorter frames
 
 - **`BoundedCarryingTest`, seed 10,** signed 8 receipts, where its fixture asks for over 10, and no more in 6,000 steps. An injected failure had dropped the carrier's own join, which nobody in that test gives again. The test now does, and passes. That pledges whose receipts never left had filled the tiny space is a guess.
-- **`FrameFuzzTest`** left 1% too much memory. The queue of alarms had once held 100,000 entries, and kept its array. It now gives that back.
+- **`FrameFuzzTest`** left 1% too much memory. The queue of alarms had once held 100,000 entries, and kept its array. It now gives that back. The test then held 11.9 to 12.3 MB after a flood of queries, for 11.9. That this was garbage was a wrong guess: a count of live objects gave the same. 2.5 MB were the boxed sums of remembered questions, which are now packed.
 - **`CrowdTest`** makes 704 connections on one seed, for 700. Three other seeds make 636 to 692, and two made 665 and 675 before. It is marked as a miss, up to 720.
 - **`changeover`** is marked for two misses, which [the bids](bidding-for-office.md) caused. The patch for them would redraw most tests with a gateway, and each such redraw has cost about five tests that lie near their limits.
 - Two seeds of `OpenSeedsTest` now hold, and are gates. Their causes were not shown to be mended.

@@ -55,6 +55,8 @@ public sealed interface Question {
     public Compare {
       Malformed.unless(
           !sums.isEmpty() && sums.size() <= SUMS_MAX && listed <= LISTED_MAX, Flaw.OUT_OF_RANGE);
+      // A server remembers thousands of questions.
+      sums = new IntList(sums);
     }
   }
 
