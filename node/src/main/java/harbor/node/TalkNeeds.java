@@ -4,6 +4,7 @@ import harbor.node.carry.Past;
 import harbor.node.replication.GuestRooms;
 import harbor.node.replication.NeedsFetcher;
 import harbor.node.replication.NeedsMessage;
+import harbor.node.replication.NeedsMessage.Urgency;
 import harbor.node.replication.NeedsServer;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
@@ -30,6 +31,7 @@ final class TalkNeeds implements GuestRooms.Host {
   private static final String PURPOSE = "needs";
 
   private static final long IDLE_MILLIS = 120_000;
+  private static final long NEW_MILLIS = 1_500;
 
   private final StoredHistory storage;
   private final Holdings holdings;
@@ -119,6 +121,19 @@ final class TalkNeeds implements GuestRooms.Host {
     if (source == null
         || isUrgent
         || (event instanceof RoomEvent talk && guestRooms.wants(talk.roomHint())))
-      fetcher.pursue(event, new NeedsFetcher.Errand(source == null ? from : source, isUrgent));
+      fetcher.pursue(
+          event,
+          new NeedsFetcher.Errand(
+              source == null ? from : source,
+              isUrgent ? Urgency.ANNOUNCEMENT : urgencyOfTalk(arrival, from)));
+  }
+
+  /** What a stream has pushed is new however long it took, since the line may be thin. */
+  private Urgency urgencyOfTalk(Arrival arrival, Neighbour from) {
+    boolean wasPushed = from.lane.isStream() && !arrival.bulk() && !arrival.repaired();
+    long ageMillis = storage.time.venueMillis() - arrival.event().clock();
+    return wasPushed || ageMillis < NEW_MILLIS + 2L * from.lane.roundTripMillis()
+        ? Urgency.NEW_TALK
+        : Urgency.LATE_TALK;
   }
 }

@@ -2,6 +2,7 @@ package harbor.node.replication;
 
 import harbor.node.replication.NeedsMessage.Names;
 import harbor.node.replication.NeedsMessage.Question;
+import harbor.node.replication.NeedsMessage.Urgency;
 import harbor.room.History;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
@@ -82,7 +83,7 @@ public final class GuestRooms {
   public void heard(Names names, Neighbour from) {
     if (open.remove(names.question()) != null) review.within(0);
     names.rooms().forEach(this::wantRoom);
-    NeedsFetcher.Errand errand = new NeedsFetcher.Errand(from, false);
+    NeedsFetcher.Errand errand = new NeedsFetcher.Errand(from, Urgency.NEW_TALK);
     for (int hint : names.hints()) fetcher.fetch(hint, errand);
   }
 

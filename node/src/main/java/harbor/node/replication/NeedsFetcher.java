@@ -1,6 +1,7 @@
 package harbor.node.replication;
 
 import harbor.node.replication.NeedsMessage.Need;
+import harbor.node.replication.NeedsMessage.Urgency;
 import harbor.room.History;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -35,7 +36,7 @@ public final class NeedsFetcher {
   private static final int ORPHANS_MAX = 4_096;
 
   /** Whom an event is asked of, and how pressingly. */
-  public record Errand(Neighbour source, boolean isUrgent) {}
+  public record Errand(Neighbour source, Urgency urgency) {}
 
   private static final class Wanted {
     final Need need;
@@ -119,7 +120,7 @@ public final class NeedsFetcher {
   private static boolean goesFurther(Errand errand, @Nullable Errand earlier) {
     return earlier == null
         || !earlier.source().lane.isOpen()
-        || (errand.isUrgent() && !earlier.isUrgent());
+        || errand.urgency().isAbove(earlier.urgency());
   }
 
   private List<Event> atHand(int hint) {
@@ -169,7 +170,7 @@ public final class NeedsFetcher {
   private void send(Errand errand, List<Need> needs) {
     for (int at = 0; at < needs.size(); at += NeedsMessage.ITEMS_MAX) {
       List<Need> some = needs.subList(at, Math.min(needs.size(), at + NeedsMessage.ITEMS_MAX));
-      out.accept(new NeedsMessage.Request(errand.isUrgent(), some).encode(), errand.source());
+      out.accept(new NeedsMessage.Request(errand.urgency(), some).encode(), errand.source());
     }
   }
 }

@@ -21,6 +21,19 @@ public sealed interface NeedsMessage {
     NAMES
   }
 
+  /** What waits for an answer, in the order in which they are served. */
+  enum Urgency {
+    /** Or a sanction. */
+    ANNOUNCEMENT,
+    NEW_TALK,
+    /** The end of an outage's talk. Its authors' past may be most of the backlog. */
+    LATE_TALK;
+
+    boolean isAbove(Urgency other) {
+      return compareTo(other) < 0;
+    }
+  }
+
   /**
    * @param heldUntil the clock up to which the asker has the chain of the event's device
    */
@@ -29,12 +42,8 @@ public sealed interface NeedsMessage {
     static final long UNKNOWN = Event.CLOCK_MAX;
   }
 
-  /**
-   * Asks for events, each with the part of its past that is most likely lacking too.
-   *
-   * @param isUrgent an announcement or a sanction waits for them
-   */
-  record Request(boolean isUrgent, List<Need> needs) implements NeedsMessage {}
+  /** Asks for events, each with the part of its past that is most likely lacking too. */
+  record Request(Urgency urgency, List<Need> needs) implements NeedsMessage {}
 
   /** Asks what a guest needs in order to speak or, if it names none, what a room opens with. */
   record Question(@Nullable UserId guest, EventId room) implements NeedsMessage {}
@@ -46,7 +55,7 @@ public sealed interface NeedsMessage {
   default byte[] encode() {
     WireWriter out = new WireWriter();
     if (this instanceof Request request) {
-      out.u8(Type.REQUEST.ordinal()).bool(request.isUrgent());
+      out.u8(Type.REQUEST.ordinal()).u8(request.urgency().ordinal());
       out.list(
           request.needs(),
           (need, to) -> writeHint(need.hint(), to).fixed(CLOCK_BYTES, need.heldUntil()));
@@ -77,7 +86,7 @@ public sealed interface NeedsMessage {
     return switch (in.choice(Type.values())) {
       case REQUEST ->
           new Request(
-              in.bool(),
+              in.choice(Urgency.values()),
               in.list(ITEMS_MAX, each -> new Need(readHint(each), each.fixed(CLOCK_BYTES))));
       case QUESTION -> readQuestion(in);
       case NAMES ->

@@ -2,6 +2,7 @@ package harbor.node.replication;
 
 import harbor.node.carry.Past;
 import harbor.node.replication.NeedsMessage.Need;
+import harbor.node.replication.NeedsMessage.Urgency;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
@@ -41,7 +42,11 @@ public final class NeedsServer implements Lane.Backlog {
   private static final long POLL_MILLIS = 2;
   private static final long POLL_MILLIS_MAX = 50;
 
-  private record Order(Need need, boolean isUrgent) {}
+  private record Order(Need need, Urgency urgency) {
+    boolean isUrgent() {
+      return urgency == Urgency.ANNOUNCEMENT;
+    }
+  }
 
   /** The event that was asked for comes last. */
   private record Answer(Order order, Deque<Event> events, int size) {}
@@ -50,14 +55,14 @@ public final class NeedsServer implements Lane.Backlog {
   private final Past past;
   private final Timers timers;
   private final Timers.Alarm serve;
-  private final Deque<Order> orders = new ArrayDeque<>();
+  private final Queue<Order> orders = new PriorityQueue<>(Comparator.comparing(Order::urgency));
 
   /** By hint, until the answer has left. This server may itself be waiting for the event. */
   private final Map<Integer, Order> open = new BoundedMap<>(OPEN_MAX);
 
   private final Queue<Answer> answers =
       new PriorityQueue<>(
-          Comparator.comparing((Answer each) -> !each.order().isUrgent())
+          Comparator.comparing((Answer each) -> each.order().urgency())
               .thenComparingInt(Answer::size));
   private final Map<Integer, Boolean> sent = new BoundedMap<>(SENT_MAX);
   private int queuedEvents;
@@ -73,7 +78,7 @@ public final class NeedsServer implements Lane.Backlog {
   public void take(NeedsMessage.Request request) {
     activeAt = timers.now();
     for (Need need : request.needs()) {
-      Order order = new Order(need, request.isUrgent());
+      Order order = new Order(need, request.urgency());
       if (orders.size() < OPEN_MAX && !order.equals(open.put(need.hint(), order))) queue(order);
     }
   }
@@ -89,22 +94,31 @@ public final class NeedsServer implements Lane.Backlog {
   }
 
   private void queue(Order order) {
-    if (order.isUrgent()) orders.addFirst(order);
-    else orders.addLast(order);
+    orders.add(order);
     serve.within(0);
   }
 
   private void serve() {
     if (!lane.isOpen()) return;
-    int end = Math.min(queuedEvents + READS_PER_TURN, QUEUED_EVENTS_MAX);
-    while (!orders.isEmpty() && (queuedEvents < end || orders.element().isUrgent())) {
+    int end = queuedEvents + READS_PER_TURN;
+    while (!orders.isEmpty() && queuedEvents < limitFor(orders.element(), end)) {
       Order order = orders.remove();
+      if (!order.equals(open.get(order.need().hint()))) continue;
       for (Placed each : past.events().placedWithHint(order.need().hint())) prepare(order, each);
     }
     while (hasUrgentAnswer() && lane.queuedBytes(Priority.URGENT) < LANE_BYTES_MAX) refill();
     lane.drainFirst(this);
     if (hasUrgentAnswer() || !orders.isEmpty())
       serve.after(Math.min(POLL_MILLIS_MAX, POLL_MILLIS + idleMillis() / 4));
+  }
+
+  /** Late talk leaves most of the queue free, and most of the thread. */
+  private static int limitFor(Order order, int endOfTurn) {
+    return switch (order.urgency()) {
+      case ANNOUNCEMENT -> Integer.MAX_VALUE;
+      case NEW_TALK -> Math.min(endOfTurn, QUEUED_EVENTS_MAX);
+      case LATE_TALK -> READS_PER_TURN;
+    };
   }
 
   private boolean hasUrgentAnswer() {

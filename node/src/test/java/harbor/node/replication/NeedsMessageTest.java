@@ -36,7 +36,10 @@ class NeedsMessageTest {
 
   private NeedsMessage any() {
     return switch (random.nextInt(3)) {
-      case 0 -> new Request(random.nextBoolean(), some(NeedsMessage.ITEMS_MAX, this::need));
+      case 0 ->
+          new Request(
+              NeedsMessage.Urgency.values()[random.nextInt(3)],
+              some(NeedsMessage.ITEMS_MAX, this::need));
       case 1 -> question();
       default ->
           new Names(
