@@ -19,6 +19,7 @@ import picocli.CommandLine.Option;
       BenchVenueCommand.class,
       BenchStormCommand.class,
       BenchLineCommand.class,
+      BenchSplitCommand.class,
       BenchIngestCommand.class,
       BenchDaysCommand.class,
       BenchNewcomerCommand.class,

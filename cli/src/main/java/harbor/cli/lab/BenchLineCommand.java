@@ -7,17 +7,9 @@ import harbor.lab.bench.clients.LineBenchmark;
 import harbor.lab.bench.clients.ThinLine;
 import harbor.room.Refused;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.Callable;
+import java.io.PrintWriter;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "line",
@@ -27,15 +19,8 @@ import picocli.CommandLine.Spec;
       "Time talk across one line that all gateways share, while its carrier dies and it grows thin.",
       "Fails if a limit is missed, or unless all nodes end with the same messages."
     })
-final class BenchLineCommand implements Callable<Integer> {
+final class BenchLineCommand extends TunnelBenchCommand {
   private static final int GATEWAYS_MAX = 100;
-  private static final String INSIDE = "--inside-namespace";
-  private static final String DEVICE = "line";
-
-  @Spec CommandSpec spec;
-
-  @Parameters(paramLabel = "FOLDER", description = "A new one, for the nodes' data and logs.")
-  Path folder;
 
   @Option(names = "--gateways", description = "Each is a process.")
   int gateways = 10;
@@ -63,50 +48,40 @@ final class BenchLineCommand implements Callable<Integer> {
       description = "Play an outage with so many messages, and the line's return, instead.")
   int backlog;
 
-  @Option(names = "--harbor", description = "The launcher of the build to test.")
-  Path harbor = Path.of("./harbor");
+  @Option(names = "--outage-rate", description = "So many of those are said in a second.")
+  int outageRate = 500;
 
-  @Option(names = "--seed", description = "For the rooms, the senders and the moments.")
-  long seed = 1;
-
-  @Option(names = INSIDE, hidden = true)
-  boolean isInside;
+  @Option(names = "--by-others", description = "Whoever talks in the outage is silent after it.")
+  boolean byOthers;
 
   @Override
-  public Integer call() throws IOException, InterruptedException, Refused {
+  void checkOptions() {
     if (gateways < 1 || gateways > GATEWAYS_MAX)
       throw new Failure("--gateways must be from 1 to " + GATEWAYS_MAX);
-    if (kbit < 1 || rate < 1 || seconds < 1 || people < 2)
-      throw new Failure("--kbit, --rate and --seconds must be at least 1, and --people at least 2");
+    if (kbit < 1 || rate < 1 || outageRate < 1 || seconds < 1 || people < 2)
+      throw new Failure(
+          "--kbit, both rates and --seconds must be at least 1, and --people at least 2");
     if (roundTripMillis < 0 || backlog < 0)
       throw new Failure("--round-trip-ms and --backlog must be at least 0");
     if (!(loss >= 0 && loss < 1)) throw new Failure("--loss must be at least 0, and under 1");
-    if (Files.exists(folder)) throw new Failure(folder + " exists already");
-    Launch launch = Launch.of(harbor);
-    if (!isInside) return againInANamespace(launch);
+  }
 
-    Files.createDirectories(folder);
-    TunDevice tunnel = new TunDevice(DEVICE);
-    ip("link set lo up");
-    ip("address add " + EmulatedLine.NETWORK + "1/24 dev " + DEVICE);
-    ip("link set " + DEVICE + " up txqueuelen 10000");
+  @Override
+  boolean run(Launch launch, EmulatedLine.Tunnel tunnel, PrintWriter out)
+      throws IOException, InterruptedException, Refused {
     ThinLine story =
-        new ThinLine(seed, gateways, kbit, roundTripMillis, loss, people, rate, seconds, backlog);
-    boolean met = new LineBenchmark(story, launch, folder, spec.commandLine().getOut()).run(tunnel);
-    return met ? ExitCode.OK : ExitCode.SOFTWARE;
-  }
-
-  private int againInANamespace(Launch launch) throws IOException, InterruptedException {
-    List<String> words = new ArrayList<>(List.of("unshare", "--map-root-user", "--net"));
-    words.addAll(List.of("setpriv", "--pdeathsig", "KILL"));
-    words.addAll(launch.lab());
-    words.addAll(spec.root().commandLine().getParseResult().originalArgs());
-    words.add(INSIDE);
-    return new ProcessBuilder(words).inheritIO().start().waitFor();
-  }
-
-  private static void ip(String arguments) throws IOException, InterruptedException {
-    Process ip = new ProcessBuilder(("ip " + arguments).split(" ", -1)).inheritIO().start();
-    if (ip.waitFor() != 0) throw new Failure("ip " + arguments + " has failed");
+        new ThinLine(
+            seed,
+            gateways,
+            kbit,
+            roundTripMillis,
+            loss,
+            people,
+            rate,
+            seconds,
+            backlog,
+            outageRate,
+            byOthers);
+    return new LineBenchmark(story, launch, folder, out).run(tunnel);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntPredicate;
 
 /**
  * A line with a rate, a buffer and a delay, which the kernel's own TCP runs over. It needs no
@@ -54,6 +55,9 @@ public final class EmulatedLine implements AutoCloseable {
   /** 0 cuts the line. */
   volatile int kbit;
 
+  /** By the last byte of the address that was dialled. The others' packets are dropped. */
+  volatile IntPredicate passes = address -> true;
+
   private final Tunnel tunnel;
   private final int homePort;
   private final long delayNanos;
@@ -81,6 +85,8 @@ public final class EmulatedLine implements AutoCloseable {
     int rate = kbit;
     boolean isTcp = packet.get(0) >> 4 == VERSION_4 && packet.get(PROTOCOL_AT) == TCP;
     if (!isTcp || rate == 0 || deliveries.isShutdown()) return;
+    int far = packet.getInt(DESTINATION_AT);
+    if (!passes.test(far & 0xff)) return;
     int headerBytes = Integer.BYTES * (packet.get(0) & 0xf);
     Way way = packet.getChar(headerBytes + Character.BYTES) == homePort ? up : down;
     long now = System.nanoTime();
@@ -88,7 +94,6 @@ public final class EmulatedLine implements AutoCloseable {
     long waitNanos = Math.max(0, way.idleAtNanos - now);
     if (waitNanos > Math.max(BUFFER_MILLIS * 1e6, BUFFER_BYTES_MIN * nanosPerByte)) return;
     way.idleAtNanos = now + waitNanos + (long) (packet.limit() * nanosPerByte);
-    int far = packet.getInt(DESTINATION_AT);
     way.bytes.addAndGet(far & 0xff, packet.limit());
     if (random.nextDouble() < loss) return;
 

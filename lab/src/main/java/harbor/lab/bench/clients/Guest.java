@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class Guest implements Roaming.Client {
   static final String HARBOR = "/unstable/chat.harbor";
   private static final int SIGNATURE_NEEDED = 428;
+  private static final int SCROLLERS_ONE_IN = 25;
   private static final long RETRY_MILLIS = 1_000;
   private static final long LEAVING_MILLIS_MAX = 2_000;
 
@@ -394,13 +395,18 @@ final class Guest implements Roaming.Client {
 
   /**
    * A limited timeline says that anything before it may have changed, as when a backlog lies among
-   * what was read. Where something is missing from such a room, it reads that to its start.
+   * what was read. Where something is missing from such a room, it reads that to its start. In a
+   * long room only a sample of the guests does, since all together would take minutes.
    */
   void scrollBack(Map<String, BitSet> owed) {
     loop.execute(
         () -> {
-          for (String room : roomsToReadAgain)
-            if (requireNonNull(readings.get(room)).countMissing(owed) > 0) readAgain(room, "");
+          for (String room : roomsToReadAgain) {
+            Reading reading = requireNonNull(readings.get(room));
+            if (reading.isLong() && badge.badge().user().number() % SCROLLERS_ONE_IN != 0)
+              reading.leaveHistoryUnread();
+            if (reading.countMissing(owed) > 0) readAgain(room, "");
+          }
         });
   }
 

@@ -17,7 +17,9 @@ public record Launch(Path harbor, List<String> lab) {
         List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-Xmx2g",
-            "-XX:+UseSerialGC",
+            // A crowd that stands still for a collection would time its own pause.
+            "-XX:+UseG1GC",
+            "-XX:MaxGCPauseMillis=20",
             "-jar",
             Path.of(System.getProperty("java.class.path")).toAbsolutePath().toString()));
   }

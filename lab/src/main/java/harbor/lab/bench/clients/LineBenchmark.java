@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -63,7 +62,7 @@ public final class LineBenchmark {
     try (EmulatedLine line =
             new EmulatedLine(
                 tunnel, Storm.HOME_PORT, AMPLE_KBIT, story.roundTripMillis(), story.loss());
-        NodeProcesses processes = new NodeProcesses(launch, folder, LineBenchmark::tied)) {
+        NodeProcesses processes = new NodeProcesses(launch, folder, NodeProcesses::tied)) {
       startNodes(processes);
       long start = Instant.now().getEpochSecond() + LEAD_SECONDS;
       playStages(line, processes, processes.startShares(SHARES, start, out));
@@ -73,13 +72,6 @@ public final class LineBenchmark {
     VenueVerdict verdict = new VenueBenchmark(folder.resolve("v")).judge(records, lost);
     verdict.print(out);
     return printLimits(verdict) && verdict.faults.isEmpty();
-  }
-
-  /** The kernel ends it if this process dies. */
-  private static List<String> tied(List<String> command) {
-    List<String> words = new ArrayList<>(List.of("setpriv", "--pdeathsig", "KILL"));
-    words.addAll(command);
-    return words;
   }
 
   private void startNodes(NodeProcesses processes) throws IOException, InterruptedException {

@@ -39,6 +39,13 @@ final class NodeProcesses implements AutoCloseable {
     this.inside = inside;
   }
 
+  /** The kernel ends it if this process dies. */
+  static List<String> tied(List<String> command) {
+    List<String> words = new ArrayList<>(List.of("setpriv", "--pdeathsig", "KILL"));
+    words.addAll(command);
+    return words;
+  }
+
   /** Its name begins with its role. */
   void startNode(String name, int apiPort, String options) throws IOException {
     String common = "%s --data %s --badge v/%2$s.badge --bluetooth off --api-port %d";

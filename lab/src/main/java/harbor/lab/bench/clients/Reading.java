@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * sorted, a sender's messages come in their order, and each has the same place for every reader.
  */
 final class Reading {
+  private static final int LONG_FROM = 2_000;
+
   private final Ledger ledger;
   private final String room;
   private final boolean timed;
@@ -24,6 +26,9 @@ final class Reading {
   private final BitSet fromEarlierHost = new BitSet();
 
   private final Map<String, String> latestBySender = new HashMap<>();
+
+  /** The messages up to this place were history when a timeline was last limited. */
+  private int historyEnd;
 
   Reading(Ledger ledger, String room, boolean timed) {
     this.ledger = ledger;
@@ -40,6 +45,7 @@ final class Reading {
       String order = requireNonNull(message.order.get());
       if (order.compareTo(last) <= 0) ledger.fault("unsorted timeline", 1);
       last = order;
+      if (limited) historyEnd = Math.max(historyEnd, message.place);
       boolean isRepeat = fromEarlierHost.get(message.place);
       fromEarlierHost.clear(message.place);
       if (isRepeat && !limited) synced.set(message.place);
@@ -49,6 +55,15 @@ final class Reading {
       else if (before != null && order.compareTo(before) < 0) ledger.fault("overtaken", 1);
       synced.set(message.place);
     }
+  }
+
+  synchronized boolean isLong() {
+    return historyEnd >= LONG_FROM;
+  }
+
+  /** It is then no longer owed what a client would get only by scrolling. */
+  synchronized void leaveHistoryUnread() {
+    held.set(0, historyEnd);
   }
 
   synchronized void noteMove() {

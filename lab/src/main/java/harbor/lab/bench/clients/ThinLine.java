@@ -12,6 +12,8 @@ import java.util.stream.IntStream;
  * @param people half at the home server, and half at the gateways
  * @param rate messages a second, in the whole venue
  * @param backlog how many messages an outage leaves behind, or 0 for a run without one
+ * @param outageRate at which those are said
+ * @param byOthers half of the people say those, and the other half all that follows
  */
 public record ThinLine(
     long seed,
@@ -22,7 +24,9 @@ public record ThinLine(
     int people,
     int rate,
     int seconds,
-    int backlog) {
+    int backlog,
+    int outageRate,
+    boolean byOthers) {
   static final int FIRST_GATEWAY_API = 12600;
   static final int FIRST_GATEWAY_PORT = 12700;
   static final int NO_LIMIT = Integer.MAX_VALUE;
@@ -35,7 +39,6 @@ public record ThinLine(
   /** Well beyond the time for which the line stays thin after the last stage. */
   private static final int SETTLE_SECONDS = 25;
 
-  private static final int OUTAGE_RATE = 500;
   private static final int OUTAGE_SECONDS_MIN = 15;
 
   /**
@@ -53,7 +56,7 @@ public record ThinLine(
 
   List<Stage> stages() {
     if (backlog > 0) {
-      int length = Math.max(OUTAGE_SECONDS_MIN, backlog / OUTAGE_RATE);
+      int length = Math.max(OUTAGE_SECONDS_MIN, backlog / outageRate);
       return List.of(
           new Stage("outage", length, 0, 1 + backlog / length, false, NO_LIMIT, NO_LIMIT),
           new Stage("the line returns", seconds, kbit, rate, false, 2_000, 2_000));
@@ -76,7 +79,7 @@ public record ThinLine(
         "rooms",
         1 + people / PEOPLE_PER_ROOM,
         "talkers",
-        people,
+        byOthers ? people / 2 : people,
         "rate",
         rate,
         "homes",
@@ -91,7 +94,17 @@ public record ThinLine(
         arrivalSeconds(),
         "stages",
         stages().stream()
-            .map(it -> Map.of("name", it.name, "seconds", it.seconds, "rate", it.rate))
+            .map(
+                it ->
+                    Map.of(
+                        "name",
+                        it.name,
+                        "seconds",
+                        it.seconds,
+                        "rate",
+                        it.rate,
+                        "by_others",
+                        byOthers && it.kbit == 0))
             .toList(),
         "settle_s",
         SETTLE_SECONDS);

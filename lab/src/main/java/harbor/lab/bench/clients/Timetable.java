@@ -49,7 +49,8 @@ final class Timetable {
     }
 
     Random random = new Random(plan.seed());
-    List<Person> talkers = shuffled(random).stream().limit(plan.talkers()).toList();
+    List<Person> all = shuffled(random);
+    List<Person> usual = all.stream().limit(plan.talkers()).toList();
     Iterator<Person> joiners =
         shuffled(random).stream().filter(each -> each.at != Place.PHONE).iterator();
     long from = SECONDS.toNanos(plan.arrivalSeconds());
@@ -61,6 +62,8 @@ final class Timetable {
       for (long at = 0; at < length; at += ANNOUNCEMENT_GAP_NANOS)
         steps.add(
             new Step(from + at, stage, organiser, premises.announcements, ChatText.next(random)));
+      List<Person> talkers =
+          plan.stages().get(stage).byOthers() ? all.subList(usual.size(), all.size()) : usual;
       int rate =
           plan.stages().get(stage).rate() > 0 ? plan.stages().get(stage).rate() : plan.rate();
       for (long at = 0; at < length; at += (long) (random.nextExponential() * 1e9 / rate)) {

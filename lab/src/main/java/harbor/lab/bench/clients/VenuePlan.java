@@ -53,8 +53,9 @@ record VenuePlan(
    * Meanwhile so many more browsers join the keynote.
    *
    * @param rate in place of the plan's, unless it is 0
+   * @param byOthers only those talk who are not among the plan's talkers
    */
-  record Stage(String name, int seconds, int joins, int rate) {}
+  record Stage(String name, int seconds, int joins, int rate, boolean byOthers) {}
 
   static VenuePlan read(Path file) throws IOException {
     Fields fields = new Fields(new ObjectMapper().readTree(file.toFile()), file + ": ");
@@ -81,6 +82,9 @@ record VenuePlan(
       throw fields.wrong("shares", "more than " + COUNT_MAX + " people");
     if (plan.joins() > plan.peopleAt(Place.HOME) + plan.peopleAt(Place.GATEWAY))
       throw fields.wrong("stages", "more joins than browsers");
+    if (plan.talkers >= plan.firstPersonOf(plan.shares.size())
+        && plan.stages.stream().anyMatch(Stage::byOthers))
+      throw fields.wrong("stages", "by_others needs people who are not talkers");
     return plan;
   }
 
@@ -109,7 +113,8 @@ record VenuePlan(
         fields.text("name"),
         fields.whole("seconds", 1, COUNT_MAX),
         fields.has("joins") ? fields.count("joins") : 0,
-        fields.has("rate") ? fields.whole("rate", 1, COUNT_MAX) : 0);
+        fields.has("rate") ? fields.whole("rate", 1, COUNT_MAX) : 0,
+        fields.flag("by_others"));
   }
 
   /** The nodes that a share's people call. Their names are looked up now. */

@@ -33,7 +33,7 @@ class VenueVerdictTest {
 
   private Map<String, Integer> faults(String... lost) {
     VenuePlan.Share share = new VenuePlan.Share(VenuePlan.Place.HOME, 5, 0, null);
-    List<VenuePlan.Stage> stages = List.of(new VenuePlan.Stage("peak", 1, 1, 0));
+    List<VenuePlan.Stage> stages = List.of(new VenuePlan.Stage("peak", 1, 1, 0, false));
     VenuePlan plan =
         new VenuePlan(
             1,
