@@ -38,6 +38,8 @@ final class Reading {
 
   /** A limited timeline is the end of the history, and may repeat what was given before. */
   synchronized void takeTimeline(JsonNode events, boolean limited) {
+    // It may be from a host that is behind, and has yet to give what the last one left out.
+    if (limited) latestBySender.clear();
     String last = "";
     for (JsonNode event : events) {
       Ledger.Message message = hold(event);

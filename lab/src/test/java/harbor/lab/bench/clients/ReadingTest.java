@@ -42,6 +42,18 @@ class ReadingTest {
     assertThat(ledger.faults()).isEmpty();
   }
 
+  /** Its first host left the earlier message to be scrolled to, and its next host is behind. */
+  @Test
+  void aHostThatCatchesUpOvertakesNothingThatAnotherHostGave() {
+    reading.takeTimeline(timeline(), true);
+    reading.takeTimeline(timeline(second), false);
+    reading.noteMove();
+    reading.takeTimeline(timeline(), true);
+    reading.takeTimeline(timeline(first, second), false);
+
+    assertThat(ledger.faults()).isEmpty();
+  }
+
   @Test
   void aRepeatAWrongOrderAndARefusedMessageAreFaults() {
     reading.takeTimeline(timeline(second, first), false);
