@@ -40,6 +40,16 @@ record Chat(Tab tab) {
     tab.button("^Send$").click();
   }
 
+  /**
+   * Goes back to the list, having read what is on the screen and nothing that comes later. The app
+   * marks a row as read by a timer of 150 ms, and a page's timers of one length fire in order.
+   */
+  void leave() {
+    page().evaluate("new Promise(done => setTimeout(done, 150))");
+    tab.button("^Back$").click();
+    assertThat(timeline()).isHidden();
+  }
+
   /** The rows that hold this text, whether the node has them yet or not. */
   Locator row(String text) {
     return timeline().getByRole(ARTICLE).filter(new Locator.FilterOptions().setHasText(text));

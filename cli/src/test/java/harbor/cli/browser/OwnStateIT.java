@@ -48,7 +48,7 @@ class OwnStateIT extends BrowserTest {
     bens.node().join(venue.room);
     bens.say(venue.room, "Hello");
     assertThat(ana.message("Hello")).isInViewport();
-    ana.tab().button("^Back$").click();
+    ana.leave();
     bens.sayMany(venue.room, "Line", 60);
     assertThat(ana.tab().find(IMG, "^60 unread")).isVisible();
 
@@ -57,7 +57,7 @@ class OwnStateIT extends BrowserTest {
     assertThat(ana.message("Line 60.")).isInViewport();
     bens.say(venue.room, "After the jump");
     assertThat(ana.message("After the jump")).isInViewport();
-    ana.tab().button("^Back$").click();
+    ana.leave();
     String skipped = unreadIn(ana.tab()).getAttribute("aria-label");
     Tab laptop = laptopAt(gateways.get(1));
 
@@ -114,7 +114,7 @@ class OwnStateIT extends BrowserTest {
     Chat ben = arrive(gateway, "u4");
     ana.send("Here");
     assertThat(ben.message("Here")).isVisible();
-    ana.tab().button("^Back$").click();
+    ana.leave();
     Tab laptop = laptopAt(gateway);
     ben.send("Read this");
     assertThat(laptop.find(IMG, "^1 unread")).isVisible();

@@ -165,7 +165,7 @@ class RoamingIT extends BrowserTest {
     List<Host> gateways = startGateways();
     Chat ana = arrive(gateways.get(0), "u3");
     Chat ben = arrive(gateways.get(1), "u4");
-    ana.tab().button("^Back$").click();
+    ana.leave();
     ben.send("Read this");
     Tab laptop = browsers.open(linkOf(gateways.get(1), "u3"));
     laptop.button("Start chatting").click();
@@ -185,7 +185,7 @@ class RoamingIT extends BrowserTest {
     ben.send("Read this");
     assertThat(ana.message("Read this")).isVisible();
     assertThat(ana.page()).hasTitle("Hall · Harbor");
-    ana.tab().button("^Back$").click();
+    ana.leave();
     ben.send("Not this");
     assertThat(ana.tab().find(IMG, "^1 unread")).isVisible();
     ana.page().reload();
@@ -210,7 +210,7 @@ class RoamingIT extends BrowserTest {
     ben.send("Read this");
     assertThat(ana.message("Read this")).isVisible();
     assertThat(ana.page()).hasTitle("Hall · Harbor");
-    ana.tab().button("^Back$").click();
+    ana.leave();
     ben.send("Not this");
     assertThat(ana.tab().find(IMG, "^1 unread")).isVisible();
     ana.page().reload();
