@@ -82,7 +82,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [One line for the whole venue, and talk before any backlog](one-line.md)
 - [A line that drops large packets](small-packets.md)
 - [Two stars that only a false peer joins](two-stars.md), with [`two-stars.patch`](two-stars.patch)
-- [Why the line was slower on real processes than in the simulator](the-line-on-real-processes.md), with [`the-line-on-real-processes-benchmarks.patch`](the-line-on-real-processes-benchmarks.patch), [`the-line-on-real-processes-needs.patch`](the-line-on-real-processes-needs.patch)
+- [Why the line was slower on real processes than in the simulator](the-line-on-real-processes.md)
 
 ## The store
 
@@ -186,7 +186,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [The whole suite, side by side](test-suite.md)
 - [An honest lab](an-honest-lab.md)
 - [Judging the waits of real processes](pooled-waits.md)
-- [Nine deliveries that seemed to be overtaken](overtaken-after-a-move.md), with [`overtaken-after-a-move.patch`](overtaken-after-a-move.patch)
+- [Nine deliveries that seemed to be overtaken](overtaken-after-a-move.md)
 
 ## Attacks and reviews
 
@@ -215,6 +215,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [A venue of 30,000 on rented machines](congress-machines.md)
 - [The congress, and what a phone starts with](congress.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Figures of earlier builds](figures-of-earlier-builds.md)
 
 ## Earlier designs of sync
 

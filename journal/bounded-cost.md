@@ -11,7 +11,7 @@ costs that grow faster than the events come from repetition. Three badges spend 
 
 On `d48f5ae`, with the calls for batches replaced by single ones, all 11 known graphs and 24 of 30 random ones broke a bound. The three attacks were stopped in `cameThroughOpenDoor`,
 in `Resolution.strike` and in `People.readName`. Now 300 random graphs and the 13 known ones hold. The most that any took, against the bound for three badges, in millions of steps:
-a batch 29 of 60, a first read 22 of 60, a later read 0.42 of 1, a start 68 of 180. [The benchmark](../docs/performance.md#hostile-badges) has the seconds.
+a batch 29 of 60, a first read 22 of 60, a later read 0.42 of 1, a start 68 of 180. [The benchmark](figures-of-earlier-builds.md#hostile-badges) has the seconds.
 
 ## Two badges
 

@@ -1,6 +1,6 @@
 # 3,000 clients at 100 events a second
 
-[The last trial](many-guests.md) stopped at 5 messages a second. `harbor bench clients` goes on: [the figures](../docs/performance.md#a-server-under-a-crowd-of-clients).
+[The last trial](many-guests.md) stopped at 5 messages a second. `harbor bench clients` goes on: [the figures](figures-of-earlier-builds.md#a-server-under-a-crowd-of-clients).
 Its loop is open, since a generator that waits for answers sends less just when the server stalls.
 
 ## Step by step

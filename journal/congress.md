@@ -45,7 +45,7 @@ The disk is the events' encoded size, and an upper bound: the sum of all disks, 
 
 ## What the whole set-up had hidden
 
-The smaller scenarios, at `b97dbb5b` with the switch on. [The table of scenarios](../docs/performance.md#the-scenarios) has them with it off.
+The smaller scenarios, at `b97dbb5b` with the switch on. [The table of scenarios](figures-of-earlier-builds.md#the-scenarios) has them with it off.
 
 | Scenario | Newest talk: p90, worst, s | Bluetooth p90, s | Views that differ | Also broken |
 | --- | --- | --- | --- | --- |

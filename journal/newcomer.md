@@ -39,7 +39,7 @@ A guide names, and does not push. That costs 4 bytes an event each way, but a re
 
 ## The figures then
 
-These are of the first design of sync, with link times of 734 s and 2,659 s. [Today's](../docs/performance.md#a-new-phone) are much the same.
+These are of the first design of sync, with link times of 734 s and 2,659 s. [Today's](figures-of-earlier-builds.md#a-new-phone) are much the same.
 
 | Seeds 1 to 3 | Limit | Unicast, before (9554f4f) | Now | Broadcast, before | Now |
 | --- | --- | --- | --- | --- | --- |

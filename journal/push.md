@@ -45,7 +45,7 @@ A draft used to be signed with a placeholder key. That was 25% of the node's thr
 
 ## At full size
 
-[The manual](../docs/performance.md#a-server-under-a-crowd-of-clients) has the last runs. The earlier ones with 15,000 readers, each of 10 s after 10 s of warming up, were worse:
+[The manual](figures-of-earlier-builds.md#a-server-under-a-crowd-of-clients) has the last runs. The earlier ones with 15,000 readers, each of 10 s after 10 s of warming up, were worse:
 
 | | 1,000 a second: p50, p99, ms | 2,000 a second |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 # PostgreSQL, and a standby home server
 
 **The problem.** A second home server must take over within 10 s of the first one's death or freeze, with nothing confirmed lost and never two writers.
-Two writers would sign as one device, and fork its chains and its guests'. The figures are in [performance.md](../docs/performance.md#takeover).
+Two writers would sign as one device, and fork its chains and its guests'. The figures are in [performance.md](figures-of-earlier-builds.md#takeover).
 
 ## Who writes
 

@@ -62,7 +62,7 @@ The window never moved unless its user scrolled: sync compares by clocks, which 
 `bench days` crashed at 2 million events because its busiest talkers spent their allowances. With that mended, it showed the home server pushing the whole venue to a phone: 133,864 events of 145,700.
 A phone with no neighbour now subscribes on its stream, and holds 187,184 of 2 million. One with neighbours may be their only way home, and still takes everything.
 
-It still misses its limits on memory, disk and start ([figures](../docs/performance.md#three-days-on-a-phone)). A third of its events are the announcements' 30,000 joins and their enrolments. Following a room without a join would remove those, and is not built.
+It still misses its limits on memory, disk and start ([figures](figures-of-earlier-builds.md#three-days-on-a-phone)). A third of its events are the announcements' 30,000 joins and their enrolments. Following a room without a join would remove those, and is not built.
 
 ## Through two strangers
 

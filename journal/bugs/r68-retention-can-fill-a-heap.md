@@ -5,7 +5,7 @@
 - **Test:** `RetentionTest.aRetainedEventThatACutKeepsTakesUnder80BytesOfMemory`, `anIdThatIsRetainedAndNeverSentTakesNoMore`
 - **Cost:** none measured; the bounds of `CostFuzzTest` are unchanged
 
-**How it showed.** In [the benchmark of hostile badges](../../docs/performance.md#hostile-badges), after [the fix of K1](k1-r5-r6-overdraft-erases-what-others-rely-on.md). Ten badges made a node hold 103 MiB of a 128 MiB heap.
+**How it showed.** In [the benchmark of hostile badges](../figures-of-earlier-builds.md#hostile-badges), after [the fix of K1](k1-r5-r6-overdraft-erases-what-others-rely-on.md). Ten badges made a node hold 103 MiB of a 128 MiB heap.
 
 **Cause.** Each retained event had objects and map entries in `Retention`, in `Ancestry` and in sync's `Proofs`: some 230 bytes, for up to 80,000 events for each accomplice. An id that was named and never sent took more still.
 Two costs also grew with the number of honest users who relied on a flood. Each had a bit for every id up to the highest that it reached, and each one over its budget had its own list of the flood's hints.
