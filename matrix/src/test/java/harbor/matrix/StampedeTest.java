@@ -10,6 +10,7 @@ import harbor.matrix.feed.ReadThrottle;
 import harbor.matrix.feed.SyncFilter;
 import harbor.matrix.feed.SyncQuery;
 import harbor.matrix.feed.Syncs;
+import harbor.matrix.feed.Workarounds;
 import harbor.matrix.session.Reader;
 import harbor.matrix.view.ReadCache;
 import harbor.room.Action;
@@ -31,10 +32,12 @@ class StampedeTest {
 
   private final Phone phone = new Phone(17, "Ana");
   private final String room = phone.owner().createRoom();
+  private final ReadCache cache = ReadCache.of(phone.node(), IgnoreList::of);
   private final Syncs syncs =
       new Syncs(
           phone.node(),
-          ReadCache.of(phone.node(), IgnoreList::of),
+          cache,
+          new Workarounds(cache),
           new ReadThrottle(() -> 0),
           (millis, task) -> task.run());
   private final Queue<Runnable> unwritten = new ConcurrentLinkedQueue<>();

@@ -46,6 +46,18 @@ public final class Backfill implements Paging, BackgroundWriter {
   /** Listeners hear of progress in this many steps. */
   private static final int PROGRESS_STEPS = 50;
 
+  /** Told what keepers have proved of the rooms, and when that no longer holds. */
+  interface Proofs {
+    /** A keeper has answered, and all that it named is stored. */
+    void fetched(PageQuery query);
+
+    /** This phone has all of the room that a keeper has. */
+    void proved(EventId room);
+
+    /** The room is left, or its gap has grown. */
+    void forget(EventId room);
+  }
+
   private record Progress(int missing, int missingAtFirst) {
     long step() {
       return (long) PROGRESS_STEPS * missing / Math.max(1, missingAtFirst);
@@ -55,9 +67,10 @@ public final class Backfill implements Paging, BackgroundWriter {
   private static final Progress UNKNOWN = new Progress(0, 0);
 
   private final StoredHistory storage;
+  private final Followers followers;
   private final Clock clock;
   private final WindowNotes notes;
-  final BlindCuts blindCuts;
+  private final List<Proofs> proofs = new ArrayList<>();
 
   /** What sync has reported since the last commit. */
   private final List<Runnable> reports = new ArrayList<>();
@@ -71,11 +84,15 @@ public final class Backfill implements Paging, BackgroundWriter {
   /** The hints of the rooms in which an event waits. Null if it may have changed. */
   private @Nullable Set<Integer> awaiting;
 
-  Backfill(StoredHistory storage, WindowNotes notes, Clock clock) {
+  Backfill(StoredHistory storage, Followers followers, Clock clock) {
     this.storage = storage;
-    this.notes = notes;
+    this.followers = followers;
+    this.notes = storage.windowNotes;
     this.clock = clock;
-    blindCuts = new BlindCuts(clock, this::want);
+  }
+
+  void tellProofsTo(Proofs listener) {
+    proofs.add(listener);
   }
 
   /** Null if all the room's talk is here, as far as this node knows. */
@@ -123,12 +140,13 @@ public final class Backfill implements Paging, BackgroundWriter {
   /** A join may be held for a while, and its room need not wait for that. */
   void anticipate(Request request) {
     if (storage.isHost) return;
-    if (request.action() instanceof Action.Leave) blindCuts.forget(request.room());
+    if (request.action() instanceof Action.Leave)
+      proofs.forEach(each -> each.forget(request.room()));
     if (request.action() instanceof Action.Join)
       want(PageQuery.newest(request.room(), PageQuery.OPENING_MESSAGES));
   }
 
-  private void want(PageQuery query) {
+  void want(PageQuery query) {
     shown(query.room());
     wantedAt.put(query, clock.steadyMillis());
   }
@@ -214,7 +232,7 @@ public final class Backfill implements Paging, BackgroundWriter {
 
   @Override
   public boolean isUnfetched(EventId room) {
-    return storage.followers.unfetched.contains(room);
+    return followers.unfetched.contains(room);
   }
 
   @Override
@@ -251,7 +269,7 @@ public final class Backfill implements Paging, BackgroundWriter {
 
   @Override
   public void whole(EventId room, boolean byKeeper) {
-    if (byKeeper) blindCuts.proved(room);
+    if (byKeeper) proofs.forEach(each -> each.proved(room));
     if (!hasGap(room) && reports.isEmpty()) return;
     reports.add(
         () -> {
@@ -269,7 +287,7 @@ public final class Backfill implements Paging, BackgroundWriter {
   private void take(PageQuery query, PageEnd end, boolean byKeeper) {
     EventId room = query.room();
     if (query instanceof PageQuery.LastOf) {
-      if (byKeeper) blindCuts.fetched(query);
+      if (byKeeper) proofs.forEach(each -> each.fetched(query));
       return;
     }
     OrderKey start = startOf(room);
@@ -283,7 +301,7 @@ public final class Backfill implements Paging, BackgroundWriter {
     boolean widens = start != null && end.start().compareTo(start) < 0;
     if (!widens) {
       if (!(query instanceof PageQuery.Newest) || skipped(room, start, end) < SKIPPED_MIN) return;
-      blindCuts.forget(room);
+      proofs.forEach(each -> each.forget(room));
       fillings.remove(room);
     }
     GapFill gapFill = fillingOf(room, end.start());
@@ -343,7 +361,7 @@ public final class Backfill implements Paging, BackgroundWriter {
   private void noteClosed(EventId room) {
     fillings.remove(room);
     progress.remove(room);
-    blindCuts.proved(room);
+    proofs.forEach(each -> each.proved(room));
     storage.group().gaps.add(room);
   }
 

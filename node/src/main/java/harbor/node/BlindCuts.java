@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * be many hops away, so the proof is a keeper's: of the whole room, and of the subject's last
  * events in it.
  */
-final class BlindCuts {
+final class BlindCuts implements Backfill.Proofs {
   private static final String NOTE = "rooms.fetched";
 
   /** In a room that has been fetched, and is kept up with, a keeper gets so long to answer. */
@@ -135,14 +135,14 @@ final class BlindCuts {
     return found.get();
   }
 
-  /** A keeper has answered, and all that it named is stored. */
-  void fetched(PageQuery query) {
+  @Override
+  public void fetched(PageQuery query) {
     Search search = searches.get(query);
     if (search != null) search.answeredAt = clock.steadyMillis();
   }
 
-  /** This phone has all of the room that a keeper has. */
-  void proved(EventId room) {
+  @Override
+  public void proved(EventId room) {
     proved.add(room);
   }
 
@@ -155,8 +155,8 @@ final class BlindCuts {
     return scope.spansRoom() || scope.subjects().contains(((PageQuery.LastOf) query).user());
   }
 
-  /** When the room is left, or its gap has grown. */
-  void forget(EventId room) {
+  @Override
+  public void forget(EventId room) {
     proved.remove(room);
     searches.keySet().removeIf(query -> query.room().equals(room));
   }

@@ -36,6 +36,8 @@ final class Carrying implements BackgroundWriter {
   private static final long RECOUNT_MILLIS = 60_000;
 
   private final StoredHistory storage;
+  private final Followers followers;
+  private final Backfill backfill;
   private final UserId self;
   private final Sync sync;
   private final Clock clock;
@@ -54,8 +56,16 @@ final class Carrying implements BackgroundWriter {
   private long pageDueAt = Timers.LONG_AGO;
   private long recountAt = Timers.NEVER;
 
-  Carrying(StoredHistory storage, UserId self, Sync sync, Clock clock) {
+  Carrying(
+      StoredHistory storage,
+      Followers followers,
+      Backfill backfill,
+      UserId self,
+      Sync sync,
+      Clock clock) {
     this.storage = storage;
+    this.followers = followers;
+    this.backfill = backfill;
     this.self = self;
     this.sync = sync;
     this.clock = clock;
@@ -163,8 +173,8 @@ final class Carrying implements BackgroundWriter {
     rooms.removeIf(this::isFormer);
     rooms.addAll(storage.history().windows().keySet());
     rooms.addAll(storage.history().doubtsOfLinks().keySet());
-    rooms.addAll(storage.backfill.roomsShown());
-    rooms.addAll(storage.followers.followedBy(self));
+    rooms.addAll(backfill.roomsShown());
+    rooms.addAll(followers.followedBy(self));
     rooms.remove(EventId.VENUE);
     return rooms;
   }
@@ -178,7 +188,7 @@ final class Carrying implements BackgroundWriter {
 
   /** The note may not have caught up with a return. */
   private boolean isFormer(EventId room) {
-    return formerRooms.ids().contains(room) && storage.followers.departed.get().contains(room);
+    return formerRooms.ids().contains(room) && followers.departed.get().contains(room);
   }
 
   @Override
@@ -189,7 +199,7 @@ final class Carrying implements BackgroundWriter {
     if (survey != null) placedSincePage += group.placed.size();
     // Nothing else is worth a commit of its own.
     if (claimed.isEmpty() && group.stored.isEmpty() && group.placed.isEmpty() && !hasChosen) return;
-    if (formerRooms.setTo(storage.followers.departed.get())) survey = null;
+    if (formerRooms.setTo(followers.departed.get())) survey = null;
     Set<EventId> rooms = ownRooms();
     for (EventId id : claimed) pledge(id, rooms);
     count(group.stored, rooms);

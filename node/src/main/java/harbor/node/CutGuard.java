@@ -33,6 +33,7 @@ final class CutGuard {
   }
 
   private final StoredHistory storage;
+  private final Backfill backfill;
   private final Standing standing;
   private final CatchUpState state;
   private final LossNote loss;
@@ -41,6 +42,7 @@ final class CutGuard {
   private final Clock clock;
   private final Recovery recovery;
   private final TipPoll poll;
+  private final BlindCuts blindCuts;
   private final WholeVenueNote wholeVenue;
   private final Siblings siblings;
   private final Stopwatch cutsWait;
@@ -48,12 +50,14 @@ final class CutGuard {
 
   CutGuard(
       StoredHistory storage,
+      Backfill backfill,
       Standing standing,
       Sync sync,
       Clock clock,
       Recovery recovery,
       TipPoll poll) {
     this.storage = storage;
+    this.backfill = backfill;
     this.standing = standing;
     this.state = standing.state;
     this.loss = standing.loss;
@@ -65,7 +69,9 @@ final class CutGuard {
     this.wholeVenue = new WholeVenueNote(storage, progress);
     this.siblings = standing.siblings;
     this.cutsWait = new Stopwatch(clock);
-    if (!storage.isHost) storage.backfill.blindCuts.load(storage);
+    this.blindCuts = new BlindCuts(clock, backfill::want);
+    backfill.tellProofsTo(blindCuts);
+    if (!storage.isHost) blindCuts.load(storage);
   }
 
   /**
@@ -105,7 +111,7 @@ final class CutGuard {
         || (round == null && !proof.hasWaitedLongEnough(storage.isHost, state.progressAt())))
       return Doubt.CATCHING_UP;
     proofs.remove(scope);
-    storage.backfill.blindCuts.spend(scope);
+    blindCuts.spend(scope);
     return null;
   }
 
@@ -169,7 +175,7 @@ final class CutGuard {
   void write() {
     wholeVenue.write();
     loss.write(siblings, sync.sideChannel(), clock.steadyMillis());
-    if (!storage.isHost) storage.backfill.blindCuts.write(storage);
+    if (!storage.isHost) blindCuts.write(storage);
   }
 
   /** Nobody can have anything of a room that is being created. */
@@ -187,7 +193,7 @@ final class CutGuard {
 
   private boolean lacksRoom(CutScope scope, TipPoll.@Nullable Round round) {
     if (scope.spansVenue()) return false;
-    if (!storage.backfill.hasGap(scope.room()) && wholeVenue.holdsEveryRoom()) return false;
+    if (!backfill.hasGap(scope.room()) && wholeVenue.holdsEveryRoom()) return false;
     // It has waited its quarter of an hour already, and there is nobody to ask.
     if (state.hasGivenUpOnHome() && !sync.hasNeighbours() && !scope.spansRoom()) return false;
     boolean mayLearnMore = sync.hasNeighbours() && (round == null || !round.isVouchedFor());
@@ -195,7 +201,7 @@ final class CutGuard {
         !state.hasLostDisk()
             && state.storeAge() != StoreAge.OLD
             && storage.own(scope.room()) != null;
-    return storage.backfill.blindCuts.isBlind(
+    return blindCuts.isBlind(
         scope, storage, new BlindCuts.Outlook(isOwn, mayLearnMore, progress.isFetching()));
   }
 

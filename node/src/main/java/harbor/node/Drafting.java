@@ -1,6 +1,5 @@
 package harbor.node;
 
-import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.event.Body;
@@ -29,7 +28,7 @@ record Drafting(
     CompletableFuture<Placed> draft,
     StoredHistory archive,
     Readiness readiness,
-    Clock clock)
+    Signing signing)
     implements Write {
   /** Beyond so many of a device's later events, an event that is put back starts a new chain. */
   private static final int STEPS_BACK_MAX = 256;
@@ -39,17 +38,20 @@ record Drafting(
     // The browser uploads its past before it asks for a draft, so there is none to wait for.
     readiness.born(request.author().id());
     readiness.check(request);
-    archive.timeCreditor.prepareForGuest(request.author().id(), request.room());
+    signing.timeCreditor().prepareForGuest(request.author().id(), request.room());
     try {
       long time =
           Math.max(terms.notBefore(), archive.time.timeToSign(request.room(), archive.history()));
       long now = archive.time.dateToSign(request.room(), request.action());
       RoomEvent event =
-          archive.keptLists.composeForGuest(
-              lists ->
-                  archive
-                      .history()
-                      .compose(request.author(), request.room(), action(), now, time, null, lists));
+          signing
+              .keptLists()
+              .composeForGuest(
+                  lists ->
+                      archive
+                          .history()
+                          .compose(
+                              request.author(), request.room(), action(), now, time, null, lists));
       Placed usual = archive.history().placeOf(withTips(event));
       Placed placed =
           terms.isExact() && usual.kind().isPost()

@@ -31,6 +31,7 @@ public final class Eraser implements BackgroundWriter {
   private static final int STEPS_PER_COMMIT = 256;
 
   private final StoredHistory storage;
+  private final Followers followers;
   private final Clock clock;
   private final MissingTexts missing;
   private final PurgeSchedule purges;
@@ -44,9 +45,15 @@ public final class Eraser implements BackgroundWriter {
   /** What is left to erase for the queue's first entry. */
   private final Deque<EventId> underway = new ArrayDeque<>(0);
 
-  Eraser(StoredHistory storage, DeviceId self, MissingTexts missing, Clock clock) {
+  Eraser(
+      StoredHistory storage,
+      Followers followers,
+      DeviceId self,
+      MissingTexts missing,
+      Clock clock) {
     this.self = self;
     this.storage = storage;
+    this.followers = followers;
     this.missing = missing;
     this.clock = clock;
     purges = new PurgeSchedule(storage, clock);
@@ -75,7 +82,7 @@ public final class Eraser implements BackgroundWriter {
   @Override
   public void write(boolean maySign) {
     takeOrders();
-    eraseWhatIsDue(STEPS_PER_COMMIT, storage.followers::isKeptHere);
+    eraseWhatIsDue(STEPS_PER_COMMIT, followers::isKeptHere);
   }
 
   /** As {@link #write}, in a group that is small enough for the store's reserve. */

@@ -41,6 +41,7 @@ public final class HeldAtHome implements BackgroundWriter {
   private static final long NOTE_GAP_MILLIS = 10_000;
 
   private final StoredHistory storage;
+  private final LinkGaps linkGaps;
   private final Sync sync;
   private final GatewayLogs logs;
   private final Clock clock;
@@ -56,9 +57,16 @@ public final class HeldAtHome implements BackgroundWriter {
   private long noted;
   private long notedAt = Timers.LONG_AGO;
 
-  HeldAtHome(StoredHistory storage, Role role, Sync sync, GatewayLogs logs, Clock clock) {
+  HeldAtHome(
+      StoredHistory storage,
+      LinkGaps linkGaps,
+      Role role,
+      Sync sync,
+      GatewayLogs logs,
+      Clock clock) {
     this.logs = logs;
     this.storage = storage;
+    this.linkGaps = linkGaps;
     this.sync = sync;
     this.clock = clock;
     keepsTrack = role != Role.ATTENDEE;
@@ -87,8 +95,8 @@ public final class HeldAtHome implements BackgroundWriter {
   }
 
   /** The arrival number up to which a home server is noted to hold everything. */
-  public static long notedBy(Replica replica) {
-    return parse(replica.note(NOTE), replica.arrivals());
+  long noted() {
+    return notedIn(storage.store);
   }
 
   private static long notedIn(Store store) {
@@ -151,7 +159,7 @@ public final class HeldAtHome implements BackgroundWriter {
 
   private boolean isUnderTheMark(Placed placed) {
     return hasArrivedBy(acknowledged, placed.event(), storage.store)
-        && !storage.linkGaps.isAnyBefore(placed);
+        && !linkGaps.isAnyBefore(placed);
   }
 
   private boolean mayRead() {
@@ -169,7 +177,7 @@ public final class HeldAtHome implements BackgroundWriter {
           cameFromHome.remove(placed.id()) != null
               && !pending.containsKey(placed.previous())
               && placed.event().needs().stream().noneMatch(pending::containsKey)
-              && !storage.linkGaps.isAnyBefore(placed);
+              && !linkGaps.isAnyBefore(placed);
       if (isThere || !(placed.event() instanceof RoomEvent)) continue;
       if (isUnderTheMark(placed)) continue;
       pending.put(placed.id(), readUpTo);

@@ -64,6 +64,7 @@ final class KeepSigner {
   private record Resting(EventId room, UserId author) {}
 
   private final StoredHistory storage;
+  private final Signing signing;
   private final Device device;
   private final Readiness readiness;
   private final RulesVersion rules;
@@ -72,9 +73,15 @@ final class KeepSigner {
   private final Map<Resting, Long> restsUntil = new BoundedMap<>(RESTING_MAX);
 
   KeepSigner(
-      StoredHistory storage, Device device, Readiness readiness, RulesVersion rules, Clock clock) {
+      StoredHistory storage,
+      Signing signing,
+      Device device,
+      Readiness readiness,
+      RulesVersion rules,
+      Clock clock) {
     this.rules = rules;
     this.storage = storage;
+    this.signing = signing;
     this.device = device;
     this.readiness = readiness;
     this.clock = clock;
@@ -188,7 +195,7 @@ final class KeepSigner {
     int signed = keeps;
     try {
       for (Action.Keep keep : listing.apply(talk.subList(0, count))) {
-        new Signing(storage, readiness, clock).sign(new Request(device, room, keep, null));
+        signing.sign(new Request(device, room, keep, null));
         storage.store.putNote(account + charged, ++signed + " " + (listed + count));
       }
     } catch (Refused refusal) {

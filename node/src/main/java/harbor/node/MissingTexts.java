@@ -31,6 +31,7 @@ final class MissingTexts implements BackgroundWriter {
   private static final int ASKED_AT_ONCE = 24;
 
   private final StoredHistory storage;
+  private final Followers followers;
   private final Clock clock;
   private final Supplier<Sync> sync;
   private final Set<EventId> suspects = new LinkedHashSet<>();
@@ -43,8 +44,9 @@ final class MissingTexts implements BackgroundWriter {
   private long askedAt = Timers.LONG_AGO;
   private int neighbourCount;
 
-  MissingTexts(StoredHistory storage, Clock clock, Supplier<Sync> sync) {
+  MissingTexts(StoredHistory storage, Followers followers, Clock clock, Supplier<Sync> sync) {
     this.storage = storage;
+    this.followers = followers;
     this.clock = clock;
     this.sync = sync;
   }
@@ -65,7 +67,7 @@ final class MissingTexts implements BackgroundWriter {
     if (placed == null || !placed.event().isStub()) return false;
     Erasures erasures = storage.history().erasures();
     return !erasures.isDeleted(id)
-        && (!erasures.hasOnlyAWaitingOrder(id) || storage.followers.isKeptHere(placed.room()));
+        && (!erasures.hasOnlyAWaitingOrder(id) || followers.isKeptHere(placed.room()));
   }
 
   @Override

@@ -59,6 +59,9 @@ public final class Replica {
   private final Device device;
   private final Clock clock;
   private final StoredHistory storage;
+  private final Followers followers;
+  private final Backfill backfill;
+  private final Searches searches;
   private final Sync sync;
   private final DiskProbe disk;
   private final Imports imports;
@@ -66,6 +69,7 @@ public final class Replica {
   private final HomeCount homeCount;
   private final CargoNote cargoNote;
   private final Readiness readiness;
+  private final Signing signing;
   private final ContactTracker contactTracker;
   private final Siblings siblings;
   private final GatewayLogs logs;
@@ -101,10 +105,16 @@ public final class Replica {
       Device device, Store store, OrderMarks marks, Notary notary, Clock clock, Random random) {
     this.device = device;
     this.clock = clock;
-    storage = new StoredHistory(device, store, marks, notary, clock);
-    MissingTexts missingTexts = new MissingTexts(storage, clock, this::sync);
+    LinkGaps linkGaps = new LinkGaps(clock);
+    storage = new StoredHistory(device, store, marks, notary, clock, linkGaps::placed);
+    followers = new Followers(storage);
+    backfill = new Backfill(storage, followers, clock);
+    searches = new Searches(storage, followers, backfill, clock);
+    MissingTexts missingTexts = new MissingTexts(storage, followers, clock, this::sync);
     Departures departures = new Departures(storage, clock, () -> sync().ownRoomsChanged());
-    Holdings holdings = new StoredHoldings(storage, missingTexts, departures);
+    followers.departed = departures::rooms;
+    Holdings holdings =
+        new StoredHoldings(storage, followers, backfill, searches, linkGaps, missingTexts);
     sync = new Sync(device, holdings, notary, random, clock.steadyMillis());
     sync.setPower(usualPower(device));
     storage.time.shareThrough(sync);
@@ -115,7 +125,10 @@ public final class Replica {
     recovery = new Recovery(store, clock);
     homeCount = new HomeCount(store, sync);
     cargoNote = new CargoNote(store, sync);
-    carrying = storage.isHost ? null : new Carrying(storage, device.user(), sync, clock);
+    carrying =
+        storage.isHost
+            ? null
+            : new Carrying(storage, followers, backfill, device.user(), sync, clock);
     dataAllowance = new DataAllowance(storage, sync.mobileData(), clock, chores::add);
     inquiry = new ClockInquiry(storage, device, clock, recovery.isRestored(), sync);
     StoredLog log = new StoredLog(storage, sync.heldCount() == 0);
@@ -135,14 +148,16 @@ public final class Replica {
         new LineSharing(storage, device, sync.sideChannel(), sync.progress(), logs, standing, disk);
     talkNeeds = new TalkNeeds(storage, holdings, device, sync.sideChannel(), standing, lineSharing);
     servers = new TipChannel(storage, device, sync.sideChannel());
-    showings = new Showings(this, storage, device, sync.sideChannel(), servers, random);
+    showings = new Showings(storage, device, sync.sideChannel(), servers, chores::add, random);
     readiness = guards(random);
+    signing = new Signing(storage, device, readiness, clock);
     requests = new RequestQueue(readiness, clock);
     deliveries = new Deliveries(storage, isHome(device), marks);
     deliveries.countFilesBy(readers::withFileOnlyHere);
-    heldAtHome = new HeldAtHome(storage, device.enrolment().badge().role(), sync, logs, clock);
-    rulesVersion = new RulesVersion(storage, device, readiness, clock);
-    eraser = new Eraser(storage, device.id(), missingTexts, clock);
+    heldAtHome =
+        new HeldAtHome(storage, linkGaps, device.enrolment().badge().role(), sync, logs, clock);
+    rulesVersion = new RulesVersion(storage, signing, device, readiness, clock);
+    eraser = new Eraser(storage, followers, device.id(), missingTexts, clock);
     storeWiper = new StoreWiper(storage, device, clock);
     owedDeletions = new OwedDeletions(storage);
     addDuties();
@@ -156,20 +171,20 @@ public final class Replica {
     return new Readiness(
         standing,
         new ForkGuard(state, sync, device.id(), clock, recovery, storage.time, inquiry),
-        new CutGuard(storage, standing, sync, clock, recovery, poll),
+        new CutGuard(storage, backfill, standing, sync, clock, recovery, poll),
         inquiry,
         clock);
   }
 
   /** Each sees what those before it have signed. */
   private void addDuties() {
-    duties.add(storage.backfill);
-    KeepSigner signer = new KeepSigner(storage, device, readiness, rulesVersion, clock);
+    duties.add(backfill);
+    KeepSigner signer = new KeepSigner(storage, signing, device, readiness, rulesVersion, clock);
     if (storage.isHost) duties.add(new ModerationRetainer(storage, clock, signer));
     if (storage.isHost) duties.add(new LinkReleaser(storage, readiness, sync, clock, signer));
     if (storage.isHost) duties.add(new TalkRestorer(storage, readiness, sync, clock, signer));
     duties.add(rulesVersion);
-    if (!storage.isHost) duties.add(new UnfetchedRooms(storage, sync.progress()));
+    if (!storage.isHost) duties.add(new UnfetchedRooms(storage, followers, sync.progress()));
     duties.add(heldAtHome);
     if (!storage.isHost) duties.add(dataAllowance);
     if (carrying != null) duties.add(carrying);
@@ -324,9 +339,9 @@ public final class Replica {
 
   /** A device's requests are answered in the order given, within 10 s: see {@link RequestQueue}. */
   public void submit(Request request, Answer answer) {
-    storage.backfill.anticipate(request);
+    backfill.anticipate(request);
     talkNeeds.guestRooms.wantRoom(request.room());
-    requests.add(request, new Submission(request, answer, storage, readiness, clock));
+    requests.add(request, new Submission(request, answer, storage, followers, readiness, signing));
   }
 
   /**
@@ -336,14 +351,15 @@ public final class Replica {
   public void found(Request creation, List<Action> steps, Answer answer) {
     requests.add(
         creation,
-        new RoomCreation(new Submission(creation, answer, storage, readiness, clock), steps));
+        new RoomCreation(
+            new Submission(creation, answer, storage, followers, readiness, signing), steps));
   }
 
   /** As {@link #submit}, for a device that signs elsewhere: see {@link Drafting}. */
   public void draft(Request request, DraftTerms terms, CompletableFuture<Placed> draft) {
     talkNeeds.guestRooms.wantRoom(request.room());
     if (canStore())
-      requests.add(request, new Drafting(request, terms, draft, storage, readiness, clock));
+      requests.add(request, new Drafting(request, terms, draft, storage, readiness, signing));
     else
       draft.completeExceptionally(
           new Refused(Refused.Reason.STORAGE_FULL, "this device cannot store"));
@@ -406,7 +422,7 @@ public final class Replica {
   public void follow(
       UserId user, EventId room, boolean follows, Consumer<@Nullable Refused> whenDurable) {
 
-    chores.add(new UnsignedWrite(() -> storage.followers.set(user, room, follows), whenDurable));
+    chores.add(new UnsignedWrite(() -> followers.set(user, room, follows), whenDurable));
   }
 
   /** Sets or removes a note. */
@@ -540,8 +556,7 @@ public final class Replica {
     // First, since an orphan's enrolment may be later in the same group.
     group.orphans.forEach(sync::orphaned);
     sync.stored(group.stored);
-    if (!storage.isHost && storage.followers.takeChange(device.user(), group))
-      sync.ownRoomsChanged();
+    if (!storage.isHost && followers.takeChange(device.user(), group)) sync.ownRoomsChanged();
     group.erased.forEach(sync::replaced);
     for (Placed whole : group.filledIn) sync.replaced(whole.id());
     group.refused.forEach(sync::refused);
@@ -617,11 +632,11 @@ public final class Replica {
   }
 
   public Searches searches() {
-    return storage.searches;
+    return searches;
   }
 
   public Followers followers() {
-    return storage.followers;
+    return followers;
   }
 
   /** Null at a server, whose line has no cap. */
@@ -638,7 +653,7 @@ public final class Replica {
   }
 
   public Backfill backfill() {
-    return storage.backfill;
+    return backfill;
   }
 
   public Siblings siblings() {
@@ -724,6 +739,11 @@ public final class Replica {
    */
   public boolean isAtHome(Placed placed, boolean looksAhead) {
     return isHome(device) || heldAtHome.includes(placed, looksAhead);
+  }
+
+  /** The arrival number up to which a home server is noted to hold everything. */
+  public long notedAtHome() {
+    return heldAtHome.noted();
   }
 
   /** As {@link #isAtHome}, for a mark, which must not go back after a restart. */

@@ -33,6 +33,7 @@ final class RulesVersion implements BackgroundWriter {
   private static final String NOTE = "rules";
 
   private final StoredHistory storage;
+  private final Signing signing;
   private final Device device;
   private final Readiness readiness;
   private final Clock clock;
@@ -45,8 +46,10 @@ final class RulesVersion implements BackgroundWriter {
   private boolean mayOweAnnouncement;
   private boolean hasSeenACut;
 
-  RulesVersion(StoredHistory storage, Device device, Readiness readiness, Clock clock) {
+  RulesVersion(
+      StoredHistory storage, Signing signing, Device device, Readiness readiness, Clock clock) {
     this.storage = storage;
+    this.signing = signing;
     this.device = device;
     this.readiness = readiness;
     this.clock = clock;
@@ -140,8 +143,7 @@ final class RulesVersion implements BackgroundWriter {
     Action action = new Action.AnnounceRules(Body.Rules.LATEST);
     try {
       Request request = new Request(device, EventId.VENUE, action, null);
-      Placed placed =
-          storage.history().placed(new Signing(storage, readiness, clock).sign(request).id());
+      Placed placed = storage.history().placed(signing.sign(request).id());
       if (placed != null) note(placed);
     } catch (Refused refusal) {
       LOG.warn("Cannot announce the version of the rules: {}", refusal.getMessage());

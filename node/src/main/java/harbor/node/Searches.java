@@ -83,6 +83,8 @@ public final class Searches implements Catalogue {
   }
 
   private final StoredHistory storage;
+  private final Followers followers;
+  private final Backfill backfill;
   private final Clock clock;
   private final Map<Search, Quest> quests = new BoundedMap<>(REMEMBERED_MAX);
 
@@ -93,8 +95,10 @@ public final class Searches implements Catalogue {
   private Function<UserId, Stream<UserId>> namesakes = user -> Stream.empty();
   private AttendeeList attendees = AttendeeList.EMPTY;
 
-  Searches(StoredHistory storage, Clock clock) {
+  Searches(StoredHistory storage, Followers followers, Backfill backfill, Clock clock) {
     this.storage = storage;
+    this.followers = followers;
+    this.backfill = backfill;
     this.clock = clock;
   }
 
@@ -132,7 +136,7 @@ public final class Searches implements Catalogue {
     Quest quest = quests.get(new Search(Search.Subject.ROOMS, shortened(term), 0, 0));
     if (quest == null || quest.unconfirmed.isEmpty()) return held;
     List<Directory.Match> matches = new ArrayList<>(held);
-    Set<EventId> kept = storage.followers.keptHere();
+    Set<EventId> kept = followers.keptHere();
     matches.removeIf(
         each -> quest.unconfirmed.contains(each.id().hint()) && !kept.contains(each.id()));
     return matches;
@@ -186,7 +190,7 @@ public final class Searches implements Catalogue {
   }
 
   private boolean isKeptWhole(Room room) {
-    return room.member(storage.owner()) != null && !storage.backfill.hasGap(room.id());
+    return room.member(storage.owner()) != null && !backfill.hasGap(room.id());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package harbor.node;
 
+import harbor.node.store.Store;
 import harbor.room.Refused;
 import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
@@ -28,18 +29,20 @@ final class ShowingCounts {
     final Set<DeviceId> counted = new HashSet<>();
   }
 
-  private final Replica replica;
+  private final Store store;
+  private final Consumer<Write> chores;
   private @Nullable Map<EventId, Count> counts;
 
-  ShowingCounts(Replica replica) {
-    this.replica = replica;
+  ShowingCounts(Store store, Consumer<Write> chores) {
+    this.store = store;
+    this.chores = chores;
   }
 
   /** Not to be changed. */
   Map<EventId, Count> all() {
     if (counts != null) return counts;
     Map<EventId, Count> stored = new BoundedMap<>(PINS_MAX);
-    String note = replica.note(NOTE);
+    String note = store.note(NOTE);
     for (String line : note == null ? new String[0] : note.split("\n", -1)) {
       String[] fields = line.split(" ", -1);
       Count count = new Count();
@@ -61,6 +64,6 @@ final class ShowingCounts {
     all().put(pin, count);
     StringJoiner lines = new StringJoiner("\n");
     all().forEach((id, each) -> lines.add(id + " " + each.pages + " " + each.phones));
-    replica.putNote(NOTE, lines.toString(), whenDurable);
+    chores.accept(new UnsignedWrite(() -> store.putNote(NOTE, lines.toString()), whenDurable));
   }
 }

@@ -51,7 +51,7 @@ public final class Showings {
 
   public record Tally(UserId server, String name, State state, int pages, int phones) {}
 
-  private final Replica replica;
+  private final Device own;
   private final StoredHistory storage;
   private final TipChannel servers;
   private final SealedChannel channel;
@@ -66,13 +66,13 @@ public final class Showings {
   private @Nullable DeviceId lastTold;
 
   Showings(
-      Replica replica,
       StoredHistory storage,
       Device device,
       SideChannel side,
       TipChannel servers,
+      Consumer<Write> chores,
       Random random) {
-    this.replica = replica;
+    this.own = device;
     this.storage = storage;
     this.servers = servers;
     this.random = random;
@@ -84,7 +84,7 @@ public final class Showings {
             side,
             SideChannel.Topic.SHOWINGS,
             PURPOSE);
-    this.counts = new ShowingCounts(replica);
+    this.counts = new ShowingCounts(storage.store, chores);
     this.poll = new ShowingPoll(new PollHost(), device.user(), side.timers, random);
     this.telling = side.timers.alarm(this::tellAServer);
     channel.receiveWith((body, from) -> heard(ShowingMessage.decode(body), from));
@@ -205,7 +205,6 @@ public final class Showings {
         roll.get().forEach((user, name) -> all.add(new Tally(user, name, State.SILENT, 0, 0)));
       boolean holds = isUrgentPin(pin) && storage.history().placed(wording) != null;
       ShowingCounts.Count count = counts.of(pin);
-      Device own = replica.device();
       all.add(
           new Tally(
               own.user(),

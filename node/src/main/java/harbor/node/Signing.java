@@ -20,9 +20,23 @@ import harbor.sync.lane.Arrival;
 import org.jspecify.annotations.Nullable;
 
 /** Signs an event with a key that is on this node, and adds it to the group as an own one. */
-record Signing(StoredHistory archive, Readiness readiness, Clock clock) {
+record Signing(
+    StoredHistory archive,
+    Readiness readiness,
+    TimeCreditor timeCreditor,
+    KeptListSigner keptLists,
+    Clock clock) {
   /** Each follows 16 concurrent acts. */
   private static final int LINKING_EVENTS_MAX = 16;
+
+  Signing(StoredHistory archive, Device self, Readiness readiness, Clock clock) {
+    this(
+        archive,
+        readiness,
+        new TimeCreditor(archive, self, clock),
+        new KeptListSigner(archive, self),
+        clock);
+  }
 
   RoomEvent sign(Request plain) throws Refused {
     Request request = sealed(plain);
@@ -85,11 +99,11 @@ record Signing(StoredHistory archive, Readiness readiness, Clock clock) {
   private RoomEvent compose(Request request) throws Refused {
     String note = archive.store.note(lastSignedKey(request));
     EventId lastSigned = note == null ? null : EventId.parse(note);
-    archive.timeCreditor.prepareFor(request.author(), request.room());
+    timeCreditor.prepareFor(request.author(), request.room());
     long now = archive.time.dateToSign(request.room(), request.action());
     long time = timeMin(request, lastSigned);
     Device author = request.author();
-    return archive.keptLists.composeFor(
+    return keptLists.composeFor(
         author,
         lists ->
             archive

@@ -9,7 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Works out the node's {@link Completeness}, when it is first asked for after a change. */
-final class Standing implements TipPoll.Host {
+final class Standing {
   /** Some of its causes end by the clock alone, between turns. */
   private static final long FRESH_MILLIS = 50;
 
@@ -76,18 +76,17 @@ final class Standing implements TipPoll.Host {
         isGateway && (state.isFilling() || loss.lacksWhatItLost()));
   }
 
-  @Override
-  public boolean mayLackEvents() {
+  boolean mayLackEvents() {
     return completeness().mayLackEvents();
   }
 
-  @Override
-  public Set<DeviceId> serversAhead() {
+  /** The servers that have lately shown events which this node still lacks. */
+  Set<DeviceId> serversAhead() {
     return state.serversAhead();
   }
 
-  @Override
-  public boolean isSearching() {
+  /** Whether it has only just started, and is still looking for the others. */
+  boolean isSearching() {
     return state.isHolding() || siblings.isSearching();
   }
 

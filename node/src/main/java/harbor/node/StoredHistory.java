@@ -28,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The store and the history over it, written in groups that take effect whole or not at all. */
@@ -37,12 +38,7 @@ final class StoredHistory implements History.Observer {
 
   final Store store;
   final Timekeeper time;
-  final TimeCreditor timeCreditor;
-  final KeptListSigner keptLists;
-  final LinkGaps linkGaps;
-  final Backfill backfill;
-  final Searches searches;
-  final Followers followers = new Followers(this);
+  final WindowNotes windowNotes;
   final boolean isHost;
   final boolean isHome;
 
@@ -58,29 +54,32 @@ final class StoredHistory implements History.Observer {
   private final Set<EventId> opened = new LinkedHashSet<>();
   private final RefusedEvents refused = new RefusedEvents();
   private final EarlyStubs earlyStubs;
-  private final WindowNotes windowNotes;
+  private final Consumer<Placed> onPlaced;
   private History history;
   private Group group = new Group();
 
-  StoredHistory(Device device, Store store, OrderMarks marks, Notary notary, Clock clock) {
+  /** {@code onPlaced} hears of each event as it is placed, in a group that may still fail. */
+  StoredHistory(
+      Device device,
+      Store store,
+      OrderMarks marks,
+      Notary notary,
+      Clock clock,
+      Consumer<Placed> onPlaced) {
     this.store = store;
     this.earlyStubs = new EarlyStubs(clock);
     Role role = device.enrolment().badge().role();
     this.isHost = role == Role.GATEWAY || role == Role.HOME;
     this.deliveryOnceLeft = role == Role.HOME ? Delivery.REACHED_HOME : Delivery.LEFT_THIS_DEVICE;
     this.isHome = role == Role.HOME;
-    this.linkGaps = new LinkGaps(clock);
+    this.onPlaced = onPlaced;
     this.time = new Timekeeper(role, store, marks, clock);
-    this.timeCreditor = new TimeCreditor(this, device, clock);
-    this.keptLists = new KeptListSigner(this, device);
     this.venue = device.venue();
     this.self = device.id();
     this.notary = notary;
     this.history = new History(venue, store.events(), notary, this);
     history.limitIdleRoomsTo(RoomBudget.forThisHeap());
     this.windowNotes = new WindowNotes(store);
-    this.searches = new Searches(this, clock);
-    this.backfill = new Backfill(this, windowNotes, clock);
     windowNotes.restore(history);
   }
 
@@ -246,7 +245,7 @@ final class StoredHistory implements History.Observer {
   @Override
   public void placed(Placed placed) {
     group.placed.add(placed);
-    linkGaps.placed(placed);
+    onPlaced.accept(placed);
   }
 
   @Override

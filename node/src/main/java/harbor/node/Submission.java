@@ -1,7 +1,6 @@
 package harbor.node;
 
 import harbor.node.store.OwnEvent;
-import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.Room;
@@ -15,7 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's {@link Request}, on its way to becoming an event. */
 record Submission(
-    Request request, Answer answer, StoredHistory archive, Readiness readiness, Clock clock)
+    Request request,
+    Answer answer,
+    StoredHistory archive,
+    Followers followers,
+    Readiness readiness,
+    Signing signing)
     implements Write {
   @Override
   public Runnable apply(Group group) throws Refused {
@@ -40,14 +44,13 @@ record Submission(
   }
 
   Submission with(Request other) {
-    return new Submission(other, answer, archive, readiness, clock);
+    return new Submission(other, answer, archive, followers, readiness, signing);
   }
 
   /** A join that is not worth an event is confirmed with the room's creation. */
   RoomEvent checkAndSign() throws Refused {
     Room followed = roomOnlyFollowed();
-    boolean needsNoJoin =
-        followed != null && archive.followers.needsNoJoin(followed, request.author());
+    boolean needsNoJoin = followed != null && followers.needsNoJoin(followed, request.author());
     if (followed != null && needsNoJoin && request.action() instanceof Action.Join)
       return followed.creation().roomEvent();
     if (needsNoJoin && !(request.action() instanceof Action.Leave))
@@ -61,14 +64,14 @@ record Submission(
   /** Whether it is such a join. No unknown past of this device can make that wrong. */
   boolean signsNothing() {
     Room followed = request.action() instanceof Action.Join ? roomOnlyFollowed() : null;
-    return followed != null && archive.followers.needsNoJoin(followed, request.author());
+    return followed != null && followers.needsNoJoin(followed, request.author());
   }
 
   private @Nullable Room roomOnlyFollowed() {
     UserId user = request.author().user();
-    if (!archive.followers.followedBy(user).contains(request.room())) return null;
+    if (!followers.followedBy(user).contains(request.room())) return null;
     Room room = archive.open(request.room());
-    return room != null && archive.followers.onlyFollows(room, user) ? room : null;
+    return room != null && followers.onlyFollows(room, user) ? room : null;
   }
 
   private void signJoin() throws Refused {
@@ -85,7 +88,7 @@ record Submission(
 
   RoomEvent sign() throws Refused {
     try {
-      return new Signing(archive, readiness, clock).sign(request);
+      return signing.sign(request);
     } catch (Refused refusal) {
       throw readiness.qualify(refusal, request, archive.history());
     }

@@ -46,17 +46,6 @@ final class TipPoll {
 
   private static final int ROUNDS_MAX = 256;
 
-  /** What this needs to know of its node. */
-  interface Host {
-    /** Those that have lately shown events which it still lacks. They are waited for if absent. */
-    Set<DeviceId> serversAhead();
-
-    /** Whether it has only just started, and is still looking for the others. */
-    boolean isSearching();
-
-    boolean mayLackEvents();
-  }
-
   /** A server whose answer is awaited. */
   private static final class Witness {
     long askAt = Timers.LONG_AGO;
@@ -123,7 +112,7 @@ final class TipPoll {
 
   private final StoredHistory storage;
   private final TipChannel channel;
-  private final Host host;
+  private final Standing standing;
   private final Timers timers;
   private final Random random;
   private final Timers.Alarm tick;
@@ -131,10 +120,11 @@ final class TipPoll {
   private final List<Round> running = new ArrayList<>();
   private final Map<DeviceId, Long> servedAt = new BoundedMap<>(ROUNDS_MAX);
 
-  TipPoll(StoredHistory storage, TipChannel channel, Host host, Timers timers, Random random) {
+  TipPoll(
+      StoredHistory storage, TipChannel channel, Standing standing, Timers timers, Random random) {
     this.storage = storage;
     this.channel = channel;
-    this.host = host;
+    this.standing = standing;
     this.timers = timers;
     this.random = random;
     this.tick = timers.alarm(this::advance);
@@ -158,7 +148,7 @@ final class TipPoll {
   private void advance() {
     if (running.isEmpty()) return;
     Map<DeviceId, List<Neighbour>> near = channel.serversNear();
-    Set<DeviceId> ahead = new LinkedHashSet<>(host.serversAhead());
+    Set<DeviceId> ahead = new LinkedHashSet<>(standing.serversAhead());
     ahead.removeIf(device -> !channel.isServer(device));
     for (Round round : running) advance(round, near, ahead);
     running.removeIf(Round::hasEnded);
@@ -212,14 +202,14 @@ final class TipPoll {
   }
 
   private void endIfAnswered(Round round) {
-    boolean waits = !round.awaited.isEmpty() || (round.asker != null && host.isSearching());
+    boolean waits = !round.awaited.isEmpty() || (round.asker != null && standing.isSearching());
     if (round.hasEnded() || (waits && timers.since(round.beganAt) < round.millisMax)) return;
     round.endedAt = timers.now();
     round.awaited.clear();
     if (round.asker == null) return;
     // Behind those that this node lacks, which its asker is the likeliest to lack too.
     for (EventId tip : round.scope.tipsIn(storage)) round.lacking.add(tip.hint());
-    round.isVouchedFor |= !host.mayLackEvents();
+    round.isVouchedFor |= !standing.mayLackEvents();
     answer(round, round.asker);
   }
 
@@ -232,7 +222,7 @@ final class TipPoll {
   }
 
   private void heard(TipMessage message, Neighbour from) {
-    if (channel.takeProbe(message, from, host::mayLackEvents)) return;
+    if (channel.takeProbe(message, from, standing::mayLackEvents)) return;
     Round round = byId.get(message.round());
     if (message instanceof TipMessage.Question question) {
       if (storage.isHost) asked(question, round, from);

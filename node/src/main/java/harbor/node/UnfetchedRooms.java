@@ -16,6 +16,7 @@ final class UnfetchedRooms implements BackgroundWriter {
   private static final String PARTIAL = "partial";
 
   private final StoredHistory storage;
+  private final Followers followers;
   private final Progress progress;
   private final NotedIds note;
   private Set<EventId> kept = Set.of();
@@ -26,8 +27,9 @@ final class UnfetchedRooms implements BackgroundWriter {
   /** It stays so: sync forgets it at a start, and beside any phone that holds as little. */
   private boolean wasPartial;
 
-  UnfetchedRooms(StoredHistory storage, Progress progress) {
+  UnfetchedRooms(StoredHistory storage, Followers followers, Progress progress) {
     this.storage = storage;
+    this.followers = followers;
     this.progress = progress;
     this.note = new NotedIds(storage.store, "unfetched");
     reload();
@@ -35,16 +37,16 @@ final class UnfetchedRooms implements BackgroundWriter {
 
   @Override
   public void reload() {
-    storage.followers.unfetched = note.reload();
-    kept = storage.followers.keptHere();
+    followers.unfetched = note.reload();
+    kept = followers.keptHere();
     wasPartial = storage.store.note(PARTIAL) != null;
   }
 
   @Override
   public void write(boolean maySign) {
     Group group = storage.group();
-    Set<EventId> unfetched = storage.followers.unfetched;
-    kept.removeAll(storage.followers.departed.get());
+    Set<EventId> unfetched = followers.unfetched;
+    kept.removeAll(followers.departed.get());
     if (!group.placed.isEmpty() || !group.followers.isEmpty() || !early.isEmpty()) {
       notePartial();
       early.addAll(takeNewRooms(group));
@@ -67,7 +69,7 @@ final class UnfetchedRooms implements BackgroundWriter {
       if (storage.owner().equals(each.subject())) rooms.add(each.room());
     if (rooms.isEmpty() && group.followers.isEmpty()) return rooms;
     Set<EventId> before = kept;
-    kept = storage.followers.keptHere();
+    kept = followers.keptHere();
     rooms.addAll(kept);
     rooms.removeAll(before);
     rooms.remove(EventId.VENUE);

@@ -8,6 +8,7 @@ import harbor.matrix.feed.FairScheduler;
 import harbor.matrix.feed.ReadThrottle;
 import harbor.matrix.feed.Streams;
 import harbor.matrix.feed.Syncs;
+import harbor.matrix.feed.Workarounds;
 import harbor.matrix.http.Call;
 import harbor.matrix.http.Document;
 import harbor.matrix.http.Routes;
@@ -90,7 +91,7 @@ public final class Api {
     ReadCache cache = ReadCache.of(node, IgnoreList::of);
     ReadThrottle throttle = new ReadThrottle(sessions::userCount);
     Routes routes = new Routes();
-    Syncs syncs = new Syncs(node, cache, throttle, timer);
+    Syncs syncs = new Syncs(node, cache, new Workarounds(cache), throttle, timer);
     Streams streams =
         new Streams(node, syncs, new Streams.Host(sessions, routes::describeHost), throttle, timer);
     LongSupplier nodeDelay = LoadShedder.delayOf(node);

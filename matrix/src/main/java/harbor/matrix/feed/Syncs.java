@@ -63,15 +63,18 @@ public final class Syncs {
   private final FairScheduler lazyFollowers;
 
   private final Node node;
-  private final ReadCache cache;
   private final ReadThrottle throttle;
-  private final ScrollRaces races = new ScrollRaces();
-  private final long startMillis = Clock.SYSTEM.steadyMillis();
+  private final StockClients stock;
   private final CompletableFuture<SyncNotifier> notifier;
   private final Map<ScheduledExecutorService, SlicedQueue> plainReads = new ConcurrentHashMap<>();
 
-  public Syncs(Node node, ReadCache cache, ReadThrottle throttle, FairScheduler.Timer timer) {
-    this.cache = cache;
+  public Syncs(
+      Node node,
+      ReadCache cache,
+      StockClients stock,
+      ReadThrottle throttle,
+      FairScheduler.Timer timer) {
+    this.stock = stock;
     this.throttle = throttle;
     this.arrivals = new FairScheduler(AT_ONCE, Clock.SYSTEM, timer);
     this.followers = new FairScheduler(AT_ONCE, Clock.SYSTEM, timer);
@@ -124,16 +127,12 @@ public final class Syncs {
 
   /** The longest that the sync should wait: a stock client may be due to read a room again. */
   public long maxWaitMillis(SyncQuery query) {
-    if (!query.isStock()) return Long.MAX_VALUE;
-    if (!query.token().searching().isEmpty()) return 0;
-    return Math.min(
-        query.token().reloads().waitMillis(nowMillis()),
-        races.waitMillis(query.client(), nowMillis()));
+    return query.isStock() ? stock.maxWaitMillis(query) : Long.MAX_VALUE;
   }
 
   /** Notes that a client has asked for the page of a room's history before a token. */
   public void noteScrolling(String client, EventId room, String from) {
-    if (!Feed.isToken(from)) races.notePage(client, room, from, nowMillis());
+    if (!Feed.isToken(from)) stock.notePage(client, room, from);
   }
 
   /**
@@ -190,10 +189,6 @@ public final class Syncs {
           notifier.join().announce(user, items);
           return items;
         });
-  }
-
-  private long nowMillis() {
-    return Clock.SYSTEM.steadyMillis() - startMillis;
   }
 
   /** Between its runs it is an entry in a map: no thread, and no work. */
@@ -255,7 +250,7 @@ public final class Syncs {
 
         found = !sync.isEmpty() || timeout.isDone();
         if (found) {
-          races.noteSync(query.client(), query.token().reloads(), nowMillis());
+          stock.notePlainSync(query);
           answer.complete(writing.apply(sync.answer()));
         }
         if (found || news.awaitMoreThan(sync, user, this)) return;
@@ -306,10 +301,7 @@ public final class Syncs {
       news.forget(this);
       if (found || answer.isDone()) return null;
       Batch batch = news.read(query);
-      if (query.isStock()) {
-        StockSync sync = new StockSync(replica, cache, query, batch.afresh());
-        batch = new StockClientAdapter(sync, races, nowMillis()).adapt(batch);
-      }
+      if (query.isStock()) batch = stock.adapt(replica, query, batch);
       found = !batch.isEmpty() || timeout.isDone();
       // Harbor's app counts what is unread for itself.
       if (found && query.isStock()) {

@@ -1,6 +1,5 @@
 package harbor.node.monitor;
 
-import harbor.node.HeldAtHome;
 import harbor.node.Replica;
 import harbor.node.time.Clock;
 import harbor.room.History;
@@ -48,7 +47,7 @@ final class Streams {
   }
 
   void resume(Replica replica) {
-    uncountedFrom = HeldAtHome.notedBy(replica);
+    uncountedFrom = replica.notedAtHome();
     uncountedTo = replica.arrivals().latestArrival();
   }
 
