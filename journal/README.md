@@ -255,7 +255,7 @@ Older entries use the earlier names.
 | `room.state` | Flips, `VerdictDiff` |
 | `room` | Folding, `TextFolding`; Bodies, `BodyBuilder`; Chains, `ChainTips` |
 | `room.seal` | Grants, `KeyGrants` |
-| `node` | Chore, `UnsignedWrite`; Duty, `BackgroundWriter`; Contact, `ContactTracker`; Filling, `GapFill`; Founding, `RoomCreation`; Leftovers, `UnfilledGaps`; Underway, `UndeliveredCounts`; Ending, `StoreWiper`; Archive, `StoredHistory` |
+| `node`, and its packages | Chore, `UnsignedWrite`; Duty, `BackgroundWriter`; Contact, `ContactTracker`; Filling, `GapFill`; Founding, `RoomCreation`; Leftovers, `UnfilledGaps`; Underway, `UndeliveredCounts`; Ending, `StoreWiper`; Archive, `StoredHistory` |
 | `node.link` | Muzzle, `LeaseFence` |
 | `node.link.bluetooth` | Latest, `PhoneTable`; Matchmaker, `PeerSelector`; Unframer, `Deframer` |
 | `node.link.internet` | Crowd, `ConnectionTable`; Lobby, `HandshakeQueue`; Lookup, `DnsLookup`; Silence, `IdleTimeout`; Turnstile, `HandshakeLimiter` |
@@ -263,6 +263,6 @@ Older entries use the earlier names.
 | `node.monitor` | Trail, `TimeSeries`; Roster, `ServerRoster` |
 | `node.postgres` | Term, `PostgresStoreLease` |
 | `node.store` | Tenure, `StoreLease`; Witness, `CommitMarker`; WitnessedDatabase, `CommitMarkingDatabase` |
-| `matrix.feed` | Bookmark, `SyncCursor`; Edition, `EncodedCommit`; Readings, `TimelineReloads`; Restatements, `StateResender`; Waiters, `LongPolls`; Audience, `SubscriberIndex` |
+| `matrix.feed`, and its `stock` | Bookmark, `SyncCursor`; Edition, `EncodedCommit`; Readings, `TimelineReloads`; Restatements, `StateResender`; Waiters, `LongPolls`; Audience, `SubscriberIndex` |
 | `matrix.http` | Outflow, `ResponseStream`; Backlog, `BufferBudget` |
 | `matrix.session` | Reception, `BadgeSignIn`; Attendance, `ActiveUsers` |

@@ -4,7 +4,7 @@ import android.content.Context;
 import android.os.Handler;
 import android.os.Looper;
 import harbor.android.power.WakeLocks;
-import harbor.node.StoreWiper;
+import harbor.node.erasure.StoreWiper;
 import harbor.sync.link.Power;
 import java.io.IOException;
 import java.util.concurrent.Executor;

@@ -2,7 +2,7 @@ package harbor.assembly;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.siblings.Siblings;
+import harbor.node.replication.Siblings;
 import harbor.node.store.MemoryStore;
 import harbor.node.store.Space;
 import harbor.node.store.Store;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import harbor.node.AttendeeList;
+import harbor.node.partial.AttendeeList;
 import harbor.room.event.Cut;
 import harbor.room.identity.UserId;
 import java.util.List;

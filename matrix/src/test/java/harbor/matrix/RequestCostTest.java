@@ -3,9 +3,9 @@ package harbor.matrix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import harbor.node.Answer;
 import harbor.node.Replica;
-import harbor.node.Request;
+import harbor.node.commit.Request;
+import harbor.node.signing.Answer;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.event.EventId;

@@ -10,7 +10,7 @@ import harbor.matrix.feed.ReadThrottle;
 import harbor.matrix.feed.SyncFilter;
 import harbor.matrix.feed.SyncQuery;
 import harbor.matrix.feed.Syncs;
-import harbor.matrix.feed.Workarounds;
+import harbor.matrix.feed.stock.Workarounds;
 import harbor.matrix.session.Reader;
 import harbor.matrix.view.ReadCache;
 import harbor.room.Action;

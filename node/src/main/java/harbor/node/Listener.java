@@ -1,5 +1,6 @@
 package harbor.node;
 
+import harbor.node.partial.Gap;
 import harbor.node.store.Delivery;
 import harbor.room.Change;
 import harbor.room.event.EventId;

@@ -1,5 +1,6 @@
 package harbor.node;
 
+import harbor.node.store.ScrubSchedule;
 import harbor.node.store.StorageException;
 import harbor.node.time.Clock;
 import harbor.sync.link.Link;

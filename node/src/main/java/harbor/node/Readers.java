@@ -1,5 +1,7 @@
 package harbor.node;
 
+import harbor.node.commit.Group;
+import harbor.node.delivery.MarkLimit;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.node.store.StorageException;

@@ -6,6 +6,8 @@ import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import harbor.node.commit.Request;
+import harbor.node.signing.Answer;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
 import harbor.node.time.Clock;

@@ -1,7 +1,7 @@
 package harbor.web;
 
 import harbor.matrix.http.MatrixError;
-import harbor.node.siblings.Siblings;
+import harbor.node.replication.Siblings;
 import java.util.Set;
 import java.util.function.Supplier;
 

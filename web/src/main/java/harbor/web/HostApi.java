@@ -10,7 +10,7 @@ import harbor.matrix.http.Routes;
 import harbor.matrix.session.Sessions;
 import harbor.node.Status;
 import harbor.node.monitor.Monitor;
-import harbor.node.siblings.Siblings;
+import harbor.node.replication.Siblings;
 import harbor.room.identity.Role;
 import java.net.URI;
 import java.util.List;

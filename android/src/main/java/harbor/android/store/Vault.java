@@ -2,7 +2,7 @@ package harbor.android.store;
 
 import android.content.Context;
 import harbor.assembly.Assembly;
-import harbor.node.StoreWiper;
+import harbor.node.erasure.StoreWiper;
 import harbor.node.folder.FolderLock;
 import harbor.node.folder.OrderFile;
 import harbor.node.folder.PrivateFiles;

@@ -3,7 +3,7 @@ package harbor.assembly.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Status;
-import harbor.node.UndeliveredCounts;
+import harbor.node.delivery.UndeliveredCounts;
 import harbor.node.monitor.Reading;
 import harbor.node.monitor.Waits;
 import harbor.node.store.Space;

@@ -1,7 +1,7 @@
 package harbor.cli.venue;
 
-import harbor.node.HeldAtHome;
 import harbor.node.Replica;
+import harbor.node.delivery.HeldAtHome;
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.Scratch;
 import harbor.node.folder.Snapshot;

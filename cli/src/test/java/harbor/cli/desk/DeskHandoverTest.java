@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.cli.Organiser;
 import harbor.cli.role.Shell;
-import harbor.node.Answer;
 import harbor.node.Node;
 import harbor.node.Replica;
-import harbor.node.Request;
+import harbor.node.commit.Request;
 import harbor.node.folder.Bundle;
 import harbor.node.folder.DeviceFile;
+import harbor.node.signing.Answer;
 import harbor.node.store.MemoryStore;
 import harbor.node.time.Clock;
 import harbor.room.Action;

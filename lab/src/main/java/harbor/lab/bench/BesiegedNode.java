@@ -2,9 +2,9 @@ package harbor.lab.bench;
 
 import static java.util.Objects.requireNonNull;
 
-import harbor.node.Answer;
 import harbor.node.Node;
-import harbor.node.Request;
+import harbor.node.commit.Request;
+import harbor.node.signing.Answer;
 import harbor.node.store.MemoryStore;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;

@@ -1,7 +1,7 @@
 package harbor.lab.bench;
 
 import harbor.lab.setup.CredulousNotary;
-import harbor.node.Request;
+import harbor.node.commit.Request;
 import harbor.node.store.Store;
 import harbor.room.Action;
 import harbor.room.History;

@@ -1,7 +1,7 @@
 package harbor.lab.setup;
 
 import harbor.lab.scenario.NodeSpec;
-import harbor.node.HeldAtHome;
+import harbor.node.delivery.HeldAtHome;
 import harbor.node.store.Store;
 import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;

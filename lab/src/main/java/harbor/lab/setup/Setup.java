@@ -7,7 +7,7 @@ import harbor.lab.scenario.NodeSpec;
 import harbor.lab.scenario.RoomSpec;
 import harbor.lab.scenario.Scenario;
 import harbor.lab.scenario.Step;
-import harbor.node.HeldAtHome;
+import harbor.node.delivery.HeldAtHome;
 import harbor.node.store.Store;
 import harbor.room.Action;
 import harbor.room.Admission;

@@ -2,9 +2,9 @@ package harbor.lab.sim;
 
 import harbor.lab.drive.RoomSight;
 import harbor.lab.drive.Screen;
-import harbor.node.Gap;
 import harbor.node.Listener;
 import harbor.node.Replica;
+import harbor.node.partial.Gap;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.room.Change;

@@ -3,7 +3,7 @@ package harbor.lab.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.lab.bench.GrowingVenue.Place;
-import harbor.node.Searches;
+import harbor.node.partial.Searches;
 import harbor.room.Action;
 import harbor.room.Directory;
 import harbor.room.Room;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.lab.bench.Conference.Session;
 import harbor.lab.time.Micros;
-import harbor.node.Gap;
+import harbor.node.partial.Gap;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.event.Device;

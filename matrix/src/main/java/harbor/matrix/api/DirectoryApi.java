@@ -16,7 +16,7 @@ import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.RoomView;
 import harbor.matrix.view.Schedule;
 import harbor.node.Replica;
-import harbor.node.Searches;
+import harbor.node.partial.Searches;
 import harbor.room.Directory;
 import harbor.room.Room;
 import harbor.room.event.Body;

@@ -10,7 +10,7 @@ import harbor.matrix.view.Ids;
 import harbor.matrix.view.RoomView;
 import harbor.node.Node;
 import harbor.node.Replica;
-import harbor.node.Request;
+import harbor.node.commit.Request;
 import harbor.room.Action;
 import harbor.room.Room;
 import harbor.room.event.EventId;

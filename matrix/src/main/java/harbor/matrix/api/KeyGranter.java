@@ -2,11 +2,11 @@ package harbor.matrix.api;
 
 import harbor.matrix.feed.FairScheduler;
 import harbor.matrix.session.Devices;
-import harbor.node.Answer;
 import harbor.node.Listener;
 import harbor.node.Node;
 import harbor.node.Replica;
-import harbor.node.Request;
+import harbor.node.commit.Request;
+import harbor.node.signing.Answer;
 import harbor.room.Action;
 import harbor.room.Change;
 import harbor.room.Refused;

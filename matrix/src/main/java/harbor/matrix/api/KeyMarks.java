@@ -1,9 +1,9 @@
 package harbor.matrix.api;
 
 import harbor.node.Listener;
-import harbor.node.MarkLimit;
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.node.delivery.MarkLimit;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.room.event.EventId;

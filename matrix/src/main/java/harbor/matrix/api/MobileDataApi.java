@@ -4,8 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.session.Durably;
-import harbor.node.DataAllowance;
 import harbor.node.Replica;
+import harbor.node.partial.DataAllowance;
 import java.util.concurrent.CompletableFuture;
 
 /** What a phone has spent of its owner's mobile data for other people, and the cap on that. */

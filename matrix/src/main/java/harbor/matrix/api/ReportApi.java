@@ -8,7 +8,7 @@ import harbor.matrix.session.Secrets;
 import harbor.matrix.session.Session;
 import harbor.matrix.view.Ids;
 import harbor.node.Replica;
-import harbor.node.Request;
+import harbor.node.commit.Request;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Room;

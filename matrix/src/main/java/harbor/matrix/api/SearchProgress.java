@@ -2,8 +2,8 @@ package harbor.matrix.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.node.Replica;
-import harbor.node.Searches;
 import harbor.node.Status;
+import harbor.node.partial.Searches;
 
 /**
  * What a phone says of a list of rooms or people, which it has from other nodes.

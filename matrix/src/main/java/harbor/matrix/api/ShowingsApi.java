@@ -9,7 +9,7 @@ import harbor.matrix.http.MatrixError;
 import harbor.matrix.session.Durably;
 import harbor.matrix.view.Ids;
 import harbor.node.Replica;
-import harbor.node.Showings;
+import harbor.node.showing.Showings;
 import harbor.room.Room;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;

@@ -10,7 +10,7 @@ import harbor.matrix.view.Confusables;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.Names;
 import harbor.matrix.view.Person;
-import harbor.node.AttendeeList;
+import harbor.node.partial.AttendeeList;
 import harbor.room.identity.UserId;
 import java.util.List;
 import java.util.Objects;

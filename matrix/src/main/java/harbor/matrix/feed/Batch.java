@@ -23,16 +23,16 @@ public record Batch(
     List<AccountData.Item> accountData,
     List<SyntheticEvent> synthetics,
     Map<EventId, Map<String, UnreadCounter.Counts>> unread) {
-  static Batch ofOnly(List<RoomBatch> rooms, Status status) {
+  public static Batch ofOnly(List<RoomBatch> rooms, Status status) {
     return new Batch("", false, rooms, Map.of(), status, false, List.of(), List.of(), Map.of());
   }
 
-  Batch withRooms(List<RoomBatch> rooms) {
+  public Batch withRooms(List<RoomBatch> rooms) {
     return new Batch(
         next, afresh, rooms, deliveries, status, statusChanged, accountData, synthetics, unread);
   }
 
-  Batch withSynthetics(String next, List<SyntheticEvent> synthetics) {
+  public Batch withSynthetics(String next, List<SyntheticEvent> synthetics) {
     return new Batch(
         next, afresh, rooms, deliveries, status, statusChanged, accountData, synthetics, unread);
   }

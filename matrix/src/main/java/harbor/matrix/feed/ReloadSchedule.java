@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param deadlineMillis the latest time for the reading, however long late events keep coming
  * @param notBeforeMillis the earliest time, so that readings stay apart
  */
-record ReloadSchedule(
+public record ReloadSchedule(
     Set<String> rooms, long dueMillis, long deadlineMillis, long notBeforeMillis) {
   /** A catch-up comes in bursts, and one reading at its end is enough. */
-  static final long QUIET_MILLIS = 3_000;
+  public static final long QUIET_MILLIS = 3_000;
 
-  static final long PERIOD_MILLIS = 30_000;
-  static final ReloadSchedule NONE = new ReloadSchedule(Set.of(), 0, 0, 0);
+  public static final long PERIOD_MILLIS = 30_000;
+  public static final ReloadSchedule NONE = new ReloadSchedule(Set.of(), 0, 0, 0);
 
   private static final int ROOM_DIGITS = 4;
   private static final Pattern SUFFIX =
@@ -58,16 +58,16 @@ record ReloadSchedule(
     return bare + "-" + times + "-" + (all ? ALL : String.join("", rooms));
   }
 
-  boolean covers(EventId room) {
+  public boolean covers(EventId room) {
     return rooms.contains(ALL) || rooms.contains(nameOf(room));
   }
 
   /** {@link Long#MAX_VALUE} if no reading is owed. */
-  long waitMillis(long nowMillis) {
+  public long waitMillis(long nowMillis) {
     return rooms.isEmpty() ? Long.MAX_VALUE : Math.max(0, dueMillis - nowMillis);
   }
 
-  ReloadSchedule with(EventId room, long nowMillis) {
+  public ReloadSchedule with(EventId room, long nowMillis) {
     long deadline = rooms.isEmpty() ? nowMillis + PERIOD_MILLIS : deadlineMillis;
     long due = Math.max(notBeforeMillis, Math.min(nowMillis + QUIET_MILLIS, deadline));
     Set<String> more = new TreeSet<>(rooms);
@@ -76,19 +76,19 @@ record ReloadSchedule(
   }
 
   /** The client may show what was withdrawn until then, so the reading waits for no quiet. */
-  ReloadSchedule withGapIn(EventId room, long nowMillis) {
+  public ReloadSchedule withGapIn(EventId room, long nowMillis) {
     return new ReloadSchedule(with(room, nowMillis).rooms, nowMillis, nowMillis + PERIOD_MILLIS, 0);
   }
 
-  boolean isOverdue(long nowMillis) {
+  public boolean isOverdue(long nowMillis) {
     return nowMillis >= deadlineMillis;
   }
 
-  ReloadSchedule postponed(long nowMillis) {
+  public ReloadSchedule postponed(long nowMillis) {
     return new ReloadSchedule(rooms, nowMillis + QUIET_MILLIS, deadlineMillis, notBeforeMillis);
   }
 
-  static ReloadSchedule mendedAt(long nowMillis) {
+  public static ReloadSchedule mendedAt(long nowMillis) {
     return new ReloadSchedule(Set.of(), 0, 0, nowMillis + PERIOD_MILLIS);
   }
 

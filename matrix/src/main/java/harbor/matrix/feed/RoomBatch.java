@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.StateKey;
-import harbor.node.Gap;
+import harbor.node.partial.Gap;
 import harbor.room.event.EventId;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
@@ -71,7 +71,7 @@ public record RoomBatch(
         missing);
   }
 
-  static RoomBatch empty(EventId id, Membership membership) {
+  public static RoomBatch empty(EventId id, Membership membership) {
     return new RoomBatch(
         id,
         membership,
@@ -91,7 +91,7 @@ public record RoomBatch(
   /**
    * With only the last events of the timeline, and the state among the others moved to the state.
    */
-  RoomBatch limitedTo(int count) {
+  public RoomBatch limitedTo(int count) {
     int cut = timeline.size() - count;
     Map<StateKey, ClientEvent> before = new LinkedHashMap<>();
     for (ClientEvent event : state) before.put(requireNonNull(event.slot()), event);
@@ -114,7 +114,7 @@ public record RoomBatch(
   }
 
   /** Says that the timeline is not limited, if it goes back to the creation. */
-  RoomBatch unlimitedIfWhole() {
+  public RoomBatch unlimitedIfWhole() {
     boolean whole = !timeline.isEmpty() && timeline.get(0).id().equals(id);
     return new RoomBatch(
         id,
@@ -159,7 +159,7 @@ public record RoomBatch(
         missing);
   }
 
-  RoomBatch with(List<ClientEvent> state, List<ClientEvent> timeline) {
+  public RoomBatch with(List<ClientEvent> state, List<ClientEvent> timeline) {
     return new RoomBatch(
         id,
         membership,

@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  * {@linkplain SyncToken#nameOf name} are listed, and all later ones share their lowest number. Work
  * must therefore be done in the order of the names.
  */
-record RoomPositions(
+public record RoomPositions(
     SortedMap<String, Long> listed, @Nullable String firstUnlisted, long unlistedNumber) {
-  static final int LISTED_MAX = 64;
+  public static final int LISTED_MAX = 64;
 
   private static final Pattern GROUP = Pattern.compile("\\.([rw])([0-9]{1,18})([xy])([0-9a-f]*)");
 
-  static RoomPositions from(SortedMap<String, Long> positions) {
+  public static RoomPositions from(SortedMap<String, Long> positions) {
     String firstUnlisted = positions.keySet().stream().skip(LISTED_MAX).findFirst().orElse(null);
     if (firstUnlisted == null) return new RoomPositions(positions, null, 0);
     long lowest = positions.tailMap(firstUnlisted).values().stream().reduce(Math::min).get();
@@ -49,12 +49,12 @@ record RoomPositions(
     return new RoomPositions(listed, firstUnlisted, unlistedNumber);
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return listed.isEmpty() && firstUnlisted == null;
   }
 
   /** Null if nothing is left to do in that room. */
-  @Nullable Long of(EventId room) {
+  public @Nullable Long of(EventId room) {
     String name = SyncToken.nameOf(room);
     if (firstUnlisted != null && name.compareTo(firstUnlisted) >= 0) return unlistedNumber;
     return listed.get(name);

@@ -35,7 +35,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Works out one room's part of one sync. */
-final class RoomReader {
+public final class RoomReader {
   /** Clients call a room that has no name after some of its members. */
   private static final int NAMING_MEMBERS = 6;
 
@@ -55,7 +55,7 @@ final class RoomReader {
   private boolean crowdGrew;
   private boolean followsAReading;
 
-  RoomReader(RoomView view, SyncQuery query, TimelineBudget budget) {
+  public RoomReader(RoomView view, SyncQuery query, TimelineBudget budget) {
 
     this.view = (query.isStock() ? view.awaitingKeys() : view).filtered(query.filter().timeline());
     this.query = query;
@@ -65,7 +65,7 @@ final class RoomReader {
   }
 
   /** The client may have scrolled back to these events already. */
-  RoomReader afterAReading() {
+  public RoomReader afterAReading() {
     followsAReading = true;
     return this;
   }
@@ -200,7 +200,7 @@ final class RoomReader {
   }
 
   /** The whole state, and just these events. */
-  RoomBatch only(Collection<EventId> ids) {
+  public RoomBatch only(Collection<EventId> ids) {
     wholeState = true;
     List<ClientEvent> lines = inOrder(ids, List.of());
     return batch(lines, false, placeBefore(lines));
@@ -221,12 +221,12 @@ final class RoomReader {
     return placed.kind().isPost() && view.startsInGap(placed.key(), true);
   }
 
-  RoomBatch afresh() {
+  public RoomBatch afresh() {
     return endWith(List.of());
   }
 
   /** The whole state and the end of the history, and these events too, wherever they belong. */
-  RoomBatch endWith(Collection<EventId> ids) {
+  public RoomBatch endWith(Collection<EventId> ids) {
     wholeState = true;
     int limit = query.filter().timelineLimit();
     Page page =

@@ -17,17 +17,17 @@ import org.jspecify.annotations.Nullable;
  * Finds the arrivals that may have changed the verdicts of older events, or made them readable. For
  * one question only.
  */
-final class Sanctions {
+public final class Sanctions {
   private final History history;
   private final ArrivalOrder arrivals;
   private @Nullable Long lastInVenue;
 
-  Sanctions(Replica replica) {
+  public Sanctions(Replica replica) {
     this.history = replica.history();
     this.arrivals = replica.arrivals();
   }
 
-  boolean isAmong(List<EventId> arrived) {
+  public boolean isAmong(List<EventId> arrived) {
     return arrived.stream()
         .map(id -> requireNonNull(history.placed(id)))
         .anyMatch(
@@ -39,7 +39,7 @@ final class Sanctions {
   }
 
   /** The arrival number of the last event that may have withdrawn talk in every room. */
-  long lastInVenue() {
+  public long lastInVenue() {
     if (lastInVenue == null) {
       List<Placed> sanctions = history.venueSanctions();
       lastInVenue =
@@ -53,7 +53,7 @@ final class Sanctions {
   }
 
   /** A cut can be placed before its tips, and what it keeps changes when they come. */
-  long lastTipOfACutIn(EventId room) {
+  public long lastTipOfACutIn(EventId room) {
     return lastTipOfACut(history.stateEvents(room));
   }
 

@@ -62,7 +62,7 @@ public record SyncQuery(
     return since == null ? this : forTheLast(Math.min(filter.timelineLimit(), LINES_AFTER_A_BREAK));
   }
 
-  SyncQuery forTheLast(int lines) {
+  public SyncQuery forTheLast(int lines) {
     return new SyncQuery(
         reader, client, since, token, filter.forTheLast(lines), fullState, clientKind);
   }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param gapStarts the arrival numbers at which the unfinished gaps began
  * @param comesWithReading the last sync had the client read a room again, and held back its news
  */
-record SyncToken(
+public record SyncToken(
     String position,
     ReloadSchedule reloads,
     List<EventId> owedMarks,
@@ -47,12 +47,12 @@ record SyncToken(
    * @param followedOtherDisk the client has synced with a disk that was since lost, so it may hold
    *     rooms and events that this disk has yet to hear of
    */
-  record Cursor(long number, boolean followedOtherDisk) {}
+  public record Cursor(long number, boolean followedOtherDisk) {}
 
   // The token must fit in a request, so each of its lists is bounded.
-  static final int OWED_MARKS_MAX = 32;
-  static final int OWED_TEXTS_MAX = 8;
-  static final int GAP_STARTS_MAX = 4;
+  public static final int OWED_MARKS_MAX = 32;
+  public static final int OWED_TEXTS_MAX = 8;
+  public static final int GAP_STARTS_MAX = 4;
   private static final int MARKED_MAX = 64;
   private static final int SET_BACK_MAX = 4;
   private static final int ARRIVALS_MAX = 8;
@@ -60,7 +60,7 @@ record SyncToken(
   static final int ROOM_DIGITS = 8;
 
   /** Stands in for too many names: any room may be meant. */
-  static final String ANY_ROOM = "z";
+  public static final String ANY_ROOM = "z";
 
   private static final String EVENT = "([0-9a-f]{" + 2 * EventId.BYTES + "})";
   private static final String ROOM = "(z|[0-9a-f]{" + ROOM_DIGITS + "})(?![0-9a-f])";
@@ -116,11 +116,11 @@ record SyncToken(
     return all(ARRIVAL, streamsToken, ARRIVALS_MAX, Long::valueOf);
   }
 
-  static String nameOf(EventId room) {
+  public static String nameOf(EventId room) {
     return room.toString().substring(0, ROOM_DIGITS);
   }
 
-  static boolean names(Set<String> names, EventId room) {
+  public static boolean names(Set<String> names, EventId room) {
     return names.contains(ANY_ROOM) || names.contains(nameOf(room));
   }
 
@@ -154,13 +154,13 @@ record SyncToken(
   }
 
   /** The token that comes with a reading. It stays where it was, so the news comes next. */
-  SyncToken withReading(ReloadSchedule stillOwed) {
+  public SyncToken withReading(ReloadSchedule stillOwed) {
     return new SyncToken(
         position, stillOwed, owedMarks, owedTexts, marked, setBack, cursor, behind, searching,
         gapStarts, true);
   }
 
-  String text() {
+  public String text() {
     StringBuilder text = new StringBuilder(reloads.onto(position));
     append(text, ".", owedMarks, OWED_MARKS_MAX);
     append(text, ".t", owedTexts, OWED_TEXTS_MAX);

@@ -9,19 +9,19 @@ import java.util.List;
  * can be 300 KB of JSON. In hundreds of rooms that would fill the heap, so it is allowed only until
  * the sync has twice a page.
  */
-final class TimelineBudget {
+public final class TimelineBudget {
   private final int shareBytes;
   private long spentBytes;
 
-  TimelineBudget(int rooms) {
+  public TimelineBudget(int rooms) {
     shareBytes = Page.BYTES_MAX / Math.max(1, rooms);
   }
 
-  int shareBytes() {
+  public int shareBytes() {
     return shareBytes;
   }
 
-  boolean isSpent() {
+  public boolean isSpent() {
     return spentBytes > 2L * Page.BYTES_MAX;
   }
 

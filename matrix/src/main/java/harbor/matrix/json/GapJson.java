@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.view.PageTokens;
-import harbor.node.Gap;
+import harbor.node.partial.Gap;
 import org.jspecify.annotations.Nullable;
 
 /** Where a room's missing talk ends, and how much of it has come. */

@@ -2,7 +2,7 @@ package harbor.matrix.view;
 
 import static java.util.Objects.requireNonNull;
 
-import harbor.node.Gap;
+import harbor.node.partial.Gap;
 import harbor.room.Entry;
 import harbor.room.graph.OrderKey;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package harbor.node.media;
 
-import harbor.node.MarkLimit;
 import harbor.node.Replica;
+import harbor.node.delivery.MarkLimit;
 import harbor.node.media.BlobStore.Pin;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;

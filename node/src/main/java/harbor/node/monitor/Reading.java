@@ -1,7 +1,7 @@
 package harbor.node.monitor;
 
 import harbor.node.Status;
-import harbor.node.UndeliveredCounts;
+import harbor.node.delivery.UndeliveredCounts;
 import harbor.node.store.Space;
 import harbor.room.identity.UserId;
 import harbor.sync.link.Link;

@@ -2,11 +2,11 @@ package harbor.node.poster;
 
 import static java.util.Objects.requireNonNull;
 
-import harbor.node.Answer;
 import harbor.node.Listener;
 import harbor.node.Replica;
-import harbor.node.Request;
 import harbor.node.Status;
+import harbor.node.commit.Request;
+import harbor.node.signing.Answer;
 import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.History;

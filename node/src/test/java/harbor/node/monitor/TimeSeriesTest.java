@@ -3,7 +3,7 @@ package harbor.node.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Status;
-import harbor.node.UndeliveredCounts;
+import harbor.node.delivery.UndeliveredCounts;
 import harbor.node.store.Space;
 import harbor.room.identity.Role;
 import java.util.List;

@@ -3,7 +3,7 @@ package harbor.node.story;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Backfill;
+import harbor.node.partial.Backfill;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.event.Event;

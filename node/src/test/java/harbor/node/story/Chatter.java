@@ -3,7 +3,7 @@ package harbor.node.story;
 import static java.util.Objects.requireNonNull;
 
 import harbor.node.Listener;
-import harbor.node.Request;
+import harbor.node.commit.Request;
 import harbor.room.Action;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;

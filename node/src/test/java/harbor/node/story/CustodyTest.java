@@ -6,7 +6,7 @@ import static harbor.node.store.Delivery.REACHED_HOME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Listener;
-import harbor.node.Upload;
+import harbor.node.signing.Upload;
 import harbor.node.store.Delivery;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;

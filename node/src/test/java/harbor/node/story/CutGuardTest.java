@@ -3,9 +3,9 @@ package harbor.node.story;
 import static harbor.node.story.TwoHalls.TALK;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Request;
+import harbor.node.commit.Request;
 import harbor.node.folder.LagFile.Lag;
-import harbor.node.siblings.Siblings;
+import harbor.node.replication.Siblings;
 import harbor.node.store.MemoryStore;
 import harbor.node.story.TwoHalls.Act;
 import harbor.room.Action;

@@ -3,7 +3,7 @@ package harbor.node.story;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.AccountNotes;
+import harbor.node.store.AccountNotes;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.event.Cut;

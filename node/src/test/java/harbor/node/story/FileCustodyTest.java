@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harbor.node.Listener;
-import harbor.node.UndeliveredCounts;
+import harbor.node.delivery.UndeliveredCounts;
 import harbor.node.media.BlobStore;
 import harbor.node.media.BlobStore.Reservation;
 import harbor.node.media.RestoredFiles;

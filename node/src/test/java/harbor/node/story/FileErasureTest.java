@@ -3,7 +3,7 @@ package harbor.node.story;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Eraser;
+import harbor.node.erasure.Eraser;
 import harbor.node.media.BlobStore;
 import harbor.node.media.Media.Standing;
 import harbor.node.media.RestoredFiles;

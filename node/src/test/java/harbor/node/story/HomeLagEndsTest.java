@@ -2,7 +2,7 @@ package harbor.node.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Request;
+import harbor.node.commit.Request;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.event.Event;

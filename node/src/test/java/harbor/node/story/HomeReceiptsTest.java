@@ -5,7 +5,7 @@ import static harbor.node.store.Delivery.REACHED_HOME;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.HeldAtHome;
+import harbor.node.delivery.HeldAtHome;
 import harbor.room.Action;
 import harbor.room.event.Body;
 import harbor.room.event.Citations;

@@ -3,7 +3,7 @@ package harbor.node.story;
 import static harbor.room.Refused.Reason.CATCHING_UP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Request;
+import harbor.node.commit.Request;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.Refused;

@@ -3,7 +3,7 @@ package harbor.node.story;
 import static harbor.room.Refused.Reason.CATCHING_UP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.siblings.Siblings;
+import harbor.node.replication.Siblings;
 import harbor.node.store.MemoryStore;
 import harbor.node.story.TwoHalls.Act;
 import java.util.HashMap;

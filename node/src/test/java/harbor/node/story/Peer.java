@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Replica;
-import harbor.node.Request;
-import harbor.node.StoreWiper;
 import harbor.node.carry.CarryingSpace;
+import harbor.node.commit.Request;
+import harbor.node.erasure.StoreWiper;
 import harbor.node.link.bluetooth.Radio;
 import harbor.node.store.Delivery;
 import harbor.node.store.MemoryStore;

@@ -2,7 +2,7 @@ package harbor.node.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Answer;
+import harbor.node.signing.Answer;
 import harbor.room.Refused;
 import harbor.room.event.RoomEvent;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Replica;
-import harbor.node.Request;
+import harbor.node.commit.Request;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.event.Device;

@@ -3,8 +3,8 @@ package harbor.node.story;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Showings.State;
-import harbor.node.Showings.Tally;
+import harbor.node.showing.Showings.State;
+import harbor.node.showing.Showings.Tally;
 import harbor.room.Action;
 import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;

@@ -2,7 +2,7 @@ package harbor.node.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.DraftTerms;
+import harbor.node.signing.DraftTerms;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.graph.Placed;

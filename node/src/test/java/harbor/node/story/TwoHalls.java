@@ -3,7 +3,7 @@ package harbor.node.story;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Request;
+import harbor.node.commit.Request;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import harbor.lab.bench.ChatText;
 import harbor.lab.setup.CredulousNotary;
 import harbor.matrix.view.Ids;
-import harbor.node.HeldAtHome;
+import harbor.node.delivery.HeldAtHome;
 import harbor.node.folder.Bundle;
 import harbor.node.folder.DataFolder;
 import harbor.node.poster.Lot;

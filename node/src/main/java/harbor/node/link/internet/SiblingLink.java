@@ -19,7 +19,7 @@ import java.util.Objects;
 /**
  * A home server's streams to the other active ones. Each dials all that it has no stream to, so one
  * that can be reached is enough for a pair. A frame's first byte says whether it is for sync, or
- * for {@link harbor.node.siblings.Siblings}.
+ * for {@link harbor.node.replication.Siblings}.
  */
 public final class SiblingLink extends InternetLink {
   private static final long DIAL_GAP_MILLIS = 500;

@@ -1,0 +1,183 @@
+package harbor.node.recovery;
+
+import static java.util.stream.Collectors.joining;
+
+import harbor.node.commit.Group;
+import harbor.node.commit.StoredHistory;
+import harbor.node.store.Store;
+import harbor.node.time.Clock;
+import harbor.room.event.EventId;
+import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
+import harbor.sync.lane.Arrival;
+import harbor.sync.time.BoundedMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers that the disk was lost, until the node has caught up with someone. What sync knows of
+ * gaps fades, and ends with the process; being left alone or restarted must not make a partial
+ * history look whole.
+ */
+public final class Recovery {
+  private static final String NOTE = "recovering";
+  private static final String RESTORED_NOTE = "restored";
+  private static final String SIGNED_NOTE = "recovering.signed";
+  private static final int SIGNED_ROOMS_NOTED_MAX = 256;
+
+  /** The first neighbours to answer may lack something too. The others get this long to say so. */
+  private static final long PROBATION_MILLIS = 20_000;
+
+  /** Gaps that vanish when nothing has come for so long were forgotten, not filled. */
+  private static final long QUIET_MILLIS = 60_000;
+
+  /** A neighbour who stays so long and does not speak of them again shows that they were false. */
+  private static final long COMPANY_MILLIS = 30_000;
+
+  /** What an event waits for may not exist. */
+  private static final long WAIT_MILLIS = 120_000;
+
+  private enum Stage {
+    OVER(null),
+    BEGUN("yes"),
+    /** Others are known to hold what the node lacks, and some of that may be its own. */
+    SAW_GAPS("gaps");
+
+    final @Nullable String note;
+
+    Stage(@Nullable String note) {
+      this.note = note;
+    }
+
+    static Stage of(@Nullable String note) {
+      return note == null ? OVER : note.equals(SAW_GAPS.note) ? SAW_GAPS : BEGUN;
+    }
+  }
+
+  private final Clock clock;
+
+  /** An event that cannot be shown yet proves a gap, whatever neighbours have said. */
+  private final Map<EventId, Long> waitingSince = new BoundedMap<>(4_096);
+
+  /** Where the device has signed in this run, or in an earlier run of the same recovery. */
+  private final Set<EventId> signedRooms = new LinkedHashSet<>();
+
+  private int signedRoomsNoted;
+  private Stage stage;
+  private Stage noted;
+  private boolean restored;
+  private boolean restoreNoted;
+  private boolean unfilled;
+  private long fedAt;
+  private long doubtedAt;
+  private long unprovedAt;
+
+  public Recovery(Store store, Clock clock) {
+    this.clock = clock;
+    this.noted = Stage.of(store.note(NOTE));
+    this.stage = noted;
+    this.restoreNoted = store.note(RESTORED_NOTE) != null;
+    this.restored = restoreNoted;
+    this.unprovedAt = clock.steadyMillis();
+    this.fedAt = clock.steadyMillis();
+    String rooms = isUnderway() ? store.note(SIGNED_NOTE) : null;
+    if (rooms != null)
+      for (String room : rooms.split(" ", -1)) signedRooms.add(EventId.parse(room));
+    this.signedRoomsNoted = signedRooms.size();
+  }
+
+  public static boolean isNoted(Store store) {
+    return store.note(NOTE) != null || store.note(RESTORED_NOTE) != null;
+  }
+
+  public static void noteRestore(Store store) {
+    store.putNote(RESTORED_NOTE, "yes");
+    store.putNote(SIGNED_NOTE, null);
+    store.commit();
+  }
+
+  /** Whether the whole device has come from a backup, and has yet to hear what it has missed. */
+  public boolean isRestored() {
+    return restored;
+  }
+
+  void forgetRestore() {
+    restored = false;
+  }
+
+  void signedIn(EventId room) {
+    signedRooms.add(room);
+  }
+
+  boolean hasSignedIn(EventId room) {
+    return signedRooms.contains(room);
+  }
+
+  void begin() {
+    if (stage == Stage.OVER) stage = Stage.BEGUN;
+  }
+
+  void end() {
+    stage = Stage.OVER;
+    restored = false;
+    unfilled = false;
+  }
+
+  public boolean isUnderway() {
+    return stage != Stage.OVER;
+  }
+
+  boolean sawGaps() {
+    return stage == Stage.SAW_GAPS;
+  }
+
+  boolean hasUnfilledGaps() {
+    return unfilled;
+  }
+
+  void note(Group group, boolean isLevel, boolean hasGaps, boolean isAlone) {
+    long now = clock.steadyMillis();
+    for (Arrival arrival : group.stored) {
+      waitingSince.put(arrival.event().id(), now);
+      if (arrival.from() != null) fedAt = now;
+    }
+    for (Placed placed : group.placed) waitingSince.remove(placed.id());
+    if (!isLevel) unprovedAt = now;
+    if (!isUnderway()) return;
+    waitingSince.values().removeIf(since -> now - since > WAIT_MILLIS);
+    if (hasGaps || isAlone) doubtedAt = now;
+    boolean unexplained = now - fedAt > QUIET_MILLIS && now - doubtedAt < COMPANY_MILLIS;
+    unfilled = hasGaps || (unfilled && unexplained);
+    if (unfilled || !waitingSince.isEmpty()) stage = Stage.SAW_GAPS;
+    else if (now - unprovedAt >= PROBATION_MILLIS) stage = Stage.OVER;
+  }
+
+  public void write(StoredHistory storage, DeviceId self) {
+    if (restoreNoted && !restored) {
+      storage.store.putNote(RESTORED_NOTE, null);
+      storage.group().answers.add(() -> restoreNoted = false);
+    }
+    writeSignedRooms(storage, self);
+    Stage written = stage;
+    if (written == noted) return;
+    storage.store.putNote(NOTE, written.note);
+    storage.group().answers.add(() -> noted = written);
+  }
+
+  /** A room is noted in the commit of its first new event, so that no crash comes between. */
+  private void writeSignedRooms(StoredHistory storage, DeviceId self) {
+    Set<EventId> signed = new LinkedHashSet<>();
+    if (isUnderway()) {
+      signed.addAll(signedRooms);
+      for (Group.Signed each : storage.group().signed)
+        if (each.device().equals(self)) signed.add(each.room());
+    }
+    int count = Math.min(signed.size(), SIGNED_ROOMS_NOTED_MAX);
+    if (count == signedRoomsNoted) return;
+    String rooms = signed.stream().limit(count).map(EventId::toString).collect(joining(" "));
+    storage.store.putNote(SIGNED_NOTE, count == 0 ? null : rooms);
+    storage.group().answers.add(() -> signedRoomsNoted = count);
+  }
+}

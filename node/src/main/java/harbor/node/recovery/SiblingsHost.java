@@ -1,0 +1,91 @@
+package harbor.node.recovery;
+
+import harbor.node.commit.DiskProbe;
+import harbor.node.commit.StoredHistory;
+import harbor.node.commit.UnsignedWrite;
+import harbor.node.commit.Write;
+import harbor.node.replication.Continuity;
+import harbor.node.replication.Log;
+import harbor.node.replication.Mark;
+import harbor.node.replication.Siblings;
+import harbor.room.identity.UserId;
+import harbor.sync.Sync;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** A node, as {@link Siblings} sees it. */
+public record SiblingsHost(
+    StoredHistory archive,
+    Log log,
+    Sync sync,
+    CatchUpState state,
+    LossNote loss,
+    DiskProbe disk,
+    Consumer<Write> chores)
+    implements Siblings.Host {
+  private static final String NOTE = "sibling/";
+
+  @Override
+  public Set<UserId> gateways() {
+    return sync.outlook().gateways();
+  }
+
+  @Override
+  public Mark markOf(UserId sibling) {
+    return Mark.parse(archive.store.note(NOTE + sibling));
+  }
+
+  /** If the disk is full, the next start only has more to check. */
+  @Override
+  public void saveMark(UserId sibling, Mark mark) {
+    chores.accept(
+        new UnsignedWrite(() -> archive.store.putNote(NOTE + sibling, mark.note()), refusal -> {}));
+  }
+
+  @Override
+  public void provedWhole() {
+    sync.recall().waive();
+    state.provedWhole();
+  }
+
+  @Override
+  public void noteLevelWith(UserId sibling, long sinceMillis) {
+    sync.progress().forgetGaps(each -> each.user().equals(sibling), sinceMillis);
+  }
+
+  @Override
+  public void noteServing(Set<UserId> siblings) {
+    HomeStanding.tellOfOtherHomes(sync.sideChannel(), siblings);
+  }
+
+  @Override
+  public boolean isWhole() {
+    return state.isWhole();
+  }
+
+  @Override
+  public boolean knowsOfLoss() {
+    // After the end a store is empty by design, and clients must be told why.
+    return archive.history().end() == null && (state.knowsOfLoss() || LossNote.isCertain(archive));
+  }
+
+  @Override
+  public Continuity continuity() {
+    return loss.continuity();
+  }
+
+  @Override
+  public Set<UserId> gatewaysMet() {
+    return loss.gatewaysMet();
+  }
+
+  @Override
+  public boolean canStore() {
+    return disk.canStore();
+  }
+
+  @Override
+  public boolean isGathering() {
+    return state.isGathering(disk);
+  }
+}
