@@ -2,6 +2,7 @@ package harbor.lab.bench.clients;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.lab.bench.clients.ShareRecord.RoomHistory;
@@ -12,27 +13,33 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
 
 /** Reads rooms back to the start of the run at one node, as a guest who is signed in there. */
 record HistoryReader(Guest guest) {
   private static final String MESSAGES =
       "/messages?dir=b&filter=" + URLEncoder.encode("{\"types\":[\"m.room.message\"]}", UTF_8);
-  static final String QUERY = MESSAGES + "&limit=1000";
+  private static final int PAGE_MAX = 1_000;
+  static final String QUERY = MESSAGES + "&limit=" + PAGE_MAX;
+  private static final int PATIENCE_SECONDS = 60;
 
-  /** Most rooms have had few messages since the start, and many before it. */
-  private static final String FIRST_QUERY = MESSAGES + "&limit=20";
-
-  CompletableFuture<Map<String, RoomHistory>> read(List<String> rooms) {
+  /**
+   * A busy server gives one user 256 kB a second, so this asks for next to none of the stored talk.
+   *
+   * @param said how many messages the run has sent to a room
+   */
+  CompletableFuture<Map<String, RoomHistory>> read(List<String> rooms, ToIntFunction<String> said) {
     Map<String, RoomHistory> all = new TreeMap<>();
     CompletableFuture<?> done = completedFuture(true);
     for (String room : rooms)
       done =
-          done.thenCompose(before -> readRoom(room)).thenAccept(history -> all.put(room, history));
+          done.thenCompose(before -> readRoom(room, said.applyAsInt(room)))
+              .thenAccept(history -> all.put(room, history));
     return done.thenApply(last -> all);
   }
 
-  private CompletableFuture<RoomHistory> readRoom(String room) {
-    return readBack(room, "", new ArrayList<>())
+  private CompletableFuture<RoomHistory> readRoom(String room, int said) {
+    return readBack(room, said, "", new ArrayList<>())
         .thenCompose(
             ids ->
                 summary(room)
@@ -54,8 +61,10 @@ record HistoryReader(Guest guest) {
     return get(Guest.HARBOR + "/rooms/" + room + "/summary");
   }
 
-  private CompletableFuture<List<String>> readBack(String room, String from, List<String> ids) {
-    return get("/v3/rooms/" + room + (from.isEmpty() ? FIRST_QUERY : QUERY + from))
+  private CompletableFuture<List<String>> readBack(
+      String room, int said, String from, List<String> ids) {
+    int limit = said < ids.size() ? PAGE_MAX : Math.min(PAGE_MAX, said - ids.size() + 1);
+    return get("/v3/rooms/" + room + MESSAGES + "&limit=" + limit + from)
         .thenCompose(
             page -> {
               for (JsonNode event : page.required("chunk")) {
@@ -63,7 +72,7 @@ record HistoryReader(Guest guest) {
                 ids.add(event.required("event_id").asText());
               }
               return page.has("end")
-                  ? readBack(room, "&from=" + page.get("end").asText(), ids)
+                  ? readBack(room, said, "&from=" + page.get("end").asText(), ids)
                   : completedFuture(ids);
             });
   }
@@ -72,6 +81,7 @@ record HistoryReader(Guest guest) {
     return guest
         .roaming
         .call("GET", path, "")
+        .orTimeout(PATIENCE_SECONDS, SECONDS)
         .thenApply(
             reply -> {
               if (!reply.isOk()) throw new IllegalStateException(path + ": " + reply.complaint());

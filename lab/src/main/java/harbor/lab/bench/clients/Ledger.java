@@ -67,6 +67,10 @@ final class Ledger {
     return message;
   }
 
+  synchronized int countIn(String room) {
+    return countByRoom.getOrDefault(room, 0);
+  }
+
   /** Null unless exactly this was said there. */
   @Nullable Message find(String room, String text) {
     int end = text.indexOf(' ');

@@ -273,7 +273,6 @@ final class ShareCrowd implements AutoCloseable {
   private Map<String, Map<String, RoomHistory>> readHistories() {
     Map<String, CompletableFuture<Map<String, RoomHistory>>> readings =
         place == Place.PHONE ? readPhones() : readServers();
-    readings.replaceAll((node, reading) -> reading.orTimeout(PATIENCE_SECONDS, SECONDS));
     Map<String, Map<String, RoomHistory>> histories = new TreeMap<>();
     readings.forEach(
         (node, reading) -> {
@@ -290,7 +289,8 @@ final class ShareCrowd implements AutoCloseable {
     Map<String, CompletableFuture<Map<String, RoomHistory>>> readings = new TreeMap<>();
     for (Guest guest : guests.values())
       readings.put(
-          VenuePlan.phoneName(index, readings.size()), new HistoryReader(guest).read(guest.rooms));
+          VenuePlan.phoneName(index, readings.size()),
+          new HistoryReader(guest).read(guest.rooms, ledger::countIn));
     return readings;
   }
 
@@ -306,7 +306,8 @@ final class ShareCrowd implements AutoCloseable {
           VenuePlan.nameOf(nodes.get(i)),
           reader
               .signIn(reader.roaming.current())
-              .thenCompose(done -> new HistoryReader(reader).read(rooms)));
+              .orTimeout(PATIENCE_SECONDS, SECONDS)
+              .thenCompose(done -> new HistoryReader(reader).read(rooms, ledger::countIn)));
     }
     return readings;
   }
