@@ -1,7 +1,5 @@
 # Nine deliveries that seemed to be overtaken
 
-**The fix is not in the benchmark yet.** It is in [the patch](overtaken-after-a-move.patch), with its test.
-
 ## The problem
 
 In [the venue's third run](where-the-time-goes.md#three-runs), nine deliveries came after a later message of the same sender. The record has only their count, so **their cause is likely, and not proved.**

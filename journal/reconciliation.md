@@ -27,7 +27,7 @@ A stream names an asker and deputies, as listings do. It took 1.68 symbols for e
 
 All are simulated, on top of `ba95667`. A cell is the median of five seeds (and the worst): 301 to 305 for the sweeps `difference`, `scattered` and `backlog`, and 1 to 5 for the scenarios.
 Bytes and frames count from the meeting until all have caught up. "Finding" is digests, sketches, names and requests. "Busiest" is one node's share of the frames.
-CPU is the whole run's, on a busy machine, and shows only that no design costs much. The baseline's figures are from [the sweeps](../docs/scale.md) and [its own page](baseline.md).
+CPU is the whole run's, on a busy machine, and shows only that no design costs much. The baseline's figures are from [the sweeps](sweep-plots.md) and [its own page](baseline.md).
 
 | Difference (and the baseline) | Design | Caught up, s | Finding, kB | All, kB | Frames | Busiest, % | CPU, s |
 | --- | --- | --- | --- | --- | --- | --- | --- |

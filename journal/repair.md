@@ -68,7 +68,7 @@ names, receipts and beacons. On Wi-Fi twice the patience gave 2.43× with a p90 
 
 ## The end of the talk, under bursts of loss
 
-In three runs of [the sweeps](../docs/scale.md) at `bd599e9`, one phone was still behind when the run ended, 40 s after the talk. We traced their frames, and those of
+In three runs of [the sweeps](sweep-plots.md) at `bd599e9`, one phone was still behind when the run ended, 40 s after the talk. We traced their frames, and those of
 later failures. No phone was stuck for good, but there were three ways to lose half a minute.
 
 - **Deaf on a quiet channel** (bursts of 4, seed 304; of 32, seed 304). The simulator counts a burst in frames. After the talk there is less than one frame in two seconds, so

@@ -1,7 +1,7 @@
 # Chatter, the long split and the keynote
 
 This page has the results of the first design of sync. The decisions have their own: [parcels](parcels.md), [reconciliation](reconciliation.md), [repair](repair.md), [relay](relay.md),
-[overload](overload.md) and [real processes](processes.md). [The plots](../docs/scale.md) show how far the results carry.
+[overload](overload.md) and [real processes](processes.md). [The plots](sweep-plots.md) show how far the results carry.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The sweeps
 
-**The problem.** Ten scenarios are ten points, and a design can be tuned to them. So `scripts/sweep` varies one figure at a time. [The plots](../docs/scale.md)
+**The problem.** Ten scenarios are ten points, and a design can be tuned to them. So `scripts/sweep` varies one figure at a time. [The plots](sweep-plots.md)
 are of the latest run; the figures here are of `ebca7d3`, early in this work, and are the median of seeds 301 to 305.
 
 ## How they are made

@@ -5,6 +5,7 @@
 1. **Does the whole venue keep its promises now, and where does its time go?** The last such run [failed](congress-machines.md), with 40 gateways and empty stores. This one has eight gateways of one core, two million events stored, and phones on shaped links. It is 311 nodes, of which the phones alone need 75 cores in a rush, and 32 cores cannot cut a disk's power.
 2. **What gives first** when the rate and the joins go beyond the target?
 3. **Does `congress` hold on three seeds?** Each takes 77 minutes of processor time and 14 GiB.
+4. **Does the venue hold on the gateways that the manual asks for?** Those are eight of four cores. With the home servers, the phones and the crowd that is about 200 cores.
 
 The first run raised another, which took the servers and the browsers again: [which of a gateway's costs can go](one-core.md), under the whole venue's events.
 

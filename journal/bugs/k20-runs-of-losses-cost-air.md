@@ -6,7 +6,7 @@
 - **Cost:** none, since nothing was changed
 - **Known issue:** If a tenth of Bluetooth broadcasts are lost in runs of four or more, and not singly, a hall of 100 phones sends 3.3 to 10 times the message bytes. It also exceeds 3 times on some runs at 20% loss, and always at 30%. Nothing is lost, and 90% still arrive within 10 s.
 
-**How it showed.** In [the sweeps](../../docs/scale.md#burst), with 100 phones, two messages a second and 10% loss. These are the medians of five seeds.
+**How it showed.** In [the sweeps](../sweep-plots.md#burst), with 100 phones, two messages a second and 10% loss. These are the medians of five seeds.
 
 | Frames lost in a row | The first design | `6803a93` | `1b5250d3` |
 | --- | --- | --- | --- |

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The limits on traffic and waits, at the far ends of the sweeps in docs/scale.md. */
+/** The limits on traffic and waits, at the far ends of the sweeps in journal/sweep-plots.md. */
 @Execution(CONCURRENT)
 class HarshLinksTest {
   private static final String THIN_WIFI =

@@ -1,29 +1,29 @@
-# How Harbor scales
+# The plots of the sweeps
 
-**These sweeps are of `1b5250d3`, an earlier sync.** [Performance](performance.md) has the current figures.
+**These sweeps are of `1b5250d3`, an earlier sync.** [Performance](../docs/performance.md) has the current figures.
 
 Each sweep varies one figure and holds the rest: 100 phones on one Bluetooth broadcast channel of 1,000 kbit/s, with 100 kbit/s each, a round trip of 2 s,
 10% loss, and 2 messages a second for three minutes. `scripts/sweeps/plans.py` has the exceptions. All runs are simulated.
-[The journal](../journal/sweeps.md) says what we made of them.
-Harbor misses its limit on traffic [where losses come in runs or are heavy](../journal/bugs/k20-runs-of-losses-cost-air.md), and its 10 s [from six hops on](../journal/bugs/k21-long-rows-miss-ten-seconds.md).
+[The journal](sweeps.md) says what we made of them.
+Harbor misses its limit on traffic [where losses come in runs or are heavy](bugs/k20-runs-of-losses-cost-air.md), and its 10 s [from six hops on](bugs/k21-long-rows-miss-ten-seconds.md).
 
     scripts/sweep --keep current      # runs them all, and rewrites this page
     scripts/sweep burst crowd=1000    # runs a few, and only prints them
 
-- A cell is the **median seed (and the worst)**, then *the same for [the baseline](../journal/baseline.md)*. The baseline's records do not say who sent a frame.
-- Airtime, waits and catch-up are [the checker's](scenarios.md). Airtime and frames count all that is sent from the first message to the end of the run.
+- A cell is the **median seed (and the worst)**, then *the same for [the baseline](baseline.md)*. The baseline's records do not say who sent a frame.
+- Airtime, waits and catch-up are [the checker's](../docs/scenarios.md). Airtime and frames count all that is sent from the first message to the end of the run.
 - "All caught up" runs from the end of the talk, or from the meeting, until the last phone shows the last message. Catch-up's bytes are all those sent in that time.
 - "Delivered under load" is the messages that the mean phone has shown when the talk ends, for each second of it.
 - A promise that did not hold when a run ended is listed under its table. That of latency is not, since the table shows it. In the two current cases, at 30% loss, one receipt had not come 40 s after the talk. Lengthened, those runs keep every promise.
 
 <!-- scripts/sweep writes the rest of this page. -->
 
-[The baseline figures](scale/baseline.csv) are of `671891a`, on seeds 301, 302, 303, 304, 305.
-[The current figures](scale/current.csv) are of `1b5250d3`, on seeds 301, 302, 303, 304, 305.
+[The baseline figures](sweep-plots/baseline.csv) are of `671891a`, on seeds 301, 302, 303, 304, 305.
+[The current figures](sweep-plots/current.csv) are of `1b5250d3`, on seeds 301, 302, 303, 304, 305.
 
 ## `crowd`
 
-![Crowd size, on one broadcast channel](scale/crowd.svg)
+![Crowd size, on one broadcast channel](sweep-plots/crowd.svg)
 
 | phones | Airtime, × message bytes | p90, s | p99, s | All caught up, s | Frames a message | Busiest node, % of frames |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -35,7 +35,7 @@ Harbor misses its limit on traffic [where losses come in runs or are heavy](../j
 
 ## `connections`
 
-![Crowd size, with six connections a phone, at 1 message a second](scale/connections.svg)
+![Crowd size, with six connections a phone, at 1 message a second](sweep-plots/connections.svg)
 
 | phones | Airtime, × message bytes | p90, s | p99, s | All caught up, s | Frames a message | Busiest node, % of frames |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -47,7 +47,7 @@ Harbor misses its limit on traffic [where losses come in runs or are heavy](../j
 
 ## `loss`
 
-![Loss, drawn for each frame](scale/loss.svg)
+![Loss, drawn for each frame](sweep-plots/loss.svg)
 
 | loss, % | Airtime, × message bytes | p90, s | p99, s | All caught up, s | Frames a message | Busiest node, % of frames |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -62,7 +62,7 @@ Harbor misses its limit on traffic [where losses come in runs or are heavy](../j
 
 ## `bursty-loss`
 
-![Loss, in bursts of 4 frames](scale/bursty-loss.svg)
+![Loss, in bursts of 4 frames](sweep-plots/bursty-loss.svg)
 
 | loss, % | Airtime, × message bytes | p90, s | p99, s | All caught up, s | Frames a message | Busiest node, % of frames |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -77,7 +77,7 @@ Harbor misses its limit on traffic [where losses come in runs or are heavy](../j
 
 ## `burst`
 
-![The length of bursts, at 10% loss](scale/burst.svg)
+![The length of bursts, at 10% loss](sweep-plots/burst.svg)
 
 | frames lost in a row | Airtime, × message bytes | p90, s | p99, s | All caught up, s | Frames a message | Busiest node, % of frames |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -87,7 +87,7 @@ Harbor misses its limit on traffic [where losses come in runs or are heavy](../j
 
 ## `rate`
 
-![Message rate](scale/rate.svg)
+![Message rate](sweep-plots/rate.svg)
 
 | messages a second | Airtime, × message bytes | p90, s | p99, s | All caught up, s | Frames a message | Busiest node, % of frames |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -99,7 +99,7 @@ Harbor misses its limit on traffic [where losses come in runs or are heavy](../j
 
 ## `overload`
 
-![A minute's overload: 50 phones on a channel of 100 kbit/s](scale/overload.svg)
+![A minute's overload: 50 phones on a channel of 100 kbit/s](sweep-plots/overload.svg)
 
 | messages a second | Airtime, × message bytes | p90, s | Delivered under load, a second | All caught up, s | Frames a message | Busiest node, % of frames |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -111,7 +111,7 @@ Harbor misses its limit on traffic [where losses come in runs or are heavy](../j
 
 ## `hops`
 
-![Hops, at 1 message a second; airtime and frames are the mean of the cells](scale/hops.svg)
+![Hops, at 1 message a second; airtime and frames are the mean of the cells](sweep-plots/hops.svg)
 
 | cells in a row | Airtime, × message bytes | p90, s | p99, s | All caught up, s | Frames a message | Busiest node, % of frames |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -123,7 +123,7 @@ Harbor misses its limit on traffic [where losses come in runs or are heavy](../j
 
 ## `link`
 
-![Link speed](scale/link.svg)
+![Link speed](sweep-plots/link.svg)
 
 | kbit/s a phone | Airtime, × message bytes | p90, s | p99, s | All caught up, s | Frames a message | Busiest node, % of frames |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -134,7 +134,7 @@ Harbor misses its limit on traffic [where losses come in runs or are heavy](../j
 
 ## `backlog`
 
-![Catch-up: ten phones rejoin twenty](scale/backlog.svg)
+![Catch-up: ten phones rejoin twenty](sweep-plots/backlog.svg)
 
 | events behind | All caught up, s | Bytes an event | Busiest node, % of frames |
 | --- | --- | --- | --- |
@@ -145,7 +145,7 @@ Harbor misses its limit on traffic [where losses come in runs or are heavy](../j
 
 ## `slow-backlog`
 
-![Catch-up of 2,000 events on slow links](scale/slow-backlog.svg)
+![Catch-up of 2,000 events on slow links](sweep-plots/slow-backlog.svg)
 
 | kbit/s a phone | All caught up, s | Bytes an event | Busiest node, % of frames |
 | --- | --- | --- | --- |
@@ -155,7 +155,7 @@ Harbor misses its limit on traffic [where losses come in runs or are heavy](../j
 
 ## `difference`
 
-![Two phones find and mend a difference of 10 scattered events](scale/difference.svg)
+![Two phones find and mend a difference of 10 scattered events](sweep-plots/difference.svg)
 
 | events held | All caught up, s | Bytes | Bytes of digests, names and requests |
 | --- | --- | --- | --- |
@@ -165,7 +165,7 @@ Harbor misses its limit on traffic [where losses come in runs or are heavy](../j
 
 ## `scattered`
 
-![Two phones that hold 20,000 events mend a scattered difference](scale/scattered.svg)
+![Two phones that hold 20,000 events mend a scattered difference](sweep-plots/scattered.svg)
 
 | events that one lacks | All caught up, s | Bytes | Bytes of digests, names and requests |
 | --- | --- | --- | --- |
