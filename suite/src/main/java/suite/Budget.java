@@ -2,22 +2,25 @@ package suite;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Says which jobs may start, and on which processors. Those with deadlines go first, and each has
  * processors of its own. The others share the rest: the longest first, as far as the cores and the
- * memory go.
+ * memory go. Patient ones may use every processor, since they give way to anything that wakes.
  */
 final class Budget {
   private final double cores;
   private final double gibibytes;
-  private final int processors;
+  private final List<Integer> processors;
   private final List<Integer> shared;
   private final List<Job> waiting;
-  private final Map<Job, List<Integer>> running = new LinkedHashMap<>();
+  private final List<Job> running = new ArrayList<>();
+  private final Map<Job, List<Integer>> owned = new HashMap<>();
 
   /**
    * @param processors the numbers of all that may be used
@@ -25,7 +28,7 @@ final class Budget {
   Budget(double cores, double gibibytes, List<Integer> processors, List<Job> jobs) {
     this.cores = cores;
     this.gibibytes = gibibytes;
-    this.processors = processors.size();
+    this.processors = List.copyOf(processors);
     shared = new ArrayList<>(processors);
     waiting = new ArrayList<>(jobs);
     waiting.sort(
@@ -34,36 +37,49 @@ final class Budget {
   }
 
   /** No job is passed over, or small ones would keep a large one waiting until the end. */
-  Map<Job, List<Integer>> start() {
-    Map<Job, List<Integer>> started = new LinkedHashMap<>();
+  synchronized List<Job> start() {
+    List<Job> started = new ArrayList<>();
     while (!waiting.isEmpty() && fits(waiting.get(0).cost())) {
       Job job = waiting.remove(0);
-      List<Integer> given = List.copyOf(shared.subList(0, processorsFor(job.cost())));
-      if (job.cost().hasDeadlines()) shared.removeAll(given);
-      started.put(job, given);
-      running.put(job, given);
+      if (job.cost().hasDeadlines()) {
+        List<Integer> own = List.copyOf(shared.subList(0, processorsFor(job.cost())));
+        owned.put(job, own);
+        shared.removeAll(own);
+      }
+      running.add(job);
+      started.add(job);
     }
     return started;
   }
 
-  void release(Job job) {
-    List<Integer> given = running.remove(job);
-    if (given != null && job.cost().hasDeadlines()) shared.addAll(given);
+  synchronized void release(Job job) {
+    running.remove(job);
+    shared.addAll(owned.getOrDefault(job, List.of()));
   }
 
-  /** A job keeps the processors that it starts with, so it waits for as many as it can use. */
+  /** Those that it may use now. When a job with deadlines ends, the others get its processors. */
+  synchronized List<Integer> processorsOf(Job job) {
+    if (job.cost().hasDeadlines()) return owned.getOrDefault(job, List.of());
+    return job.cost().isPatient() ? processors : List.copyOf(shared);
+  }
+
   private int processorsFor(Cost cost) {
-    int needed = Math.min(processors, (int) Math.ceil(cost.cores()));
-    return cost.hasDeadlines() ? needed : Math.max(needed, shared.size());
+    return Math.min(processors.size(), (int) Math.ceil(cost.cores()));
   }
 
   /** One that needs more than the machine has runs alone. */
   private boolean fits(Cost cost) {
-    List<Cost> costs = running.keySet().stream().map(Job::cost).toList();
-    return costs.isEmpty()
-        || (processorsFor(cost) <= shared.size()
-            && cost.cores() + costs.stream().mapToDouble(Cost::cores).sum() <= cores
-            && cost.gibibytes() + costs.stream().mapToDouble(Cost::gibibytes).sum() <= gibibytes);
+    List<Cost> costs = Stream.concat(Stream.of(cost), running.stream().map(Job::cost)).toList();
+    // Jobs with deadlines mostly sleep, and patient ones then use their cores.
+    double usedTwice = Math.min(cores(costs, Cost::hasDeadlines), cores(costs, Cost::isPatient));
+    return running.isEmpty()
+        || ((cost.isPatient() || processorsFor(cost) <= shared.size())
+            && cores(costs, any -> true) - usedTwice <= cores
+            && costs.stream().mapToDouble(Cost::gibibytes).sum() <= gibibytes);
+  }
+
+  private static double cores(List<Cost> costs, Predicate<Cost> which) {
+    return costs.stream().filter(which).mapToDouble(Cost::cores).sum();
   }
 
   /** Ten times what it should take on this machine, and no less than half an hour. */

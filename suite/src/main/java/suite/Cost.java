@@ -34,15 +34,20 @@ record Cost(int seconds, double cores, double gibibytes, int shards, List<String
     return marks.contains("deadlines");
   }
 
+  /** Whether it counts only virtual time, and can wait for whatever the others leave. */
+  boolean isPatient() {
+    return marks.contains("patient");
+  }
+
   /**
    * Who gets a core first when all are full. Real processes go before simulations, since a page or
    * a node takes a peer that is starved for three seconds to be dead.
    */
-  int niceness(boolean startsProcesses) {
-    if (hasDeadlines()) return 0;
-    if (marks.contains("critical")) return 8;
-    if (marks.contains("patient")) return 19;
-    return startsProcesses ? 0 : 14;
+  List<String> priority(boolean startsProcesses) {
+    // Linux takes a processor that runs only such threads to be free, which niceness does not do.
+    if (isPatient()) return List.of("chrt", "--idle", "0");
+    int niceness = marks.contains("critical") ? 8 : hasDeadlines() || startsProcesses ? 0 : 14;
+    return List.of("nice", "-n", "" + niceness);
   }
 
   boolean isOnlyForCi() {

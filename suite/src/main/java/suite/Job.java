@@ -3,11 +3,14 @@ package suite;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import suite.Result.Kind;
 
 /** One process: a fork with tests, or a check. */
@@ -18,11 +21,12 @@ record Job(String name, Cost cost, Path folder, List<String> command, Path log, 
   }
 
   /** A hang fails its job, so that the run still ends with a report. */
-  List<Result> run(List<Integer> processors, long secondsMax) throws InterruptedException {
-    List<String> words = new ArrayList<>(command);
-    String pinned = processors.stream().map(String::valueOf).collect(joining(","));
-    int niceness = cost.niceness(name.matches(".*IT(-\\d+)?"));
-    words.addAll(0, List.of("taskset", "-c", pinned, "nice", "-n", "" + niceness));
+  List<Result> run(Supplier<List<Integer>> processors, long secondsMax)
+      throws InterruptedException {
+    String pinned = listOf(processors.get());
+    List<String> words = new ArrayList<>(List.of("taskset", "-c", pinned));
+    words.addAll(cost.priority(name.matches(".*IT(-\\d+)?")));
+    words.addAll(command);
     try {
       ProcessBuilder builder = new ProcessBuilder(words);
       // As in pom.xml: most tests send in floods, and each node that they start inherits this.
@@ -34,7 +38,12 @@ record Job(String name, Cost cost, Path folder, List<String> command, Path log, 
               .redirectErrorStream(true)
               .redirectOutput(log.toFile())
               .start();
-      boolean ended = process.waitFor(secondsMax, TimeUnit.SECONDS);
+      for (long left = secondsMax; left > 0 && !process.waitFor(1, TimeUnit.SECONDS); left--) {
+        String allowed = listOf(processors.get());
+        if (!allowed.equals(pinned)) pin(process, allowed);
+        pinned = allowed;
+      }
+      boolean ended = !process.isAlive();
       if (!ended) {
         List<ProcessHandle> descendants = process.descendants().toList();
         process.destroyForcibly();
@@ -46,6 +55,22 @@ record Job(String name, Cost cost, Path folder, List<String> command, Path log, 
     } catch (IOException | RuntimeException trouble) {
       return List.of(failure(trouble.toString()));
     }
+  }
+
+  private static String listOf(List<Integer> processors) {
+    return processors.stream().map(String::valueOf).collect(joining(","));
+  }
+
+  /** It fails for one that has just ended, which does no harm. */
+  private static void pin(Process process, String processors)
+      throws IOException, InterruptedException {
+    for (ProcessHandle each :
+        Stream.concat(Stream.of(process.toHandle()), process.descendants()).toList())
+      new ProcessBuilder("taskset", "--all-tasks", "-pc", processors, "" + each.pid())
+          .redirectOutput(Redirect.DISCARD)
+          .redirectError(Redirect.DISCARD)
+          .start()
+          .waitFor();
   }
 
   Result failure(String why) {

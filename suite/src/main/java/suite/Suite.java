@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -68,13 +67,13 @@ public final class Suite {
     CompletionService<Report.Done> ends = new ExecutorCompletionService<>(threads);
     long zero = second();
     for (int ended = 0; ended < jobs; ended++) {
-      for (Map.Entry<Job, List<Integer>> started : budget.start().entrySet()) {
-        Job job = started.getKey();
+      for (Job job : budget.start()) {
         long start = second();
         var unused =
             ends.submit(
                 () -> {
-                  List<Result> results = job.run(started.getValue(), budget.secondsMax(job));
+                  List<Result> results =
+                      job.run(() -> budget.processorsOf(job), budget.secondsMax(job));
                   return new Report.Done(job, start - zero, second() - start, results);
                 });
       }

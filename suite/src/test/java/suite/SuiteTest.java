@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,7 +109,8 @@ class SuiteTest {
 
   @Test
   void aJobThatHangsIsStopped() throws Exception {
-    assertThat(sleeper(1, 1, 1).run(Suite.processors(), 0))
+    List<Integer> processors = Suite.processors();
+    assertThat(sleeper(1, 1, 1).run(() -> processors, 0))
         .anyMatch(result -> result.detail().contains("was stopped"));
   }
 
@@ -120,11 +122,11 @@ class SuiteTest {
     Job hungry = sleeper(10, 1, 1);
     Budget budget = new Budget(4, 8, FOUR, List.of(hungry, second, huge, first));
 
-    assertThat(budget.start().keySet()).containsExactly(huge);
+    assertThat(budget.start()).containsExactly(huge);
     budget.release(huge);
-    assertThat(budget.start().keySet()).containsExactly(first, second);
+    assertThat(budget.start()).containsExactly(first, second);
     budget.release(second);
-    assertThat(budget.start().keySet()).containsExactly(hungry);
+    assertThat(budget.start()).containsExactly(hungry);
   }
 
   @Test
@@ -136,9 +138,28 @@ class SuiteTest {
     Budget budget = new Budget(8, 8, FOUR, List.of(longest, wide, second, first));
 
     assertThat(budget.start())
-        .isEqualTo(Map.of(first, List.of(0, 1), second, List.of(2), longest, List.of(3)));
+        .map(job -> Map.entry(job, budget.processorsOf(job)))
+        .containsExactly(
+            Map.entry(first, List.of(0, 1)),
+            Map.entry(second, List.of(2)),
+            Map.entry(longest, List.of(3)));
     budget.release(second);
-    assertThat(budget.start()).isEqualTo(Map.of(wide, List.of(3, 2)));
+    assertThat(budget.start()).containsExactly(wide);
+    assertThat(List.of(wide, longest)).map(budget::processorsOf).containsOnly(List.of(3, 2));
+  }
+
+  @Test
+  void patientJobsUseTheCoresOfThoseWithDeadlinesAndMakeNoRoomForOthers() {
+    Job timed = sleeper(10, 2, 1, "deadlines");
+    Job patient = sleeper(90, 2, 1, "patient");
+    Job first = sleeper(80, 2, 1);
+    Job second = sleeper(70, 1, 1);
+    Budget budget = new Budget(4, 8, FOUR, List.of(timed, patient, first, second));
+
+    assertThat(budget.start()).containsExactly(timed, patient, first);
+    assertThat(budget.processorsOf(patient)).isEqualTo(FOUR);
+    budget.release(patient);
+    assertThat(budget.start()).isEmpty();
   }
 
   @Test
@@ -147,9 +168,11 @@ class SuiteTest {
     Job other = sleeper(90, 1, 1);
     Budget budget = new Budget(8, 8, List.of(0, 1), List.of(other, timed));
 
-    assertThat(budget.start()).isEqualTo(Map.of(timed, List.of(0, 1)));
+    assertThat(budget.start()).containsExactly(timed);
+    assertThat(budget.processorsOf(timed)).containsExactly(0, 1);
     budget.release(timed);
-    assertThat(budget.start()).isEqualTo(Map.of(other, List.of(0, 1)));
+    assertThat(budget.start()).containsExactly(other);
+    assertThat(budget.processorsOf(other)).containsExactly(0, 1);
   }
 
   @Test
@@ -160,8 +183,23 @@ class SuiteTest {
             "grep", Cost.QUICK_CLASSES, folder, command, folder.resolve("log"), Job::readExitCode);
     int processor = Suite.processors().get(0);
 
-    assertThat(job.run(List.of(processor), 600)).isEmpty();
+    assertThat(job.run(() -> List.of(processor), 600)).isEmpty();
     assertThat(job.log()).content().endsWith("\t" + processor + "\n");
+  }
+
+  @Test
+  void aRunningJobAndItsChildrenMoveToTheProcessorsThatItIsGivenLater() throws Exception {
+    List<Integer> all = Suite.processors();
+    String last = "Cpus_allowed_list:." + all.get(all.size() - 1);
+    String child = "(touch begun; until grep -qx '%s' /proc/self/status; do sleep 0.1; done); true";
+    List<String> command = List.of("sh", "-c", child.formatted(last));
+    Job job =
+        new Job(
+            "sh", Cost.QUICK_CLASSES, folder, command, folder.resolve("log"), Job::readExitCode);
+    Path begun = folder.resolve("begun");
+
+    assertThat(job.run(() -> List.of(all.get(Files.exists(begun) ? all.size() - 1 : 0)), 600))
+        .isEmpty();
   }
 
   private String run(List<Job> jobs) throws Exception {
