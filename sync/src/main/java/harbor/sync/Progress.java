@@ -55,7 +55,7 @@ public final class Progress {
 
   /** Whether others have lately spoken of events that it lacks, even if it cannot get them now. */
   public boolean knowsOfGaps() {
-    return antiEntropy.gapsSpokenOfAt().isPresent() || pull.isBehind();
+    return antiEntropy.knowsOfGaps() || pull.isBehind();
   }
 
   /** Whether a sanction waits for its past, or the node is asking again for a few lost events. */

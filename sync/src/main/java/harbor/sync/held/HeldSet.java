@@ -67,6 +67,7 @@ public final class HeldSet extends RoomHints {
   private long deliveryAt = Timers.LONG_AGO;
   private final DecayingCounter caughtUp;
   private long stepCount;
+  private long addCount;
   private long cargoEvictedAt = Timers.LONG_AGO;
   private long evictedCount;
 
@@ -147,7 +148,7 @@ public final class HeldSet extends RoomHints {
         if (stages[slot(i)] == CARGO) cargoEvictedAt = timers.now();
         continue;
       }
-      move(slot(i), slot(kept++));
+      move(slot(i), slot(kept++), 1);
     }
     evictedCount += size - kept;
     size = kept;
@@ -190,6 +191,12 @@ public final class HeldSet extends RoomHints {
   void addUnlisted(int hint) {
     if (hintSet.contains(hint)) sharedHints.add(hint);
     hintSet.add(hint);
+    addCount++;
+  }
+
+  /** While this stays the same, no hint comes to be held. */
+  public long addCount() {
+    return addCount;
   }
 
   /** Whether much was added lately as catch-up, which old neighbours may not have. */
@@ -463,9 +470,9 @@ public final class HeldSet extends RoomHints {
   }
 
   @Override
-  void move(int fromSlot, int toSlot) {
-    super.move(fromSlot, toSlot);
-    middles[toSlot] = middles[fromSlot];
-    stages[toSlot] = stages[fromSlot];
+  void move(int fromSlot, int toSlot, int count) {
+    super.move(fromSlot, toSlot, count);
+    System.arraycopy(middles, fromSlot, middles, toSlot, count);
+    System.arraycopy(stages, fromSlot, stages, toSlot, count);
   }
 }

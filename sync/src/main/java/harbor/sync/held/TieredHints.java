@@ -57,9 +57,9 @@ class TieredHints {
   }
 
   /** A subclass adds its own columns. */
-  void move(int fromSlot, int toSlot) {
-    positions[toSlot] = positions[fromSlot];
-    hints[toSlot] = hints[fromSlot];
+  void move(int fromSlot, int toSlot, int count) {
+    System.arraycopy(positions, fromSlot, positions, toSlot, count);
+    System.arraycopy(hints, fromSlot, hints, toSlot, count);
   }
 
   /** There must be room. Returns the entry's slot. */
@@ -69,8 +69,10 @@ class TieredHints {
         turn(gap, -1);
         gap -= LAST;
       } else {
-        move(slot(gap - 1), slot(gap));
-        gap--;
+        // As many as lie side by side: up to the start of the page, or of its ring.
+        int run = Math.max(1, Math.min(gap - index, Math.min(gap & LAST, slot(gap) & LAST)));
+        move(slot(gap - run), slot(gap - run + 1), run);
+        gap -= run;
       }
     }
     int slot = slot(index);
@@ -86,7 +88,7 @@ class TieredHints {
         turn(gap, 1);
         gap += LAST;
       } else {
-        move(slot(gap + 1), slot(gap));
+        move(slot(gap + 1), slot(gap), 1);
         gap++;
       }
     }

@@ -7,13 +7,7 @@ import harbor.sync.lane.Priority;
 import harbor.sync.time.DecayingCounter;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +27,8 @@ final class RouteExchange {
   private final Lane lane;
   private final SyncContext context;
   private final RouteTable table;
-  private final TreeMap<Integer, Item.Route> heard = new TreeMap<>();
-  private final Map<Integer, Item.Route> told = new HashMap<>();
+  private final ToldRoutes heard = new ToldRoutes();
+  private final ToldRoutes told = new ToldRoutes();
   private final DecayingCounter changesTold;
   private final DecayingCounter changesHeard;
   private final Timers.Alarm tell;
@@ -67,13 +61,13 @@ final class RouteExchange {
   /**
    * None if it could not be told of the choice, or if it has said more than an honest peer would.
    */
-  Collection<Item.Route> offers() {
+  ToldRoutes offers() {
     boolean raving = changesHeard.count() > 1.5 * CHANGES_MAX;
-    return hushed || raving ? List.of() : heard.values();
+    return hushed || raving ? new ToldRoutes() : heard;
   }
 
   Item.@Nullable Route heard(int root) {
-    return heard.get(root);
+    return heard.to(root);
   }
 
   void take(Item.Routes routes) {
@@ -81,10 +75,8 @@ final class RouteExchange {
     changesHeard.add(routes.routes().size());
     if (routes.routes().isEmpty()) heard.clear();
     for (Item.Route route : routes.routes()) {
-      heard.remove(route.root());
-      if (route.distance() == Item.Route.UNREACHABLE) continue;
-      heard.put(route.root(), route);
-      if (heard.size() > 2 * RouteTable.ROOTS_MAX) heard.pollLastEntry();
+      heard.put(route);
+      heard.keepLowest(2 * RouteTable.ROOTS_MAX);
     }
   }
 
@@ -150,22 +142,28 @@ final class RouteExchange {
     List<Item.Route> routes = new ArrayList<>();
     for (int root : roots) {
       Item.Route route = current(root);
-      if (route.distance() == Item.Route.UNREACHABLE) told.remove(root);
-      else told.put(root, route);
+      told.put(route);
       routes.add(route);
     }
     return new Item.Routes(routes);
   }
 
+  /** Ascending. */
   private List<Integer> untold() {
-    Set<Integer> roots = new TreeSet<>();
-    for (int root : table.roots()) if (!current(root).equals(told.get(root))) roots.add(root);
-    for (int root : told.keySet()) if (table.to(root) == null) roots.add(root);
-    return new ArrayList<>(roots);
+    List<Integer> roots = new ArrayList<>();
+    int next = 0;
+    for (RouteTable.Route route : table.ascending()) {
+      while (next < told.size() && told.at(next).root() < route.root())
+        roots.add(told.at(next++).root());
+      boolean wasTold = next < told.size() && told.at(next).root() == route.root();
+      if (!wasTold || !told.at(next++).equals(toTell(route))) roots.add(route.root());
+    }
+    while (next < told.size()) roots.add(told.at(next++).root());
+    return roots;
   }
 
   private boolean isPressing(int root) {
-    Item.Route before = told.get(root);
+    Item.Route before = told.to(root);
     return before == null
         || table.to(root) == null
         || before.throughYou() != current(root).throughYou();
@@ -173,8 +171,10 @@ final class RouteExchange {
 
   private Item.Route current(int root) {
     RouteTable.Route route = table.to(root);
-    return route == null
-        ? new Item.Route(root, Item.Route.UNREACHABLE, false)
-        : new Item.Route(root, route.distance(), route.parent() == meshPeer);
+    return route == null ? new Item.Route(root, Item.Route.UNREACHABLE, false) : toTell(route);
+  }
+
+  private Item.Route toTell(RouteTable.Route route) {
+    return new Item.Route(route.root(), route.distance(), route.parent() == meshPeer);
   }
 }

@@ -5,12 +5,13 @@ import harbor.sync.held.SyncContext;
 import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ final class RouteTable {
   private final Timers.Alarm lift;
   private final Map<Integer, Ceiling> ceilings = new BoundedMap<>(2 * ROOTS_MAX);
   private Map<Integer, Route> routes = new HashMap<>();
+  private List<Route> ascending = List.of();
   private boolean isRoot = true;
 
   RouteTable(SyncContext context, Runnable rebuildSoon) {
@@ -61,8 +63,9 @@ final class RouteTable {
         .root();
   }
 
-  Set<Integer> roots() {
-    return routes.keySet();
+  /** By root. */
+  List<Route> ascending() {
+    return ascending;
   }
 
   @Nullable Route to(int root) {
@@ -74,7 +77,9 @@ final class RouteTable {
     for (MeshPeer meshPeer : partners) {
       if (meshPeer.isShunned()) continue;
       meshPeer.root().ifPresent(root -> consider(new Route(root, meshPeer, 1), best));
-      for (Item.Route told : meshPeer.routes.offers()) {
+      ToldRoutes offers = meshPeer.routes.offers();
+      for (int i = 0; i < offers.size(); i++) {
+        Item.Route told = offers.at(i);
         if (!told.throughYou())
           consider(new Route(told.root(), meshPeer, told.distance() + 1), best);
       }
@@ -85,13 +90,14 @@ final class RouteTable {
   }
 
   private void elect(Map<Integer, Route> candidates) {
-    isRoot = true;
-    if (candidates.size() < ROOTS_MAX) return;
-    List<Integer> names = new ArrayList<>(candidates.keySet());
-    names.add(self);
-    Collections.sort(names);
-    for (int loser : names.subList(ROOTS_MAX, names.size())) candidates.remove(loser);
-    isRoot = self <= names.get(ROOTS_MAX - 1);
+    int[] names = candidates.keySet().stream().mapToInt(name -> name).toArray();
+    Arrays.sort(names);
+    isRoot = names.length < ROOTS_MAX || self < names[ROOTS_MAX - 1];
+    int elected = Math.min(names.length, isRoot ? ROOTS_MAX - 1 : ROOTS_MAX);
+    for (int i = elected; i < names.length; i++) candidates.remove(names[i]);
+    ascending = new ArrayList<>(elected);
+    for (int i = 0; i < elected; i++)
+      ascending.add(Objects.requireNonNull(candidates.get(names[i])));
   }
 
   private void dropDetours(Map<Integer, Route> best) {
@@ -116,9 +122,13 @@ final class RouteTable {
   private void consider(Route route, Map<Integer, Route> best) {
     if (route.root() == self || route.distance() >= Item.Route.UNREACHABLE) return;
     Route rival = best.get(route.root());
+    if (rival == null
+        || route.distance() < rival.distance()
+        || (route.distance() == rival.distance() && stays(route))) best.put(route.root(), route);
+  }
+
+  private boolean stays(Route route) {
     Route present = routes.get(route.root());
-    boolean stays = present != null && present.parent() == route.parent();
-    if (rival == null || route.distance() < rival.distance() + (stays ? 1 : 0))
-      best.put(route.root(), route);
+    return present != null && present.parent() == route.parent();
   }
 }

@@ -125,6 +125,10 @@ public final class AntiEntropy {
     return Math.min(orderedCount(), pull.orderCount()) + fetcher.credibleBulkCount();
   }
 
+  public boolean knowsOfGaps() {
+    return knownGaps.exists();
+  }
+
   public OptionalLong gapsSpokenOfAt() {
     return knownGaps.spokenOfAt();
   }

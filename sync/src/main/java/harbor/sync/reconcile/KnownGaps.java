@@ -5,6 +5,7 @@ import harbor.sync.frame.Item;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.time.BoundedMap;
+import harbor.sync.time.Timers;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -40,6 +41,10 @@ final class KnownGaps {
   /** Counts that their speakers have replaced. A wider one can be met while these are not. */
   private final Map<Count, Neighbour> replaced = new BoundedMap<>(16);
 
+  // Every turn asks whether gaps exist, and few change the answer for any naming.
+  private long addCountAtReview;
+  private long earliestNamedAt = Timers.LONG_AGO;
+
   KnownGaps(SyncContext context) {
     this.context = context;
   }
@@ -48,6 +53,7 @@ final class KnownGaps {
     Naming last = namings.get(hint);
     boolean alone = last == null || speaker.device.equals(last.onlyBy);
     namings.put(hint, new Naming(alone ? speaker.device : null, context.timers.now()));
+    if (context.held.hasHint(hint)) earliestNamedAt = Timers.LONG_AGO;
   }
 
   /** A speaker's word on a part must not make the node forget how much it lacks of the whole. */
@@ -103,10 +109,19 @@ final class KnownGaps {
     if (isEmpty()) return false;
     counts.values().removeIf(this::isSpent);
     replaced.keySet().removeIf(this::isSpent);
-    namings
-        .entrySet()
-        .removeIf(each -> isOld(each.getValue().atMillis) || context.held.hasHint(each.getKey()));
+    if (isOld(earliestNamedAt) || addCountAtReview != context.held.addCount()) reviewNamings();
     return !isEmpty();
+  }
+
+  private void reviewNamings() {
+    addCountAtReview = context.held.addCount();
+    earliestNamedAt = context.timers.now();
+    for (var each = namings.entrySet().iterator(); each.hasNext(); ) {
+      Map.Entry<Integer, Naming> naming = each.next();
+      long atMillis = naming.getValue().atMillis;
+      if (isOld(atMillis) || context.held.hasHint(naming.getKey())) each.remove();
+      else earliestNamedAt = Math.min(earliestNamedAt, atMillis);
+    }
   }
 
   private boolean isEmpty() {

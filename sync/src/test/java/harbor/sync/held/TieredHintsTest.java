@@ -17,9 +17,9 @@ class TieredHintsTest {
   private final TieredHints hints =
       new TieredHints() {
         @Override
-        void move(int fromSlot, int toSlot) {
-          moves++;
-          super.move(fromSlot, toSlot);
+        void move(int fromSlot, int toSlot, int count) {
+          moves += count;
+          super.move(fromSlot, toSlot, count);
         }
       };
 
