@@ -777,6 +777,31 @@ test("a link that drops for ten seconds moves no page", async (context) => {
   assert.equal(hosts.current.value?.name, "East");
 });
 
+test("nor does it while the whole venue is offline", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  const { hosts } = openTab();
+  void hosts.request("GET", "/status");
+  east.fitness = west.fitness = 3;
+  for (let seconds = 32; seconds < 62; seconds += 3) {
+    await pass(seconds * 1_000);
+    east.fitness = 2;
+    await pass(10_000);
+    east.fitness = 3;
+    assert.equal(hosts.current.value?.name, "East");
+  }
+});
+
+test("a link that keeps dropping does not keep a page from a gateway that is online", async (context) => {
+  const { east, openTab, pass } = venue(context);
+  const { hosts } = openTab();
+  void hosts.request("GET", "/status");
+  for (let turn = 0; turn < 14; turn++) {
+    east.fitness = 3 - (turn % 2);
+    await pass(5_000);
+  }
+  assert.equal(hosts.current.value?.name, "West");
+});
+
 test("what waits for a host can be cancelled, and what is signed cannot", async (context) => {
   const { east, west, openTab, pass } = venue(context);
   const { outbox, say } = openTab();

@@ -118,8 +118,8 @@ export class Hosts {
   private roundTripMillis = 0;
   private searching = false;
   private stopped = false;
-  /** Since when the host in use has not been well, or since the others were last asked. */
-  private unwellSince: number | undefined;
+  /** Since when the host in use has been no worse than this, or since the others were last asked. */
+  private unwell: { fitness: number; since: number } | undefined;
   private readonly cutOffPatience = CUT_OFF_PATIENCE_MILLIS * (1 + Math.random());
   /** Addresses that gave a false draft. What they say of their fitness counts for nothing. */
   private readonly distrusted = new Set<string>();
@@ -296,10 +296,12 @@ export class Hosts {
 
   /** A host that answers may still be hung, full or cut off. The address of a better one, if any. */
   private async fitterThan({ address }: Connection, fitness: number): Promise<string | undefined> {
-    this.unwellSince = fitness >= WELL ? undefined : (this.unwellSince ?? Date.now());
+    const present = { fitness, since: Date.now() };
+    if (fitness >= WELL) this.unwell = undefined;
+    else if (fitness < (this.unwell?.fitness ?? WELL)) this.unwell = present;
     const patience = fitness < ALONE ? TEND_EVERY_MILLIS : this.cutOffPatience;
-    if (this.unwellSince === undefined || since(this.unwellSince) < patience) return undefined;
-    this.unwellSince = Date.now();
+    if (!this.unwell || since(this.unwell.since) < patience) return undefined;
+    this.unwell = present;
     // The home servers are listed last.
     const others = this.addresses()
       .filter((each) => each !== address && !this.distrusted.has(each))
