@@ -3,7 +3,6 @@ package harbor.cli.browser;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.microsoft.playwright.TimeoutError;
 import com.microsoft.playwright.options.AriaRole;
 import harbor.cli.role.SmallVenue;
 import harbor.node.folder.DeviceFile;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +22,7 @@ import org.junit.jupiter.api.extension.AfterTestExecutionCallback;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 import org.junit.jupiter.api.io.TempDir;
+import org.opentest4j.TestAbortedException;
 
 /**
  * Real Chromium against real nodes, in a venue with one room. Whatever a test is about, it also
@@ -44,13 +45,21 @@ abstract class BrowserTest {
         }
       };
 
-  /** A wait that ran out says only what was not there. This adds what was. */
+  /** A wait that ran out says only what was not there. This adds where, and what was. */
   @RegisterExtension
   final TestExecutionExceptionHandler witness =
       (test, failure) -> {
-        if (!(failure instanceof TimeoutError)) throw failure;
+        if (failure instanceof TestAbortedException) throw failure;
+        for (Tab tab : browsers.tabs()) System.out.println("A page asked:\n" + tab.lastRequests());
+        System.out.println(venue.logs());
+        List<String> lines =
+            Arrays.stream(failure.getStackTrace())
+                .filter(frame -> frame.getClassName().endsWith("IT"))
+                .map(frame -> frame.getFileName() + ":" + frame.getLineNumber())
+                .toList();
         List<String> shown = browsers.tabs().stream().map(Tab::describe).toList();
-        throw new TimeoutError("The pages show " + shown + "\n" + failure.getMessage(), failure);
+        throw new AssertionError(
+            "At " + lines + " the pages show " + shown + "\n" + failure.getMessage(), failure);
       };
 
   @BeforeEach
@@ -76,9 +85,11 @@ abstract class BrowserTest {
     return start(arguments, new Cable(0));
   }
 
-  /** Starts gateways that each name all of them as hosts for browsers. */
+  /** Starts gateways that each name all of them as hosts for browsers, with a {@link Tether}. */
   final List<Host> startRoamingHosts(String... commands) throws Exception {
-    return startHostsNamedBy("--other-hosts", commands);
+    List<Host> hosts = startHostsNamedBy("--other-hosts", commands);
+    Tether.tie(hosts.stream().map(Host::toBrowsers).toList());
+    return hosts;
   }
 
   final List<Host> startHostsNamedBy(String option, String... commands) throws Exception {

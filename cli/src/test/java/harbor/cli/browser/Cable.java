@@ -12,6 +12,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A path to a port on loopback that can be cut. Its near end stays put when the far end moves. */
@@ -26,6 +27,8 @@ final class Cable implements AutoCloseable {
   private volatile boolean isSilent;
   private volatile @Nullable String lastWords;
   private volatile boolean lastWordsArrive;
+  private volatile boolean hasFailed;
+  private volatile Predicate<String> isRefused = request -> false;
 
   Cable(int farPort) throws IOException {
     this.farPort = farPort;
@@ -48,7 +51,22 @@ final class Cable implements AutoCloseable {
     farPort = port;
   }
 
+  /** A connection on which the near end sends such a request is closed. */
+  void refuse(Predicate<String> request) {
+    isRefused = request;
+  }
+
+  /** Whether the test has ever done harm to it, or to what is at its far end. */
+  boolean hasFailed() {
+    return hasFailed;
+  }
+
+  void noteFailure() {
+    hasFailed = true;
+  }
+
   synchronized void cut() {
+    noteFailure();
     isCut = true;
     for (Socket socket : sockets) {
       try {
@@ -62,6 +80,7 @@ final class Cable implements AutoCloseable {
 
   /** As when a machine loses power: connections stay open, and nothing gets through. */
   void silence() {
+    noteFailure();
     isSilent = true;
   }
 
@@ -106,9 +125,9 @@ final class Cable implements AutoCloseable {
       byte[] bytes = new byte[16_384];
       for (int count; (count = in.read(bytes)) >= 0; ) {
         copy.write(bytes, 0, count);
-        if (letsThrough(new String(bytes, 0, count, ISO_8859_1), copy.equals(sent))) {
-          to.getOutputStream().write(bytes, 0, count);
-        }
+        String text = new String(bytes, 0, count, ISO_8859_1);
+        if (copy.equals(sent) && isRefused.test(text)) return;
+        if (letsThrough(text, copy.equals(sent))) to.getOutputStream().write(bytes, 0, count);
       }
     } finally {
       from.close();
@@ -120,7 +139,7 @@ final class Cable implements AutoCloseable {
     String words = lastWords;
     if (!isFromNearEnd || words == null || !text.contains(words)) return !isSilent;
     lastWords = null;
-    isSilent = true;
+    silence();
     return lastWordsArrive;
   }
 

@@ -98,8 +98,14 @@ final class Host implements AutoCloseable {
     hall.enter(station);
   }
 
+  /** For a fault that is neither a crash nor the cable's. See {@link Tether}. */
+  void letPagesGo() {
+    toBrowsers.noteFailure();
+  }
+
   /** By SIGKILL. */
   void crash() throws InterruptedException {
+    letPagesGo();
     node.kill();
   }
 

@@ -199,6 +199,9 @@ class LanguagesIT extends BrowserTest {
     send(ben, "Hello?");
     ben.look("no-host", "Only in this browser. Still trying.");
     gateway.toBrowsers().mend();
+    // Until her page has found its host again, it refuses to erase.
+    olga.goTo(lobby);
+    olga.tab.page().locator("[data-event-id]").getByText("Hello?").waitFor();
     olga.goTo(lobby + "/members");
     olga.tab.button("^Ben").click();
     olga.press("Erase this person");

@@ -274,6 +274,7 @@ class MovingIT extends BrowserTest {
     ben.send("Ben's talk");
     east.awaitText(venue.room, "Ben's talk");
     Chat olga = arrive(east, "u6");
+    east.letPagesGo();
     String ban = "http://127.0.0.1:" + east.apiPort() + "/_matrix/client/unstable/chat.harbor/ban";
     Route.FetchOptions swapped =
         new Route.FetchOptions()
@@ -298,6 +299,7 @@ class MovingIT extends BrowserTest {
     phone.node().join(venue.room);
     east.leaveHall();
     Chat ana = arrive(east, "u3");
+    east.letPagesGo();
 
     ana.send("We need a doctor");
 

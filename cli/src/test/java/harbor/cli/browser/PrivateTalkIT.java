@@ -441,6 +441,7 @@ class PrivateTalkIT extends BrowserTest {
     Chat ben = arrive(east, "u4");
     Chat ana = arrive(east, "u3");
     intercept(east, ana, "/audience", told -> told.withArrayProperty("enrolments").add(outsider));
+    east.letPagesGo();
     writeTo(ana, "Ben");
 
     ana.send("Only for Ben");

@@ -84,6 +84,7 @@ class RandomFaultsIT extends BrowserTest {
         startRoamingHosts(
             SmallVenue.GATEWAY + " --home 127.0.0.1:" + uplinks.get(0).port(),
             "gateway --data west --badge " + badge + " --home 127.0.0.1:" + uplinks.get(1).port()));
+    gateways.forEach(Host::letPagesGo);
     // They then meet only through the home server, so that a cut uplink is a split.
     gateways.get(0).dropRadio();
   }

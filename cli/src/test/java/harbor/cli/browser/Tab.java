@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.microsoft.playwright.ConsoleMessage;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
+import com.microsoft.playwright.PlaywrightException;
 import com.microsoft.playwright.Request;
 import com.microsoft.playwright.options.AriaRole;
 import com.microsoft.playwright.options.ColorScheme;
@@ -50,6 +51,13 @@ final class Tab {
         .observe(document, { subtree: true, childList: true, characterData: true });
       """;
 
+  private static final String DESCRIPTION =
+      """
+      JSON.stringify([
+        sessionStorage["harbor.host"], [...notices].filter(Boolean), location.hash.slice(0, 16),
+        document.body.innerText.replace(/\\s+/g, " ").slice(-600)])
+      """;
+
   private static final String STORAGE =
       """
       async () => {
@@ -67,6 +75,7 @@ final class Tab {
 
   private final Page page;
   private final List<Request> requests = new ArrayList<>();
+  private final List<String> traffic = new ArrayList<>();
   private final List<String> misdeeds = new ArrayList<>();
   private final Set<String> allowedOrigins;
 
@@ -77,8 +86,10 @@ final class Tab {
     page.onRequest(this::watch);
     page.onConsoleMessage(this::watch);
     page.onPageError(error -> misdeeds.add("threw " + error));
+    page.onRequestFailed(request -> note(request, request.failure()));
     page.onResponse(
         response -> {
+          note(response.request(), response.status());
           boolean isFile = !response.request().resourceType().equals("fetch");
           if (response.status() == 500 || (isFile && response.status() >= 400)) {
             misdeeds.add(response.status() + " from " + response.url());
@@ -115,13 +126,17 @@ final class Tab {
     page.waitForCondition(() -> Boolean.TRUE.equals(page.evaluate(shown, text)));
   }
 
-  /** Its address, every notice that it has given, and the end of its text. */
+  /** Its host, every notice that it has given, its address, and the end of its text. */
   String describe() {
-    String all =
-        "[location.hash, [...(window.notices ?? [])], document.body.innerText.slice(-600)]";
-    return page.isClosed()
-        ? "closed"
-        : String.valueOf(page.evaluate("JSON.stringify(" + all + ")"));
+    try {
+      return String.valueOf(page.evaluate(DESCRIPTION));
+    } catch (PlaywrightException closedOrBlank) {
+      return "nothing";
+    }
+  }
+
+  String lastRequests() {
+    return String.join("\n", traffic.subList(Math.max(0, traffic.size() - 60), traffic.size()));
   }
 
   /** All that the page's origin has stored. */
@@ -162,6 +177,12 @@ final class Tab {
         new Page.ScreenshotOptions()
             .setAnimations(ScreenshotAnimations.DISABLED)
             .setPath(PICTURES.resolve(name + ".png")));
+  }
+
+  private void note(Request request, Object outcome) {
+    traffic.add(
+        "%tT.%<tL %s %.160s %s"
+            .formatted(System.currentTimeMillis(), request.method(), request.url(), outcome));
   }
 
   private void watch(Request request) {

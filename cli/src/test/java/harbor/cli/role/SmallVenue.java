@@ -79,6 +79,16 @@ public final class SmallVenue {
     return Integer.parseInt(home.said("TCP port (\\d+)"));
   }
 
+  /** The last of what each node has printed. */
+  public String logs() throws Exception {
+    StringBuilder all = new StringBuilder();
+    for (RunningNode node : started) {
+      String log = node.output();
+      all.append("A node printed:\n").append(log.substring(Math.max(0, log.length() - 3_000)));
+    }
+    return all.toString();
+  }
+
   public void killAll() throws InterruptedException {
     for (RunningNode node : started) node.kill();
   }
