@@ -430,12 +430,13 @@ class LanguagesIT extends BrowserTest {
         .toList();
   }
 
+  /** Chromium may keep the new worker waiting for minutes. The app must open under either. */
   private static String keepsOnly(String language) {
     return """
         async () => {
           const kept = (await (await caches.open("harbor")).keys()).map(({ url }) => url);
           const { active, installing, waiting } = await navigator.serviceWorker.ready;
-          return active.scriptURL.endsWith("=%1$s") && !installing && !waiting
+          return (waiting ?? active).scriptURL.endsWith("=%1$s") && !installing
             && kept.flatMap((url) => /words-(\\w+)/.exec(url)?.[1] ?? []).join() === "%1$s,%1$s";
         }
         """
