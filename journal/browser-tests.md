@@ -63,3 +63,29 @@ Stopping the gateway for 4 s around that click gave the same timeout in 8 runs o
 - The app now makes a write again at the next host if the move came before the signature, and a join in any case. `aJoinThatAMoveCutsShortIsDoneAtTheNextGateway` has both moments.
 - A stall of three seconds moves a page in any test with two hosts. Such tests ran at a lower priority than the summits' simulations, on the same cores, and so got about a sixth of a core for each thread. Tests with real processes now go before all simulations.
 - A wait that runs out now says what each page showed, and which notices it had given.
+
+## Stalls on purpose
+
+One or two tests still failed in each full run, and different ones each time. So all were run with faults that cost no processor time:
+
+- A script stops nodes and Chromium's renderers at random with `SIGSTOP`, for up to 0.9 or 1.5 s. In later passes it also stops the test's own JVM, Playwright and the rest of Chromium.
+- A cable holds one packet in six for up to 300 ms.
+- A page's timers of under a second are stretched up to fourfold.
+
+| Test | Cause | Mend |
+| --- | --- | --- |
+| `MovingIT`: a message never showed. 1 run of 12 | A stall had moved the page to the other gateway before the test split the halls. Any test with two hosts could fail so | `Tether`: other hosts refuse a page until the test has harmed its own |
+| `OwnStateIT`: no unread badge | The test left the room before the timer of 150 ms that marks rows as read | `Chat.leave` |
+| `LanguagesIT`: an erasure was refused | The cable was mended, but the page was still in its pause between tries | The test waits for news that shows the page to be back |
+| `LanguagesIT`: the service worker. 5 runs of 60 | Chromium left the new worker waiting, despite `skipWaiting`. The copy was right | The test takes either worker, and the app opened under both |
+
+Wrong guesses:
+
+- The message that never showed looked like a race between a join and the stream. Reading the publisher found none, and the first failure that printed the page's notices said "Now connected through West".
+- The worker's failure looked like two workers that prune one cache at once. A lock was nearly written. Printing the registration showed the cache to be right in all 60 runs.
+
+Reading for what else moves a page found a defect of the app. It waits 15 to 30 s before it leaves a gateway that is cut off, but that wait ran from when the gateway had lost the internet. So in a venue that was offline, a link that dropped for ten seconds could move pages at once. The wait now starts again when the gateway gets worse.
+
+To give pages more patience in tests was not chosen: it needs a switch in the app, and the tests of a silent host would then try other timers than users have. With the tether, browser tests no longer show that a page stays at a sound host. `roaming.test.ts` does, in virtual time.
+
+Every failure of a browser test now begins with its line, and each page's host, notices and text. Its log also has the pages' last requests and what the nodes printed.
