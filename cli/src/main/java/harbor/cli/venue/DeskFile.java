@@ -62,6 +62,7 @@ public record DeskFile(
               wifi,
               List.of(language),
               address,
+              null,
               home,
               gateways,
               List.of(),

@@ -2,6 +2,7 @@ package harbor.cli.venue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import harbor.cli.venue.plan.CertificateFolder;
 import harbor.cli.venue.plan.DnsmasqFile;
 import harbor.cli.venue.plan.Holder;
 import harbor.cli.venue.plan.HostNames;
@@ -62,7 +63,7 @@ record Handouts(
       } else {
         for (Path setup : setupsOf(holder)) {
           setUp(setup, holder, badge);
-          mention(out, setup + "/", "copy to " + holder.name() + ", and ./start");
+          mention(out, setup + "/", "for " + holder.name() + ": 'harbor install' it, or ./start");
           if (plan.desks().contains(holder.key())) equipDesk(setup, badge.badge().user(), out);
         }
       }
@@ -80,7 +81,7 @@ record Handouts(
     HostNames names = new HostNames(plan);
     list("dnsmasq.conf", DnsmasqFile.lines(names), "for the venue's DNS server", out);
     list("dns-hosts", names.hostsFile(), "the same, if that is no dnsmasq", out);
-    list("certificate-names", names.certificateNames(), "to get one certificate for", out);
+    list("certificate-names", names.certificateNames(), "what the certificate must cover", out);
     if (names.hidesHome()) {
       out.printf(
           "Note: At the venue %1$s leads to gateways. Give the home server a name of its own, as in"
@@ -130,8 +131,19 @@ record Handouts(
     Path lots = setup.resolve(StartScript.POSTER);
     if (plan.poster() == null) Files.deleteIfExists(lots);
     else Lot.writeAll(lots, PosterLots.of(badge.badge().user(), venue));
+    CertificateFolder certificate = plan.certificate();
+    if (certificate != null) {
+      copyIfChanged(certificate.key(), setup.resolve(StartScript.KEY));
+      copyIfChanged(certificate.chain(), setup.resolve(StartScript.CHAIN));
+    }
     Path script = write(setup.resolve("start"), StartScript.of(plan, server));
     Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------"));
+  }
+
+  /** 'harbor install' goes by the files' dates, to keep one that was renewed on its server. */
+  private static void copyIfChanged(Path from, Path to) throws IOException {
+    if (!Files.exists(to) || Files.mismatch(from, to) >= 0)
+      PrivateFiles.write(to, Files.readAllBytes(from));
   }
 
   private Map<UserId, String> namesOfPeople() {

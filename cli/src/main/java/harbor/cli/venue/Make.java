@@ -2,7 +2,9 @@ package harbor.cli.venue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import harbor.cli.venue.plan.CertificateFolder;
 import harbor.cli.venue.plan.Holder;
+import harbor.cli.venue.plan.HostNames;
 import harbor.cli.venue.plan.Plan;
 import harbor.node.folder.PrivateFiles;
 import harbor.node.poster.PosterRules;
@@ -42,6 +44,8 @@ final class Make extends Chore {
   void run(PrintWriter out) throws IOException, Refused {
     List<String> notes = new ArrayList<>();
     Plan plan = Plan.read(venueFile, csv, notes::add);
+    CertificateFolder certificate = plan.certificate();
+    if (certificate != null) certificate.check(new HostNames(plan).certificateNames(), notes::add);
     out.printf(
         "Read %d people and %d rooms.%n",
         plan.holders().stream().filter(Holder::isPerson).count(), plan.rooms().size());

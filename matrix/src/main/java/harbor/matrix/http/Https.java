@@ -6,6 +6,7 @@ import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,6 +39,16 @@ public final class Https {
 
   private Https() {}
 
+  /**
+   * The server's own certificate, if a server could start with these files.
+   *
+   * @throws IOException with one line that says which file is wrong, and how
+   */
+  public static X509Certificate checked(Path chainFile, Path keyFile) throws IOException {
+    ReferenceCountUtil.release(of(chainFile, keyFile));
+    return chainIn(chainFile)[0];
+  }
+
   static Instant notAfter(Path chainFile) throws IOException {
     return chainIn(chainFile)[0].getNotAfter().toInstant();
   }
@@ -46,7 +57,7 @@ public final class Https {
    * Why browsers refuse a certificate now or soon, or null. It is no reason not to start: the node
    * still relays, and its own clock may be what is wrong.
    */
-  static @Nullable String complaintAbout(Path chainFile, Instant now) throws IOException {
+  public static @Nullable String complaintAbout(Path chainFile, Instant now) throws IOException {
     X509Certificate first = chainIn(chainFile)[0];
     Instant from = first.getNotBefore().toInstant();
     Instant until = first.getNotAfter().toInstant();

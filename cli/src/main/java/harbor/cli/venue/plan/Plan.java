@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param wifi the name of the venue's network, or empty
  * @param languages those of the sign. The first is that of the badges
  * @param address where attendees' browsers find the app, without a closing slash
+ * @param certificate null if the servers are given theirs by hand, or need none
  * @param home the HOST:PORT that gateways dial, and after commas those of further home servers
  * @param gatewayAddresses the IP addresses of the first gateways, on the venue's network
  * @param holders the machines, then the people
@@ -40,6 +41,7 @@ public record Plan(
     String wifi,
     List<String> languages,
     @Nullable URI address,
+    @Nullable CertificateFolder certificate,
     @Nullable String home,
     List<String> gatewayAddresses,
     List<Holder> holders,
@@ -70,6 +72,7 @@ public record Plan(
         "wifi",
         "languages",
         "address",
+        "certificate",
         "home",
         "gateways",
         "gateway-addresses",
@@ -105,6 +108,7 @@ public record Plan(
         top.text("wifi", WIFI_BYTES_MAX, ""),
         languages(top.get("languages")),
         address,
+        CertificateFolder.read(top.get("certificate"), address),
         home,
         gatewayAddresses(top),
         holders,

@@ -15,6 +15,8 @@ public final class StartScript {
   public static final String DESK = "desk";
   public static final String POSTER = "poster";
   public static final String ATTENDEES = "attendees";
+  public static final String CHAIN = "fullchain.pem";
+  public static final String KEY = "key.pem";
 
   private StartScript() {}
 
@@ -62,7 +64,8 @@ public final class StartScript {
     if (!origins.isEmpty()) options.add("--other-hosts " + String.join(",", origins));
     List<String> homes = new HostNames(plan).namedHomes();
     if (hasSiblings && !homes.isEmpty()) options.add("--home-hosts " + String.join(",", homes));
-    if (isSecure) options.add("--https-cert \"$here/fullchain.pem\" --https-key \"$here/key.pem\"");
+    if (isSecure)
+      options.add("--https-cert \"$here/" + CHAIN + "\" --https-key \"$here/" + KEY + "\"");
     return options;
   }
 }
