@@ -54,7 +54,6 @@ public final class UdpSocket {
             .group(network.loop())
             .channelFactory(factory)
             .option(ChannelOption.AUTO_READ, false)
-            .option(ChannelOption.SO_BROADCAST, true)
             .option(ChannelOption.SO_RCVBUF, BUFFER_BYTES)
             .option(
                 ChannelOption.WRITE_BUFFER_WATER_MARK,
@@ -65,6 +64,8 @@ public final class UdpSocket {
     // Not through Netty, whose bind cannot be waited for on the network's own thread.
     try {
       platform.setOption(StandardSocketOptions.SO_REUSEADDR, shared);
+      // Netty would warn of this option on each socket, unless the user is root.
+      platform.setOption(StandardSocketOptions.SO_BROADCAST, true);
       platform.bind(address);
     } catch (IOException e) {
       platform.close();
