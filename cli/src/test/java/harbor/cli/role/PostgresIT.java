@@ -13,7 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What an operator does with a home server on PostgreSQL, as docs/operations.md has it. */
+/** What an operator does with a home server on PostgreSQL, as docs/servers.md has it. */
 class PostgresIT {
   @TempDir Path folder;
   private SmallVenue venue;

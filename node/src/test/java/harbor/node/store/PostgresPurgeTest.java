@@ -32,7 +32,7 @@ class PostgresPurgeTest extends PurgeContract {
   }
 
   /**
-   * Its log is its operator's: this is what the settings of docs/operations.md bring about in time.
+   * Its log is its operator's: this is what the settings of docs/servers.md bring about in time.
    */
   @Override
   protected List<Path> folders() {
