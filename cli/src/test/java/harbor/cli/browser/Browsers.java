@@ -31,6 +31,17 @@ final class Browsers implements AutoCloseable {
   // Only a failing test waits this long.
   private static final int PATIENCE_MILLIS = Integer.getInteger("harbor.patience", 180) * 1_000;
 
+  /**
+   * The address bar's pop-ups would cost each context a process and a second of processor time.
+   * This list replaces Playwright's own, so from the second line on it is that of Playwright 1.61.
+   */
+  private static final String FEATURES_OFF =
+      "WebUIOmniboxPopup,WebUIOmniboxAimPopup,WebUIOmniboxFullPopup,"
+          + "AvoidUnnecessaryBeforeUnloadCheckSync,BoundaryEventDispatchTracksNodeRemoval,"
+          + "DestroyProfileOnBrowserClose,DialMediaRouteProvider,GlobalMediaControls,HttpsUpgrades,"
+          + "LensOverlay,MediaRouter,PaintHolding,ThirdPartyStoragePartitioning,Translate,"
+          + "AutoDeElevate,RenderDocument,OptimizationHints";
+
   private final Playwright playwright;
   private final Browser chromium;
   private final List<Tab> tabs = new ArrayList<>();
@@ -55,6 +66,7 @@ final class Browsers implements AutoCloseable {
                             "--no-proxy-server",
                             // A service worker is not covered by the context's own setting.
                             "--ignore-certificate-errors",
+                            "--disable-features=" + FEATURES_OFF,
                             "--disable-gpu",
                             "--disable-quic")));
     PlaywrightAssertions.setDefaultAssertionTimeout(PATIENCE_MILLIS);
