@@ -5,6 +5,7 @@ import harbor.room.identity.VerifyingKey;
 import harbor.room.wire.Malformed;
 import harbor.room.wire.WireWriter;
 import harbor.sync.frame.Item;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -45,15 +46,17 @@ final class SliceHistory {
 
   /** As far back as none is missing. Deflate counts from the end, so one end may have more. */
   byte[] dictionaryBefore(int end) {
-    ArrayDeque<byte[]> run = new ArrayDeque<>();
+    ArrayDeque<byte[]> run = new ArrayDeque<>(DICTIONARY_SLICES);
+    int length = 0;
     while (run.size() < DICTIONARY_SLICES) {
       byte[] entry = entries.get(Math.floorMod(end - 1 - run.size(), SLOTS));
       if (entry == null) break;
       run.addFirst(entry);
+      length += entry.length;
     }
-    WireWriter dictionary = new WireWriter();
-    run.forEach(dictionary::bytes);
-    return dictionary.toBytes();
+    ByteBuffer dictionary = ByteBuffer.allocate(length);
+    run.forEach(dictionary::put);
+    return dictionary.array();
   }
 
   /** Keeps the dictionary before {@code end}, and all from there to just before {@code next}. */
