@@ -9,7 +9,7 @@ import java.util.Map;
 
 /** What a job takes. scripts/test.costs has one for each slow class, and explains the columns. */
 record Cost(int seconds, double cores, double gibibytes, int shards, List<String> marks) {
-  static final Cost QUICK_CLASSES = new Cost(40, 1, 1, 1, List.of());
+  static final Cost QUICK_CLASSES = new Cost(150, 1, 1, 1, List.of());
   static final Cost UNLISTED_IT = new Cost(60, 1, 2, 1, List.of());
 
   static Map<String, Cost> read(Path file) throws IOException {

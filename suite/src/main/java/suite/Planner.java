@@ -97,9 +97,7 @@ final class Planner {
     command.add(Path.of(System.getProperty("java.home"), "bin/java").toString());
     // What a JVM takes by itself on the smallest machine that runs the tests.
     command.addAll(List.of("-ea", "-Xmx6g", "-XX:ActiveProcessorCount=" + Math.max(2, threads)));
-    // With its usual inlining the optimiser takes a third of all the time (journal/test-suite.md).
-    command.addAll(
-        List.of("-XX:MaxInlineLevel=5", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=500"));
+    command.add("@" + root.resolve("scripts/test.options"));
     command.add("-Djunit.jupiter.execution.parallel.config.strategy=fixed");
     command.add("-Djunit.jupiter.execution.parallel.config.fixed.parallelism=" + threads);
     command.add("-Dharbor.jar=" + root.resolve("cli/target/harbor.jar"));
@@ -132,7 +130,7 @@ final class Planner {
     if (selection.quick())
       lint.addAll(
           List.of("-Dmaven.clean.skip", "-Dmaven.compiler.useIncrementalCompilation=false"));
-    add("java-lint", new Cost(200, 1, 3, 1, List.of()), root, lint, Job::readExitCode);
+    add("java-lint", new Cost(300, 1, 3, 1, List.of()), root, lint, Job::readExitCode);
     add(
         "java-format",
         new Cost(60, 1, 2, 1, List.of()),

@@ -24,6 +24,6 @@ record Result(Kind kind, String owner, String test, String detail) {
 
   private static String oneLine(String text) {
     String line = text.replaceAll("[\\s\\p{Cntrl}]+", " ").strip();
-    return line.length() > 240 ? line.substring(0, 240) + "..." : line;
+    return line.length() > 1500 ? line.substring(0, 1500) + "..." : line;
   }
 }

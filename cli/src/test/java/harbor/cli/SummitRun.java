@@ -23,6 +23,9 @@ record SummitRun(String name, Path scenario, Path folder, Process process) {
   private static final Pattern WAITS =
       Pattern.compile("(Wi-Fi|Bluetooth)( \\+ internet)?, .* p90 (\\S+) s, .*");
 
+  /** What it grows to anyway, by a full collection for each step (journal/test-suite.md). */
+  private static final String FIRST_HEAP = "-Xms12g -Xmn4g -XX:MetaspaceSize=256m";
+
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   static SummitRun start(String name, String heap) throws IOException, InterruptedException {
@@ -39,7 +42,8 @@ record SummitRun(String name, Path scenario, Path folder, Process process) {
             "" + scenario,
             "--mode=simulated",
             "--out=" + folder);
-    run.environment().put("HARBOR_JAVA_OPTS", "-Xmx" + heap + " -XX:ActiveProcessorCount=" + CORES);
+    String options = "%s -Xmx%s -XX:ActiveProcessorCount=%d".formatted(FIRST_HEAP, heap, CORES);
+    run.environment().put("HARBOR_JAVA_OPTS", options);
     return new SummitRun(name, scenario, folder, run.start());
   }
 
