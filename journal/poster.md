@@ -20,6 +20,26 @@ Only the last was built. The figures in the others are arithmetic.
 
 **No run reads what it may give from a disk.** It claims, and keeps its stock in memory. That one rule covers a kill, a wipe, a backup, an image, a standby and two copies of a folder, with no case for any of them.
 
+## When both of a pair forget
+
+Two servers whose data was emptied or restored together gave numbers again, with no warning. The property test let only one server lose anything at a time.
+
+**What cannot be mended.** Take two worlds. In one, two servers start for the first time, from the files that `venue make` wrote, and reach nobody else. In the other they have given badges, lost both whole disks, got the same files again, and reach nobody else. Every byte that they can read is the same, so they do the same. They must admit people in the first, so they do in the second, from the same lot. Two images that are put back together look like a power cut in the same way. Only something outside both disks can tell the worlds apart.
+
+| What is outside | |
+| --- | --- |
+| An organiser's word at each first start | It is a second step for every poster and every spare, and whoever repeats it after a loss has the same fault. For images, she would have to give it after each power cut too |
+| The word of every other server | A spare that is in its box, or a home server beyond a dead line, would keep the poster shut |
+| The clock: a lot can be begun only before some hour, and used only after it | Nobody could try the poster, a server that is set up on the day would need a new lot, and a Raspberry Pi's clock goes back |
+| **The set-up folder, if only the data is lost** | A ledger beside the lots copies each claim of the server's pairs. If the store lacks one, the server signs it again, a witness as a reminder, so the partner learns it too. Nothing is refused |
+| **Any guest of the lot** | Her enrolment is on phones and in her browser. A number that is someone's and that no claim accounts for proves the loss, and the lot is not used until the claims come |
+
+So what is left needs all of these: both whole disks are lost or put back, the same files are used again, no third server brings the claims, and the issuer has not yet heard of one guest from the lost claims.
+
+The ledger was first to be a bit for each number. That cannot be kept right: a claim that is learnt before its release is lost for good, and two copies of one server each rule out the other's numbers. The steps themselves have no order, and `Claims` reads them already.
+A witness that only remembered, and did not sign again, would refuse a forgetful issuer's claim for ever, and the issuer would never learn why.
+The first ledger had only the steps that its server had signed, and gave a number twice on 3 seeds of 12. A witness with a new disk does not consent again to old claims that overlap, so it kept no note of them.
+
 ## How much to claim ahead
 
 The stock is both what a cut-off server can give and what a kill loses.

@@ -4,6 +4,7 @@ import harbor.matrix.http.MatrixError;
 import harbor.matrix.http.RateLimit;
 import harbor.matrix.session.Secrets;
 import harbor.node.Replica;
+import harbor.node.poster.Ledger;
 import harbor.node.poster.NumberSupply;
 import harbor.node.poster.PosterRules;
 import harbor.node.time.Clock;
@@ -15,9 +16,16 @@ import java.net.InetAddress;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Random;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Decides who gets a badge by the poster. On the node's thread. */
 final class Doorway {
+  private static final Logger LOG = LoggerFactory.getLogger(Doorway.class);
+  private static final String FORGOTTEN =
+      "This server and its witnesses have lost their record of the poster's numbers. If no other"
+          + " server brings it, revoke this one as ended, run venue make, and set it up again.";
+
   private static final int GUESSES_AT_ONCE = 20;
   private static final long GUESS_GAP_MILLIS = 3_000;
   private static final int ANSWERS_KEPT = 4_096;
@@ -45,11 +53,12 @@ final class Doorway {
 
   private RateLimit entries;
   private int rate = 1;
+  private boolean hasWarned;
 
-  Doorway(Replica replica, Clock clock) {
+  Doorway(Replica replica, Ledger ledger, Clock clock) {
     this.replica = replica;
     this.clock = clock;
-    numbers = new NumberSupply(replica, clock, random);
+    numbers = new NumberSupply(replica, ledger, clock, random);
     wrongGuesses = new RateLimit(GUESSES_AT_ONCE, GUESS_GAP_MILLIS, clock);
     entries = limitOf(rate, clock);
   }
@@ -83,7 +92,7 @@ final class Doorway {
     entries.check(this);
     if (!application.key().isValid()) throw MatrixError.invalid("That is no key.");
     NumberSupply.Grant grant = numbers.take();
-    if (grant == null) throw notYet();
+    if (grant == null) throw numbers.hasForgotten() ? forgotten() : notYet();
     entries.charge(this);
     Badge badge =
         Badge.issueToKey(
@@ -99,9 +108,18 @@ final class Doorway {
   }
 
   private static MatrixError notYet() {
-    return new MatrixError(
-            503, "CHAT.HARBOR_POSTER_WAITS", "This server has no number yet. Try again.")
-        .retryAfter(RETRY_MILLIS);
+    return waits("This server has no number yet. Try again.");
+  }
+
+  /** Another server may yet bring the claims, so the visitor's page keeps trying. */
+  private MatrixError forgotten() {
+    if (!hasWarned) LOG.warn(FORGOTTEN);
+    hasWarned = true;
+    return waits(FORGOTTEN);
+  }
+
+  private static MatrixError waits(String why) {
+    return new MatrixError(503, "CHAT.HARBOR_POSTER_WAITS", why).retryAfter(RETRY_MILLIS);
   }
 
   private static RateLimit limitOf(int perMinute, Clock clock) {

@@ -12,6 +12,7 @@ import harbor.matrix.session.Secrets;
 import harbor.matrix.view.Confusables;
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.node.poster.Ledger;
 import harbor.node.poster.Lot;
 import harbor.node.poster.PosterRules;
 import harbor.node.time.Clock;
@@ -50,7 +51,8 @@ public final class PosterApi {
     this.file = file;
     this.device = device;
     this.node = node;
-    doorway = node.ask(replica -> new Doorway(replica, Clock.SYSTEM));
+    Ledger ledger = new Ledger(Path.of(file + "-ledger"), device);
+    doorway = node.ask(replica -> new Doorway(replica, ledger, Clock.SYSTEM));
     node.watch(() -> doorway.isDone() ? doorway.join().numbers.advance() : Long.MAX_VALUE);
     poll();
   }

@@ -29,6 +29,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -39,8 +40,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A server's numbers for the poster's visitors, and its consent to other servers' claims. A run
  * gives only numbers that it has claimed itself, and to which their lot's witness has consented. So
- * a number is on two disks before anyone has it, and either keeps it from being given again. See
- * journal/poster.md.
+ * a number is in two stores and two {@link Ledger}s before anyone has it, and any of them keeps it
+ * from being given again. See journal/poster.md.
  *
  * <p>It lasts for one run of the node, and is used on the node's thread.
  */
@@ -63,11 +64,17 @@ public final class NumberSupply implements Listener {
   private final UserId self;
   private final Clock clock;
   private final Random random;
+  private final Ledger ledger;
   private final long startedAt;
   private final long startedAtWall;
   private final Map<Pair, Claims> byPair = new LinkedHashMap<>();
   private final List<Stock> stocks = new ArrayList<>();
   private final Set<Reservation> beingSigned = new HashSet<>();
+
+  /** What its ledger has and its store has lost. It is signed again, for its partners. */
+  private final Set<Reservation> lost = new LinkedHashSet<>();
+
+  private final BitSet enrolled = new BitSet();
   private final BitSet everClaimed = new BitSet();
   private final Headcount visitors = new Headcount();
   private @Nullable EventId room;
@@ -78,7 +85,8 @@ public final class NumberSupply implements Listener {
   private long reportedAt;
   private long dueAt;
 
-  public NumberSupply(Replica replica, Clock clock, Random random) {
+  public NumberSupply(Replica replica, Ledger ledger, Clock clock, Random random) {
+    this.ledger = ledger;
     this.replica = replica;
     this.self = replica.device().user();
     this.clock = clock;
@@ -88,11 +96,15 @@ public final class NumberSupply implements Listener {
     quietSince = startedAt;
     reportedAt = startedAt;
     dueAt = startedAt;
+    lost.addAll(ledger.steps());
+    lost.forEach(this::note);
     History history = replica.history();
     history.forEachInServersOwnRooms(this::placed);
     // To read every badge would take seconds.
-    for (UserId user : history.users())
+    for (UserId user : history.users()) {
+      enrolled.set(user.number());
       if (everClaimed.get(user.number())) visitors.heardOf(new BadgeRange(user, user));
+    }
     replica.listen(this);
   }
 
@@ -100,14 +112,16 @@ public final class NumberSupply implements Listener {
   public void add(List<Lot> lots) {
     for (Lot lot : lots)
       if (stocks.stream().noneMatch(each -> each.lot.range().equals(lot.range())))
-        stocks.add(new Stock(lot, claimsOf(self, lot.witness()), random));
+        stocks.add(new Stock(lot, claimsOf(self, lot.witness()), enrolled, random));
     dueAt = clock.steadyMillis();
   }
 
   @Override
   public void placed(Placed placed) {
-    if (placed.event() instanceof Enrolment enrolment && enrolment.badge().isVisitors())
+    if (placed.event() instanceof Enrolment enrolment && enrolment.badge().isVisitors()) {
+      enrolled.set(enrolment.author().number());
       visitors.heardOf(new BadgeRange(enrolment.author(), enrolment.author()));
+    }
     if (placed.event() instanceof RoomEvent event && event.clock() < startedAtWall)
       quietSince = clock.steadyMillis();
     if (placed.kind() != Kind.OPAQUE) return;
@@ -119,6 +133,19 @@ public final class NumberSupply implements Listener {
     if (replica.history().isBadgeRevoked(step.signer()) && step.step() == Reservation.Step.GIVEN)
       return;
     note(step);
+    Reservation own = inOwnWords(step);
+    if (own == null) return;
+    lost.remove(own);
+    ledger.add(own);
+  }
+
+  /** How this server would tell its partner of the step. Null if it cannot. */
+  private @Nullable Reservation inOwnWords(Reservation step) {
+    boolean isIssuer = step.issuer().equals(self);
+    if (step.step() == Reservation.Step.RELEASE || step.step() == Reservation.Step.GIVEN)
+      return isIssuer ? step : null;
+    if (isIssuer) return step.as(Reservation.Step.CLAIM);
+    return step.witness().equals(self) ? step.as(Reservation.Step.REMINDER) : null;
   }
 
   private void note(Reservation step) {
@@ -133,13 +160,13 @@ public final class NumberSupply implements Listener {
 
   /** Null if none is ready. */
   public @Nullable Grant take() {
+    ledger.save();
     dueAt = clock.steadyMillis();
     while (true) {
       Stock fullest = stocks.stream().max(Comparator.comparingInt(Stock::ready)).orElse(null);
       UserId number = fullest == null ? null : fullest.take();
       if (fullest == null || number == null) return null;
-      History history = replica.history();
-      if (history.badgeOf(number) != null || history.isBadgeRevoked(number)) continue;
+      if (replica.history().isBadgeRevoked(number)) continue;
       visitors.given(number);
       return new Grant(number, fullest.lot);
     }
@@ -153,6 +180,11 @@ public final class NumberSupply implements Listener {
   /** Whether waiting for a witness would not help. */
   public boolean isUsedUp() {
     return stocks.stream().allMatch(Stock::isUsedUp);
+  }
+
+  /** Whether it has numbers left, but only of lots whose claims have been lost. */
+  public boolean hasForgotten() {
+    return !isUsedUp() && stocks.stream().allMatch(each -> each.isUsedUp() || each.isForgotten());
   }
 
   /** Those who have had a number from any server, as far as it has heard. */
@@ -178,6 +210,7 @@ public final class NumberSupply implements Listener {
     long now = clock.steadyMillis();
     if (now < dueAt) return dueAt;
     dueAt = now + REVIEW_MILLIS;
+    ledger.save();
     if (isClosed || isMakingRoom) return dueAt;
     if (room == null) room = Issuances.ownRoomOf(self, replica.history());
     if (room == null) {
@@ -187,9 +220,11 @@ public final class NumberSupply implements Listener {
     hasCaughtUp = hasCaughtUp || hasHeardAllInReach(now);
     if (!hasCaughtUp) return dueAt;
     int before = beingSigned.size();
+    List.copyOf(lost).forEach(this::send);
     byPair.forEach(
         (pair, claims) -> {
-          if (pair.witness().equals(self)) claims.awaiting().forEach(each -> send(each.consent()));
+          if (pair.witness().equals(self))
+            claims.awaiting().forEach(each -> send(each.as(Reservation.Step.CONSENT)));
         });
     if (visitors.isReportDue() && now - reportedAt >= REVIEW_MILLIS) {
       reportedAt = now;

@@ -35,12 +35,17 @@ final class Stock {
 
   final Lot lot;
   private final Claims claims;
+  private final BitSet enrolled;
   private final Random random;
   private final List<Held> held = new ArrayList<>();
   private int given;
   private int cursor;
 
-  Stock(Lot lot, Claims claims, Random random) {
+  /**
+   * @param enrolled the numbers that are known to be someone's, which the caller keeps up to date
+   */
+  Stock(Lot lot, Claims claims, BitSet enrolled, Random random) {
+    this.enrolled = enrolled;
     this.lot = lot;
     this.claims = claims;
     this.random = random;
@@ -50,16 +55,27 @@ final class Stock {
 
   /** How many can be given with no word from anyone. */
   int ready() {
+    if (isForgotten()) return 0;
     return held.stream().filter(this::isReady).mapToInt(Held::left).sum();
   }
 
   /** Null if none is ready. */
   @Nullable UserId take() {
     Held first = held.stream().filter(this::isReady).findFirst().orElse(null);
-    if (first == null) return null;
+    if (first == null || isForgotten()) return null;
     if (first.left() == 1) held.remove(first);
     given++;
     return new UserId(first.next++);
+  }
+
+  /**
+   * Whether someone has a number that no known claim accounts for. Then claims have been lost, and
+   * any other number may be someone's too.
+   */
+  boolean isForgotten() {
+    BitSet unspent = claims.freeIn(lot.range());
+    for (Held each : held) if (isReady(each)) unspent.set(each.next, each.next + each.left());
+    return unspent.intersects(enrolled);
   }
 
   boolean isUsedUp() {
@@ -71,7 +87,7 @@ final class Stock {
    * the run's age and its trade, so a server that keeps crashing loses little.
    */
   @Nullable Reservation claimMore(long ageSeconds) {
-    if (!held.stream().allMatch(this::isReady)) return null;
+    if (isForgotten() || !held.stream().allMatch(this::isReady)) return null;
     BitSet free = claims.freeIn(lot.range());
     int ready = ready();
     long most = Math.max(AHEAD_MIN, (free.cardinality() + ready) / AHEAD_DIVISOR);
@@ -92,8 +108,9 @@ final class Stock {
     held.removeIf(each -> each.claim.equals(claim));
   }
 
-  /** Gives up all, or only what another claim contests. Returns the releases to sign. */
-  List<Reservation> release(boolean all) {
+  /** Gives up all, or only what it may not give. Returns the releases to sign. */
+  List<Reservation> release(boolean isEnding) {
+    boolean all = isEnding || isForgotten();
     List<Reservation> releases = new ArrayList<>();
     for (Held each : List.copyOf(held)) {
       if (!all && !claims.isContested(each.claim)) continue;

@@ -3,6 +3,7 @@ package harbor.node.story;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.poster.Ledger;
 import harbor.node.poster.Lot;
 import harbor.node.poster.NumberSupply;
 import harbor.node.store.MemoryStore;
@@ -11,30 +12,39 @@ import harbor.room.event.Device;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
+import harbor.room.identity.Badge;
 import harbor.room.identity.BadgeRange;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Reservation;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Real replicas give numbers while their disks are lost. No visitor signs in here, so only the
- * reservations can keep a number from being given again.
+ * Real replicas give numbers while their disks are lost. No visitor signs in unless a test says so,
+ * so only the reservations can keep a number from being given again.
  */
 class PosterNumbersTest {
   private static final long TICK_MILLIS = 250;
+
+  @TempDir Path folder;
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("poster.seeds", 12));
@@ -72,6 +82,107 @@ class PosterNumbersTest {
     }
 
     assertThat(hall.given).hasSizeGreaterThan(100);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noNumberIsGivenTwiceWhenAllServersLoseTheirDataAtOnce(long seed) {
+    Hall hall = new Hall(seed, 2 + (int) (seed % 2), 200);
+    Random random = new Random(seed);
+    hall.joinAll();
+    for (int round = 0; round < 5; round++) {
+      for (int step = 0; step < 3; step++) {
+        Server any = hall.servers.get(random.nextInt(hall.servers.size()));
+        switch (random.nextInt(5)) {
+          case 0 -> hall.splitAtRandom(random);
+          case 1 -> any.kill();
+          case 2 -> any.stopAndStart();
+          default -> any.backUp();
+        }
+        hall.admitFor(random.nextInt(3) == 0 ? random.nextInt(4_000) : 25_000, random);
+      }
+      // In every second round one of them loses its ledger too, with its whole disk.
+      Server unlucky = hall.servers.get(random.nextInt(hall.servers.size()));
+      for (Server each : hall.servers) {
+        if (round % 2 == 1 && each.equals(unlucky)) each.wipe();
+        else if (random.nextBoolean()) each.emptyTheData();
+        else each.restoreTheData(random);
+      }
+      hall.admitFor(25_000, random);
+      hall.joinAll();
+      hall.admitFor(60_000, random);
+      hall.awaitAgreement();
+      for (Server each : hall.servers)
+        for (int i = 0; i < 10; i++)
+          hall.venue.within(300_000, () -> each.give() != null || each.supply.isUsedUp());
+    }
+
+    assertThat(hall.given).hasSizeGreaterThan(100);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aPairWithTwoNewDisksGivesOnlyFreshLotsOnceItHasMetOneOfItsVisitors(long seed) {
+    Hall hall = new Hall(seed, 2, 60);
+    Server first = hall.servers.get(0);
+    Server second = hall.servers.get(1);
+    hall.joinAll();
+    hall.drain(first, 1);
+    Peer phone = new Peer(hall.venue, first.deviceOf(hall.given.iterator().next()));
+    hall.drain(first, 39);
+    hall.splitAll();
+
+    hall.servers.forEach(Server::wipe);
+    hall.venue.meet(first.peer, phone);
+    hall.joinAll();
+    for (int half = 0; half < 2; half++) {
+      for (int tick = 0; tick < 60; tick++) {
+        hall.venue.pass(1_000);
+        assertThat(first.giveAll()).isZero();
+      }
+      assertThat(first.supply.hasForgotten()).isTrue();
+      first.kill();
+    }
+
+    BadgeRange fresh = new BadgeRange(new UserId(5_000), new UserId(5_019));
+    first.supply.add(List.of(Lot.certify(hall.venue.venueKey, first.user(), second.user(), fresh)));
+    hall.drain(first, 20);
+  }
+
+  @Test
+  void aVisitorWhoComesLateStopsWhatAForgetfulPairHasClaimedAgain() {
+    Hall hall = new Hall(9, 2, 16);
+    Server first = hall.servers.get(0);
+    hall.joinAll();
+    hall.drain(first, 16);
+    hall.servers.forEach(Server::wipe);
+    hall.venue.within(120_000, () -> first.supply.ready() > 0);
+
+    for (UserId each : hall.given) first.peer.publish(first.deviceOf(each).enrolment());
+
+    assertThat(first.supply.ready()).isZero();
+    hall.venue.pass(5_000);
+    first.kill();
+    hall.venue.pass(60_000);
+    assertThat(first.supply.hasForgotten()).isTrue();
+  }
+
+  @Test
+  void aLedgerThatIsDamagedOrCannotBeWrittenStopsNothing() throws IOException {
+    Hall hall = new Hall(10, 2, 100);
+    Server first = hall.servers.get(0);
+    hall.joinAll();
+    hall.drain(first, 10);
+    byte[] damaged = Files.readAllBytes(first.ledger);
+    // The first claim would be read as a release of all its numbers.
+    damaged[2] = (byte) Reservation.Step.RELEASE.ordinal();
+    Files.write(first.ledger, damaged);
+    Files.createDirectories(Path.of(first.ledger + ".new", "in the way"));
+
+    first.kill();
+
+    hall.venue.within(600_000, () -> first.give() == null && first.supply.isUsedUp());
+    assertThat(hall.given).hasSizeGreaterThan(50);
   }
 
   @Test
@@ -207,7 +318,7 @@ class PosterNumbersTest {
   }
 
   /** Gateways of which each has a lot with each other. */
-  private static final class Hall {
+  private final class Hall {
     final Conference venue;
     final List<Server> servers = new ArrayList<>();
     final Set<UserId> given = new HashSet<>();
@@ -285,20 +396,37 @@ class PosterNumbersTest {
     }
   }
 
-  private static final class Server {
+  private final class Server {
     final PrintedBadge badge;
     final Peer peer;
     final List<Lot> lots = new ArrayList<>();
+    final Path ledger = folder.resolve("ledger-" + UUID.randomUUID());
     NumberSupply supply;
     private final Hall hall;
     private final List<Runnable> images = new ArrayList<>();
     private final List<MemoryStore> backups = new ArrayList<>();
+    private final List<byte[]> ledgers = new ArrayList<>();
 
     Server(Hall hall, PrintedBadge badge) {
       this.hall = hall;
       this.badge = badge;
       peer = new Peer(hall.venue, Device.enrol(badge, SigningKey.generate(hall.venue.random)));
-      supply = new NumberSupply(peer.replica(), peer, hall.venue.random);
+      supply = newSupply();
+    }
+
+    private NumberSupply newSupply() {
+      return new NumberSupply(
+          peer.replica(), new Ledger(ledger, peer.device), peer, hall.venue.random);
+    }
+
+    /** Of a visitor to its first lot. */
+    Device deviceOf(UserId visitor) {
+      Lot lot = lots.get(0);
+      SigningKey secret = SigningKey.generate(hall.venue.random);
+      Badge given =
+          Badge.issueAtDesk(badge.venue(), lot.certificate(), lot.key(), visitor, "Vera", secret);
+      return Device.enrol(
+          new PrintedBadge(badge.venue(), given, secret), SigningKey.generate(hall.venue.random));
     }
 
     UserId user() {
@@ -306,7 +434,7 @@ class PosterNumbersTest {
     }
 
     void begin() {
-      supply = new NumberSupply(peer.replica(), peer, hall.venue.random);
+      supply = newSupply();
       supply.add(lots);
     }
 
@@ -334,7 +462,13 @@ class PosterNumbersTest {
       kill();
     }
 
+    /** The whole disk. Its set-up folder is copied to it again. */
     void wipe() {
+      putLedger(new byte[0]);
+      emptyTheData();
+    }
+
+    void emptyTheData() {
       peer.replace(badge);
       begin();
     }
@@ -348,15 +482,37 @@ class PosterNumbersTest {
             image.run();
           });
       backups.add(peer.disk.copy());
+      try {
+        ledgers.add(Files.exists(ledger) ? Files.readAllBytes(ledger) : new byte[0]);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    private void putLedger(byte[] bytes) {
+      try {
+        if (bytes.length == 0) Files.deleteIfExists(ledger);
+        else Files.write(ledger, bytes);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     /** The whole disk, so that nothing on it tells that it is old. */
     void rollBack(Random random) {
-      images.get(random.nextInt(images.size())).run();
+      int which = random.nextInt(images.size());
+      images.get(which).run();
+      putLedger(ledgers.get(which));
       begin();
     }
 
+    /** From a backup, on a new disk. */
     void restore(Random random) {
+      putLedger(new byte[0]);
+      restoreTheData(random);
+    }
+
+    void restoreTheData(Random random) {
       int which = random.nextInt(images.size());
       images.get(which).run();
       peer.restore(backups.get(which));

@@ -22,37 +22,46 @@ public record Reservation(Step step, UserId issuer, UserId witness, long nonce, 
     /** The issuer has not given this part of its claim to anyone, and never will. */
     RELEASE,
     /** The issuer has given these to people. It serves only to count them, and has no nonce. */
-    GIVEN
+    GIVEN,
+    /** The witness has heard of this claim, whose event is lost. It is no consent. */
+    REMINDER
   }
 
   public static Reservation decode(byte[] bytes) {
     WireReader in = new WireReader(bytes);
-    Reservation reservation =
-        new Reservation(
-            in.choice(Step.values()),
-            UserId.read(in),
-            UserId.read(in),
-            in.fixed(Long.BYTES),
-            BadgeRange.read(in));
+    Reservation reservation = read(in);
     in.expectEnd();
     return reservation;
   }
 
+  public static Reservation read(WireReader in) {
+    return new Reservation(
+        in.choice(Step.values()),
+        UserId.read(in),
+        UserId.read(in),
+        in.fixed(Long.BYTES),
+        BadgeRange.read(in));
+  }
+
   public byte[] encode() {
-    WireWriter out = new WireWriter().u8(step.ordinal());
-    issuer.write(out);
+    WireWriter out = new WireWriter();
+    write(out);
+    return out.toBytes();
+  }
+
+  public void write(WireWriter out) {
+    issuer.write(out.u8(step.ordinal()));
     witness.write(out);
     range.write(out.fixed(Long.BYTES, nonce));
-    return out.toBytes();
   }
 
   /** Only this server's event counts. */
   public UserId signer() {
-    return step == Step.CONSENT ? witness : issuer;
+    return step == Step.CONSENT || step == Step.REMINDER ? witness : issuer;
   }
 
-  public Reservation consent() {
-    return new Reservation(Step.CONSENT, issuer, witness, nonce, range);
+  public Reservation as(Step other) {
+    return new Reservation(other, issuer, witness, nonce, range);
   }
 
   public Reservation releaseFrom(UserId first) {
