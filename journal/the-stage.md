@@ -12,7 +12,19 @@ No new kind of event and no new verdict was allowed.
 | A setting for each question | The rules would check the right, and a demotion's cut would keep earlier ones. But a setting weighs 64 times its bytes, about 12 kB, so an attendee's badge has some 430: under a day of chairing. Each would stay in the state that every phone and browser fetches |
 | **A reaction** | About 2,200 for a badge. It goes through the outbox, follows its target, and any client can send one. The reader must check the right |
 
-The reader checks the *present* right, as Element does for a poll's end. A browser knows no earlier levels, so nothing else could be the same in Java and TypeScript. The price is that a demotion takes a chair's marks and closings back.
+The reader first checked the *present* right, as Element does for a poll's end. So a demotion took a chair's marks and closings back, and an insult that she had set aside returned to the screen.
+
+| Which of a former chair's marks count | |
+| --- | --- |
+| Those that cite levels which made her one | Talk cites no levels unless it needs them to post, and never cites a setting |
+| Those that the demotion's cut keeps | It is exact. But a speaker's withdrawal has no cut, and neither a browser nor a phone with only a window can follow one |
+| Those from within one of her terms | A browser would need every term |
+| **Those that are ordered before the end of her last term** | One place in the order for each person. A speaker's is that of the setting that withdrew her, and the node adds the moderators' to the levels that it serves |
+
+An honest act is ordered after all that its author saw, so a dismissal changes nothing that its author had seen. A modified client can date a mark back, but only for a question that is older than the dismissal, and any later mark overrides it. A ban ends all her marks.
+
+**Deleting what is up** brought the one before it back. A deletion erases the text, and only the text says that it was a poll, and for which talk. A node that got only the stub can never know, so no rule of the reader's can be both exact and the same everywhere.
+Taking any deleted message of a chair's for a poll would clear the screen when she deletes a typo, also in another hall's talk. So whoever puts something up marks the one before as answered: the app does, and a host does for a stock client. What is left is an item whose successor's chair had not seen it, as across a split.
 
 A mark names the edit that the chair read, and a digest of the asker's name. Comparing order keys was the first idea, and fails twice: an edit from beyond a split can be ordered before the approval that never saw it, and a name has no place in the room's order at all.
 
@@ -72,4 +84,5 @@ In one trial in Chromium, with 3,000 votes imported over ten seconds, a screen w
 - **A link with the room's id and 128 random bits.** It had 73 characters, and a hall's computer with no internet and no badge has no way to be sent one. A hall's link now has 16 digits. Its digest is public, so finding it takes about 2⁶³ hashes, for what is on a wall.
 - **Taking the voter's own choices from the node's list.** Between the echo of one ballot and the next reading, a second tap forgot the first choice.
 - **Counting in the page without those whom its user has blocked.** A poll then had another result for her, and stayed open if she had blocked its chair. Ballots and closings have no words, so they now pass an ignore list.
-- **Taking a mark with no version to be for the first wording.** An asker wrote an insult and edited it into a question. A chair's plain 🆗 on that, as a stock client sends it, put the insult on the screen. A poll could hide behind an edit that was deleted later. Such a mark now approves nothing that was ever edited. The mark does not name the edit, so a host that lacks the edit is still deceived until it comes.
+- **Taking a mark with no version to be for the first wording.** An asker wrote an insult and edited it into a question. A chair's plain 🆗 on that, as a stock client sends it, put the insult on the screen. A poll could hide behind an edit that was deleted later. Such a mark now approves nothing that was ever edited. The mark does not name the edit, so a host that lacked the edit was still deceived. The chair's own host now refuses to sign it. Adding the version for her would approve an edit that came after she had read the question.
+- **A reaction that cannot be decrypted is shown as 🔒, which is also a closing.** So a node took one by a poll's author for the poll's end. By the same accident a blocked voter's sealed ballots did reach a browser, though the known issues said otherwise. Each now has a rule of its own, and a test.

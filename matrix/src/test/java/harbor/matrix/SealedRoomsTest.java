@@ -1,12 +1,23 @@
 package harbor.matrix;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import harbor.matrix.poll.Poll;
+import harbor.matrix.stage.Reaction;
+import harbor.matrix.view.Ids;
+import harbor.room.Action;
+import harbor.room.Entry;
+import harbor.room.Room;
 import harbor.room.event.Cut;
+import harbor.room.event.Device;
 import harbor.room.event.Event;
+import harbor.room.graph.Placed;
+import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
+import harbor.room.seal.Sealing;
 import harbor.sync.frame.Question;
 import harbor.sync.frame.SearchHit;
 import java.util.HashSet;
@@ -87,6 +98,57 @@ class SealedRoomsTest {
     assertThat(search(ben, "two")).containsExactly(first);
     for (Event each : gateway.eventsIn(room))
       assertThat(new String(each.bytes(), ISO_8859_1)).doesNotContain("walrus");
+  }
+
+  @Test
+  void aBrowserIsGivenTheSealedBallotOfSomeoneWhomItsUserIgnores() {
+    invite(2);
+    Device device = Badges.device(2, Role.ATTENDEE, "Ben");
+    Client ben = BrowserKeyTest.logIn(gateway, device);
+    exchange();
+    Attendee browser = new Attendee(device);
+    browser.hears(phone, room);
+    browser.does(room, new Action.Join());
+    browser.tells(gateway);
+    exchange();
+    ben.put(
+        "/user/@u2:harbor/account_data/m.ignored_user_list",
+        "{'ignored_users': {'" + phone.id() + "': {}}}");
+
+    String poll = ana.say(room, "📊 Tea?\\n1️⃣ Yes\\n2️⃣ No");
+    String ballot = vote(ana, poll);
+    exchange();
+
+    assertThat(ben.history(room, "f", 100).toString())
+        .contains("\"event_id\":\"" + ballot)
+        .doesNotContain("m.room.message");
+  }
+
+  @Test
+  void aReactionThatCannotBeDecryptedClosesNoPoll() {
+    String poll = ana.say(room, "📊 Tea?\\n1️⃣ Yes\\n2️⃣ No");
+    String ballot = vote(ana, poll);
+
+    Entry unread =
+        phone
+            .node()
+            .ask(
+                replica -> {
+                  Room held = requireNonNull(replica.room(Ids.parseRoom(room)));
+                  Placed placed = requireNonNull(replica.history().placed(Ids.parseEvent(ballot)));
+                  return Sealing.of(replica.history())
+                      .opener
+                      .open(List.of(), held, held.entry(placed));
+                })
+            .join();
+
+    assertThat(Poll.mayBeAnsweredBy(unread.placed())).isFalse();
+    assertThat(Reaction.in(unread)).isNull();
+  }
+
+  private String vote(Client voter, String poll) {
+    return voter.send(
+        room, "m.reaction", "{'m.relates_to': {'event_id': '" + poll + "', 'key': '2️⃣'}}");
   }
 
   private static List<String> search(Client client, String term) {

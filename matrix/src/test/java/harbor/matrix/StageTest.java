@@ -203,7 +203,7 @@ class StageTest {
   }
 
   @Test
-  void aBanTakesAQuestionOffAndADemotionAChairsMarks() {
+  void aBanTakesAQuestionOffAndAChairsMarksToo() {
     Attendee ben = west.people.get(1);
     east.marks(east.says(ana, "❓ One"), "🆗");
     olga.bansFromTheVenue(ben.user());
@@ -213,9 +213,110 @@ class StageTest {
     heal();
     assertThat(west.projected()).containsExactly("One");
 
-    west.does(olga, new Action.SetPower(PowerLevels.USUAL));
+    west.does(olga, new Action.Ban(east.chair().user()));
 
     assertThat(west.projected()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"moderator", "speaker", "organiser"})
+  void whatSheDidInOfficeStandsOnEveryNodeAndWhatSheDoesLaterDoesNot(String office) {
+    boolean isOrganiser = office.equals("organiser");
+    Attendee sam = new Attendee(30, isOrganiser ? Role.ORGANISER : Role.ATTENDEE, "Sam");
+    String key = "speaker.." + sam.id();
+    PowerLevels levels = chairs().with(west.chair().user(), 50);
+    east.does(sam, new Action.Join());
+    if (office.equals("moderator"))
+      east.does(olga, new Action.SetPower(levels.with(sam.user(), 50)));
+    if (office.equals("speaker")) east.does(olga, new Action.Configure(key, "true"));
+    String insult = east.says(ana, "❓ Fool");
+    east.marks(insult, "🆗");
+    east.reacts(sam, insult, "🚫");
+    east.reacts(sam, east.says(ana, "❓ Why?"), "🆗");
+    String poll = east.says(east.chair(), POLL);
+    east.reacts(ana, poll, "1️⃣");
+    if (isOrganiser) heal();
+    String closing = east.reacts(sam, poll, "🔒 1,0,0");
+    east.reacts(ana, poll, "2️⃣");
+    JsonNode before = east.screen();
+
+    // The far hall has heard of nothing that she did.
+    if (office.equals("moderator")) {
+      west.hear(east);
+      west.does(olga, new Action.SetPower(levels));
+    } else if (office.equals("speaker")) {
+      west.does(west.chair(), new Action.Configure(key, ""));
+    } else {
+      sam.isRevoked();
+      west.chair().hears(sam);
+    }
+    if (!isOrganiser) east.reacts(sam, insult, "🎤");
+    heal();
+
+    for (Hall hall : List.of(east, west)) {
+      assertThat(hall.projected()).containsExactly("Why?");
+      assertThat(resultOn(hall)).isEqualTo("[1,0,0] closed none");
+      assertThat(hall.screen().path("decided")).isEqualTo(before.path("decided"));
+    }
+    if (office.equals("speaker")) return;
+    Client reader = west.node.owner();
+    JsonNode told = reader.get("/rooms/" + room + "/state/m.room.power_levels");
+    assertThat(told.path("chat.harbor.moderated_until").path(sam.id()).asText())
+        .isGreaterThan(reader.event(room, closing).at("/unsigned/chat.harbor.order").asText());
+  }
+
+  @Test
+  void deletingWhatAStockClientHasPutUpBringsNothingBack() {
+    Client chair = stockChair();
+    List<String> questions = List.of(east.says(ana, "❓ One"), east.says(ana, "❓ Two"));
+    String approved = east.says(ana, "❓ Three");
+    east.marks(approved, "🆗");
+    east.chair().tells(east.node);
+    for (String each : questions) react(chair, each, "🎤").ok();
+    String poll = POLL.replace("\n", "\\n");
+    chair.say(room, poll);
+    String path = "/rooms/" + room + "/send/m.room.message/once";
+    String second = "";
+    for (int attempt = 0; attempt < 2; attempt++)
+      second = chair.put(path, Client.text(poll.replace("Tea", "Cake"))).path("event_id").asText();
+    assertThat(east.screen().at("/poll/question").asText()).isEqualTo("Cake?");
+    assertThat(chair.history(room, "f", 100).toString().split("✅", -1)).hasSize(3);
+
+    for (String each : List.of(questions.get(1), second))
+      chair.put("/rooms/" + room + "/redact/" + each + "/t", "{}");
+
+    assertThat(linesOn(east)).containsExactly("approved 0 Three");
+    assertThat(east.screen().has("poll")).isFalse();
+  }
+
+  @Test
+  void aStockClientCannotApproveAnEditForAHostThatLacksItToShowTheFirstWording() {
+    Client chair = stockChair();
+    String question = east.says(ana, "❓ Fool");
+    heal();
+    String edit = east.edits(ana, question, "❓ Why?");
+    east.chair().tells(east.node);
+
+    assertThat(react(chair, question, "🆗").error()).isEqualTo("403 M_FORBIDDEN");
+
+    west.node.receive(
+        east.node.eventsIn(room).stream().filter(it -> !Ids.event(it.id()).equals(edit)).toList());
+    assertThat(west.projected()).isEmpty();
+    react(chair, question, "🚫").ok();
+  }
+
+  private Client stockChair() {
+    east.does(olga, new Action.SetPower(chairs().with(east.node.user(), 50)));
+    east.chair().tells(east.node);
+    east.node.owner().post("/join/" + room, "");
+    return east.node.owner();
+  }
+
+  private Client.Reply react(Client client, String target, String key) {
+    return client.trySend(
+        room,
+        "m.reaction",
+        "{'m.relates_to': {'event_id': '%s', 'key': '%s'}}".formatted(target, key));
   }
 
   @Test

@@ -10,6 +10,7 @@ import harbor.room.identity.UserId;
 import harbor.room.state.Member;
 import harbor.room.state.Membership;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,9 @@ public interface Room {
    * change that its author had not seen.
    */
   Placed levelsEvent();
+
+  /** Those whom the levels once listed with the right to redact, and the change that took it. */
+  Map<UserId, OrderKey> formerModerators();
 
   JoinRule joinRule();
 

@@ -22,6 +22,8 @@ export const ORGANISER = 1_000_002;
 export type Levels = Record<Right | "users_default", number> & {
   users: Record<string, number>;
   events: Record<string, number>;
+  /** Up to where in the room's order those who are moderators no more were. */
+  "chat.harbor.moderated_until"?: Record<string, string>;
 };
 
 /** The names that Harbor gives rooms by itself are shown in the user's language. */

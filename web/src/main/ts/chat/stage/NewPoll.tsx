@@ -4,17 +4,24 @@ import { notStored } from "../model/requests";
 import type { Room } from "../model/Room";
 import { isBlank } from "../text/scripts";
 import { FormDialog, Mistake, mustShow } from "../ui/FormDialog";
+import { isChair } from "./chairs";
+import { takeDown } from "./marks";
 import { CHOICES_MAX, textOf } from "./polls";
+import { type Stage, useStage } from "./useStage";
 
 interface Props {
   room: Room;
   /** Empty for the room as a whole. */
   talk: string;
+  /** If the caller follows it already. */
+  stage?: Stage;
   onSent?(): void;
   onClose(): void;
 }
 
-export function NewPoll({ room, talk, onSent, onClose }: Props) {
+export function NewPoll({ room, talk, stage: given, onSent, onClose }: Props) {
+  const hasStage = !room.state.saysSealed && isChair(room, talk, room.session.user);
+  const { stage = given } = useStage(room, talk, hasStage && !given);
   const send = async (fields: Record<string, string>) => {
     const question = mustShow(fields.question, t("The question needs something that can be seen."));
     const choices = fields
@@ -25,6 +32,7 @@ export function NewPoll({ room, talk, onSent, onClose }: Props) {
     const max = Math.min(Number(fields.max), choices.length);
     const text = textOf({ question, choices, talk, max, hidden: !!fields.hidden });
     if (lettersTooMany(text) > 0) throw new Mistake(t("That is too long."));
+    takeDown(room, stage, "polls");
     if (!(await room.send({ kind: "post", text }))) throw notStored();
     onSent?.();
   };

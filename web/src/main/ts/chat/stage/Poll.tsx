@@ -5,7 +5,7 @@ import type { Message } from "../model/messages";
 import type { Room } from "../model/Room";
 import { FormDialog } from "../ui/FormDialog";
 import { Icon } from "../ui/Icon";
-import { isChair } from "./chairs";
+import { isByChair, isChair } from "./chairs";
 import { ownVoteOn, type Target } from "./ownVote";
 import { ballotFor, choicesIn, closingWith, type Poll, type Result, tallyOf } from "./polls";
 import { resultInWords } from "./resultInWords";
@@ -13,9 +13,13 @@ import { resultInWords } from "./resultInWords";
 /** In the conversation, where the page counts the votes by itself. */
 export function PollMessage({ room, message, poll }: { room: Room; message: Message; poll: Poll }) {
   const { user } = room.session;
-  const mayClose = (each: string) => each === message.sender || isChair(room, poll.talk, each);
-  const tally = tallyOf(poll, message, mayClose);
-  const isHidden = poll.hidden && !tally.closed && !mayClose(user);
+  const mayClose = user === message.sender || isChair(room, poll.talk, user);
+  const tally = tallyOf(
+    poll,
+    message,
+    (by) => by.sender === message.sender || isByChair(room, poll.talk, by),
+  );
+  const isHidden = poll.hidden && !tally.closed && !mayClose;
   return (
     <PollView
       room={room}
@@ -23,7 +27,7 @@ export function PollMessage({ room, message, poll }: { room: Room; message: Mess
       poll={poll}
       result={isHidden ? { ...tally, counts: undefined } : tally}
       counted={tally.ballots.get(user) ?? []}
-      mayClose={mayClose(user)}
+      mayClose={mayClose}
     />
   );
 }

@@ -1,9 +1,10 @@
 import type { ComponentChildren } from "preact";
 import { dotted, numeral, t } from "../../common/i18n";
-import { attempt, toggleReaction } from "../conversation/Reactions";
+import { toggleReaction } from "../conversation/Reactions";
 import { verdictOf } from "../model/events";
 import type { Room } from "../model/Room";
-import { isDecision, MARKS } from "./chairs";
+import { isDecision } from "./chairs";
+import { mark, takeDown } from "./marks";
 import { ownVoteOn } from "./ownVote";
 import { PollMessage, PollView } from "./Poll";
 import { pollIn } from "./polls";
@@ -24,14 +25,6 @@ const headings = (): Record<Status, string> => ({
 interface Props {
   room: Room;
   stage: Stage;
-}
-
-function mark(room: Room, { event_id }: Item, as: keyof typeof MARKS, version?: string) {
-  attempt(room, {
-    kind: "react",
-    key: version ? `${MARKS[as]} ${version}` : MARKS[as],
-    target: event_id,
-  });
 }
 
 /** The outbox would take the second half of a double tap for a change of mind. */
@@ -69,6 +62,10 @@ export function Polls({ room, stage, areUp }: Props & { areUp: boolean }) {
   );
   if (polls.length === 0) return null;
   const mayMark = stage.is_chair && room.mayPost.value;
+  const putUp = (poll: StagePoll) => {
+    takeDown(room, stage, "polls");
+    mark(room, poll, "up");
+  };
   return (
     <ul class="rows" aria-label={t("Polls")}>
       {polls.map((poll) => (
@@ -77,7 +74,7 @@ export function Polls({ room, stage, areUp }: Props & { areUp: boolean }) {
           {isMarkUnsent(room, poll) && <p class="quiet">{t("Not sent yet.")}</p>}
           {mayMark && (
             <div class="stage-buttons">
-              <Deed act={() => mark(room, poll, poll.status === "up" ? "aside" : "up")}>
+              <Deed act={() => (poll.status === "up" ? mark(room, poll, "aside") : putUp(poll))}>
                 {poll.status === "up" ? t("Take off the screen") : t("Put up")}
               </Deed>
             </div>
@@ -199,7 +196,7 @@ function ChairsButtons({ room, stage, question }: Props & { question: Question }
   const { status, version, approved_version = version } = question;
   const isApproved = status === "up" || status === "approved";
   const putUp = () => {
-    for (const each of stage.questions) if (each.status === "up") mark(room, each, "answered");
+    takeDown(room, stage, "questions");
     mark(room, question, "up", approved_version);
   };
   return (

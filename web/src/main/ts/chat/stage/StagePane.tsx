@@ -123,7 +123,7 @@ function OneStage({ room, id, talk, all }: { room: Room; id: string; talk?: Talk
       {stage && <Questions room={room} stage={stage} talk={id} />}
       {stage && <Polls room={room} stage={stage} areUp={false} />}
       {dialog === "ask" && <Ask room={room} talk={id} onClose={onClose} />}
-      {dialog === "poll" && <NewPoll room={room} talk={id} onClose={onClose} />}
+      {dialog === "poll" && <NewPoll room={room} talk={id} stage={stage} onClose={onClose} />}
       {dialog === "screen" && issuer && (
         <ScreenLinks issuer={issuer} hall={talk?.hall} onClose={onClose} />
       )}

@@ -2,6 +2,7 @@
  * A poll is a message of a certain shape, and ballots and closings are reactions. Nodes have the
  * same rules in `Poll.java` and `Tally.java`, and both pass docs/poll-vectors.json.
  */
+import type { RoomEvent } from "../model/events";
 import type { Message } from "../model/messages";
 import { type Tags, tagsIn, withoutTags, withTags } from "./tags";
 
@@ -69,15 +70,16 @@ export function choicesIn(key: string, { choices, max }: Omit<Poll, "talk">): nu
 const sum = (counts: number[]) => counts.reduce((all, count) => all + count);
 
 /** Each person's last ballot that is ordered before the first closing, wherever it was cast. */
-export function tallyOf(poll: Poll, message: Message, mayClose: (user: string) => boolean) {
+export function tallyOf(poll: Poll, message: Message, mayClose: (by: RoomEvent) => boolean) {
   const ballots = new Map<string, number[]>();
   let closing: RegExpExecArray | null = null;
-  for (const { sender, content } of message.reactions ?? []) {
+  for (const reaction of message.reactions ?? []) {
+    const { sender, content } = reaction;
     const key = content["m.relates_to"]?.key ?? "";
     const chosen = choicesIn(key, poll);
     if (chosen?.length) ballots.set(sender, chosen);
     else if (chosen) ballots.delete(sender);
-    else if (isClosing(key) && mayClose(sender)) closing = CLOSING.exec(key);
+    else if (isClosing(key) && mayClose(reaction)) closing = CLOSING.exec(key);
     if (closing) break;
   }
   const counts = poll.choices.map(() => 0);

@@ -65,10 +65,11 @@ function newsIn(room: Room, event: RoomEvent): News | undefined {
 }
 
 /** A talk's stage as the node counts it. It is read again when the room's events bear on it. */
-export function useStage(room: Room, talk: string): { stage?: Stage; problem?: string } {
+export function useStage(room: Room, talk: string, isWanted = true) {
   const [found, setFound] = useState<{ stage?: Stage; problem?: string }>({});
   const renew = useRef<(news: News) => void>(() => {});
   useEffect(() => {
+    if (!isWanted) return;
     const path = `${HARBOR}${roomPath(room.id, "stage")}?talk=${talk}`;
     let [timer, dueAt, turn, shownTurn, isChair] = [0, Infinity, 0, 0, false];
     /** Unless a reading is due as soon as this one could be. */

@@ -158,6 +158,45 @@ class StageIT extends BrowserTest {
     }
   }
 
+  @Test
+  void aDeletedPollBringsNoEarlierOneBackAndAFormerSpeakersClosingStands() throws Exception {
+    Organiser organiser = makeWithTheFirstTalkAt(now.minusMinutes(5));
+    Host gateway = startGatewaysOf(organiser).get(0);
+    Tab olga = arrive(organiser, "Olga", gateway);
+    Tab speaker = arrive(organiser, "Sam", gateway);
+    openTalk(olga, "First");
+    appoint(olga, "Sam", "Make speaker", "is a speaker");
+    Tab screen = screenAt(gateway, linkMadeBy(olga));
+    openTalk(speaker, "First");
+    poll(olga, "Tea?");
+    speaker.button("Close the poll").click();
+    speaker.find(DIALOG, "Close the poll").locator(speaker.button("Close the poll")).click();
+    assertThat(olga.find(GROUP, "Poll")).containsText("The poll is closed");
+
+    olga.button("Chair and speakers").click();
+    olga.button("Withdraw").click();
+    assertThat(olga.button("Withdraw")).hasCount(0);
+    olga.page().keyboard().press("Escape");
+    assertThat(speaker.button("New poll")).hasCount(0);
+    assertThat(olga.find(GROUP, "Poll")).containsText("The poll is closed");
+
+    poll(olga, "Cake?");
+    assertThat(pollOn(screen)).containsText("Cake?");
+    goTo(olga, roomOf(organiser, "Main"));
+    Chat chat = new Chat(olga);
+    chat.choose(chat.message("Cake?"), "Delete");
+    olga.find(DIALOG, ".").locator(olga.button("^Delete$")).click();
+    assertThat(pollOn(screen)).hasCount(0);
+  }
+
+  private static void poll(Tab chair, String question) {
+    chair.button("New poll").click();
+    chair.find(TEXTBOX, "^Question$").fill(question);
+    chair.page().getByLabel("Choices").fill("Yes\nNo");
+    chair.button("^Ask$").click();
+    assertThat(chair.page().locator("li.up")).containsText(question);
+  }
+
   private Organiser makeWithTheFirstTalkAt(OffsetDateTime start) throws IOException {
     Organiser organiser = new Organiser(folder);
     organiser.write(

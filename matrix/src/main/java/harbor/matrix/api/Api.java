@@ -128,14 +128,14 @@ public final class Api {
     new MembershipApi(changes).addTo(api);
     GapApi gaps = new GapApi(timer);
     gaps.addTo(api);
-    TimelineApi.addTo(api, media, syncs, gaps, new LoadShedder(delay, Clock.SYSTEM));
+    Stages stages = new Stages(node);
+    TimelineApi.addTo(api, media, syncs, gaps, stages, new LoadShedder(delay, Clock.SYSTEM));
     new RelationsApi(syncs).addTo(api);
     new StateApi(changes, syncs).addTo(api);
     new RestoreApi(node).addTo(api);
     new SearchApi().addTo(api);
     AlertsApi.addTo(api);
     ShowingsApi.addTo(api);
-    Stages stages = new Stages(node);
     StageApi.addTo(api, stages);
     new ScreenApi(node, cache, stages, routes::describeHost).addTo(api);
     if (media != null) new MediaApi(media).addTo(api);

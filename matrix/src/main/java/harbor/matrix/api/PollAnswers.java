@@ -13,6 +13,7 @@ import harbor.room.Action;
 import harbor.room.Entry;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
 
 /** The reactions that Element's response to a poll, and its end, stand for. */
 final class PollAnswers {
@@ -36,7 +37,8 @@ final class PollAnswers {
       return new Action.React(target, PollJson.ballotIn(content, poll));
 
     Chairs chairs = new Chairs(replica.history(), view.room(), poll.tags().talk());
-    if (!chairs.orAuthor(target.author()).test(exchange.session().user()))
+    UserId user = exchange.session().user();
+    if (!user.equals(target.author()) && !chairs.include(user))
       throw MatrixError.forbidden("Only its author or a moderator can close a poll.");
     return new Action.React(target, Tally.of(poll, placed, chairs, view::opened).closingKey());
   }

@@ -13,6 +13,7 @@ import harbor.matrix.json.Actions;
 import harbor.matrix.json.EventJson;
 import harbor.matrix.json.GapJson;
 import harbor.matrix.session.Session;
+import harbor.matrix.stage.Stages;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Context;
 import harbor.matrix.view.EventFilter;
@@ -51,11 +52,17 @@ final class TimelineApi {
 
   private TimelineApi() {}
 
-  static void addTo(Api api, @Nullable Media media, Syncs syncs, GapApi gaps, LoadShedder shedder) {
+  static void addTo(
+      Api api,
+      @Nullable Media media,
+      Syncs syncs,
+      GapApi gaps,
+      Stages stages,
+      LoadShedder shedder) {
     api.add(
         "PUT",
         "/rooms/:room/send/:type/:transaction",
-        api.limited(SendLimits.Deed.MESSAGE, exchange -> send(exchange, media, shedder)));
+        api.limited(SendLimits.Deed.MESSAGE, exchange -> send(exchange, media, stages, shedder)));
     api.add("PUT", "/rooms/:room/redact/:event/:transaction", TimelineApi::redact);
     api.add("GET", "/rooms/:room/messages", exchange -> messages(exchange, syncs, gaps));
     api.add("GET", "/rooms/:room/event/:event", TimelineApi::event);
@@ -63,7 +70,7 @@ final class TimelineApi {
   }
 
   private static CompletableFuture<JsonNode> send(
-      Exchange exchange, @Nullable Media media, LoadShedder shedder) {
+      Exchange exchange, @Nullable Media media, Stages stages, LoadShedder shedder) {
     Session session = exchange.session();
     shedder.admit(session.user(), session.device().enrolment().badge().role());
     String type = exchange.call().path("type");
@@ -79,7 +86,7 @@ final class TimelineApi {
     Supplier<CompletableFuture<JsonNode>> submit =
         () ->
             file == null
-                ? submitOnce(exchange, type, action)
+                ? sendTalk(exchange, type, action, stages)
                 : sendFile(exchange, media, action, file);
     EventId root = action instanceof Action.Post post ? post.options().thread() : null;
     if (root == null) return submit.get();
@@ -87,6 +94,15 @@ final class TimelineApi {
         .node()
         .ask(replica -> requireRoot(root, exchange, replica))
         .thenCompose(found -> submit.get());
+  }
+
+  private static CompletableFuture<JsonNode> sendTalk(
+      Exchange exchange, String type, Action action, Stages stages) {
+    if (!ChairsActs.mayInclude(action)) return submitOnce(exchange, type, action);
+    String transaction = transactionOf(exchange, type);
+    return new ChairsActs(exchange, stages)
+        .send(action, () -> exchange.submit(exchange.roomId(), action, transaction))
+        .thenApply(Exchange::receipt);
   }
 
   private static CompletableFuture<JsonNode> sendFile(

@@ -6,6 +6,7 @@ import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Ids;
+import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.StateKey;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
@@ -57,6 +58,12 @@ public final class LevelsJson {
     for (UserId user : shown.organisers()) users.put(Ids.user(user), ORGANISER_LEVEL);
     users.put(Ids.user(creator), CREATOR_LEVEL);
     levels.users().forEach((user, level) -> users.put(Ids.user(user), level));
+    shown
+        .former()
+        .forEach(
+            (user, until) ->
+                json.withObjectProperty("chat.harbor.moderated_until")
+                    .put(Ids.user(user), PageTokens.orderKey(until)));
     return json;
   }
 

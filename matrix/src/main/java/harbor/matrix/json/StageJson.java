@@ -52,7 +52,7 @@ public record StageJson(Stage stage, Chairs chairs, Names names) {
   }
 
   public ObjectNode forUser(UserId user) {
-    boolean isChair = chairs.test(user);
+    boolean isChair = chairs.include(user);
     ObjectNode json = Json.object().put("is_chair", isChair);
     ArrayNode questions = json.putArray("questions");
     Map<Status, Integer> counts = new EnumMap<>(Status.class);

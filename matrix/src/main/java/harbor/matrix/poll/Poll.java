@@ -2,6 +2,7 @@ package harbor.matrix.poll;
 
 import harbor.room.Entry;
 import harbor.room.event.Body;
+import harbor.room.event.Legibility;
 import harbor.room.graph.Placed;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,7 +71,14 @@ public record Poll(String question, List<String> choices, Tags tags) {
   /** Whether it has the form of a ballot or a closing, and so has no words in it. */
   public static boolean mayBeAnsweredBy(Placed placed) {
     return placed.roomEvent().body() instanceof Body.Reaction reaction
+        && !isIllegible(placed)
         && (BALLOT.matcher(reaction.key()).matches() || isClosing(reaction.key()));
+  }
+
+  /** A reaction that cannot be decrypted is shown as a padlock, and is no closing. */
+  public static boolean isIllegible(Placed opened) {
+    Legibility legibility = opened.roomEvent().legibility();
+    return legibility != null && legibility != Legibility.OPENED;
   }
 
   public static boolean isClosing(String key) {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param edit null for the first wording
  */
 public record Mark(Reaction reaction, Status status, String nameDigest, @Nullable EventId edit) {
+  public static final String ANSWERED = "✅";
+
   private static final Pattern KEY =
       Pattern.compile("(🆗|🎤|✅|🚫)\ufe0f?(?: ([0-9a-f]{16})(?: ([0-9a-f]{40}))?)?");
 
@@ -39,7 +41,7 @@ public record Mark(Reaction reaction, Status status, String nameDigest, @Nullabl
         switch (key.group(1)) {
           case "🆗" -> Status.APPROVED;
           case "🎤" -> Status.UP;
-          case "✅" -> Status.ANSWERED;
+          case ANSWERED -> Status.ANSWERED;
           default -> Status.ASIDE;
         };
     return new Mark(
@@ -47,6 +49,16 @@ public record Mark(Reaction reaction, Status status, String nameDigest, @Nullabl
         status,
         key.group(2) == null ? "" : key.group(2),
         key.group(3) == null ? null : EventId.parse(key.group(3)));
+  }
+
+  /** Whether a reaction with this key would approve something, or put it up. */
+  public static boolean isApproval(String key) {
+    return KEY.matcher(key).matches() && (key.startsWith("🆗") || key.startsWith("🎤"));
+  }
+
+  /** For a mark's key. */
+  public static boolean namesVersion(String key) {
+    return key.contains(" ");
   }
 
   /** A reaction's key for people to read: of a mark, only the emoji. */

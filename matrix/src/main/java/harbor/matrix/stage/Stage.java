@@ -3,6 +3,7 @@ package harbor.matrix.stage;
 import harbor.matrix.stage.Mark.Status;
 import harbor.matrix.stage.StageItem.Question;
 import harbor.matrix.stage.StageItem.TalliedPoll;
+import harbor.room.event.EventId;
 import harbor.room.graph.OrderKey;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -67,6 +68,25 @@ public final class Stage {
   public Status statusOf(StageItem item) {
     boolean isUp = item == questionUp || item == pollUp;
     return isUp && item.status() == Status.APPROVED ? Status.UP : item.status();
+  }
+
+  /**
+   * Those that this event has taken the place of, and that would come back if its own item were
+   * deleted. That erases the item's words, which alone say what it was and for which talk.
+   */
+  public List<EventId> displacedBy(OrderKey act) {
+    List<StageItem> rivals = new ArrayList<>();
+    if (questionUp != null && act.equals(questionUp.lastPutUp())) rivals.addAll(questions);
+    if (pollUp != null && act.equals(pollUp.lastPutUp())) rivals.addAll(polls);
+    return rivals.stream()
+        .filter(each -> statusOf(each) == Status.APPROVED && wasLeftUp(each))
+        .map(StageItem::id)
+        .toList();
+  }
+
+  private static boolean wasLeftUp(StageItem item) {
+    Mark mark = item.mark();
+    return item instanceof TalliedPoll || (mark != null && mark.status() == Status.UP);
   }
 
   /** The last mark, closing or poll of a chair. A node that lacks it is behind her. */

@@ -66,8 +66,8 @@ final class StageIndex {
       Placed target = targetOf(placed, history, room);
       if (target != null && target.kind() == Kind.EDIT) target = targetOf(target, history, room);
       if (target != null && !target.kind().amends()) note(target, history, room);
-    } else if (kind == Kind.SET_POWER || kind == Kind.SET_JOIN_RULE || kind == Kind.SETTING) {
-      forgetChairs();
+    } else if (kind.governs() || kind == Kind.SETTING) {
+      subjects.values().forEach(this::forget);
     }
   }
 
@@ -96,10 +96,6 @@ final class StageIndex {
     if (reaction == null) subject.reactions.remove(placed.key());
     else subject.reactions.put(placed.key(), reaction);
     forget(subject);
-  }
-
-  void forgetChairs() {
-    subjects.values().forEach(this::forget);
   }
 
   private void forget(Subject subject) {

@@ -25,6 +25,9 @@ public sealed interface StageItem {
   /** The chairs' last. */
   @Nullable Mark mark();
 
+  /** By a chair, even if she has marked it otherwise since. */
+  @Nullable OrderKey lastPutUp();
+
   Status status();
 
   default EventId id() {
@@ -35,7 +38,6 @@ public sealed interface StageItem {
    * @param words as it reads now
    * @param edit that gave it those
    * @param approvedWords those that its mark names; null if they are not held, or are deleted
-   * @param lastPutUp by a chair, even if she has marked it otherwise since
    * @param votes by voter
    */
   record Question(
@@ -72,7 +74,7 @@ public sealed interface StageItem {
           continue;
         }
         Mark mark = Mark.in(each);
-        if (mark == null || !chairs.test(each.sender())) continue;
+        if (mark == null || !chairs.made(each.order(), each.sender())) continue;
         last = mark;
         if (mark.status() == Status.UP) lastPutUp = each.order();
       }
@@ -121,16 +123,16 @@ public sealed interface StageItem {
     private static TalliedPoll of(
         Entry entry, Poll poll, Collection<Reaction> reactions, Chairs chairs) {
       UserId author = entry.placed().roomEvent().sender();
-      OrderKey lastPutUp = chairs.test(author) ? entry.placed().key() : null;
+      OrderKey lastPutUp = chairs.made(entry.placed().key(), author) ? entry.placed().key() : null;
       Mark last = null;
       for (Reaction each : reactions) {
         Mark mark = Mark.in(each);
-        if (mark == null || !chairs.test(each.sender())) continue;
+        if (mark == null || !chairs.made(each.order(), each.sender())) continue;
         if (mark.status().isOnScreen() && wasEdited(entry.placed(), chairs)) continue;
         last = mark;
         if (mark.status().isOnScreen()) lastPutUp = each.order();
       }
-      Tally tally = Tally.of(poll, reactions, chairs.orAuthor(author));
+      Tally tally = Tally.of(poll, reactions, chairs.closingsFor(author));
       return new TalliedPoll(entry.placed().key(), poll, tally, last, lastPutUp);
     }
   }

@@ -8,7 +8,6 @@ import harbor.node.Replica;
 import harbor.room.Change;
 import harbor.room.Room;
 import harbor.room.event.EventId;
-import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -51,10 +50,6 @@ public final class Stages {
     @Override
     public void changed(Change change) {
       Placed placed = change.placed();
-      // An organiser whose badge has ended is no chair.
-      if (placed.room().equals(EventId.VENUE)
-          && (placed.kind().revokes() || placed.kind() == Kind.BAN))
-        indexes.values().forEach(StageIndex::forgetChairs);
       StageIndex index = indexes.get(placed.room());
       Room room = index == null ? null : replica.room(placed.room());
       if (index != null && room != null) index.note(placed, replica.history(), room);

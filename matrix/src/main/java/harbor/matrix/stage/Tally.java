@@ -35,12 +35,12 @@ public record Tally(
   /**
    * @param reactions in the room's order
    */
-  public static Tally of(Poll poll, Iterable<Reaction> reactions, Predicate<UserId> mayClose) {
+  public static Tally of(Poll poll, Iterable<Reaction> reactions, Predicate<Reaction> mayClose) {
     Map<UserId, List<Integer>> ballots = new HashMap<>();
     Reaction closing = null;
     for (Reaction each : reactions) {
       List<Integer> chosen = poll.choicesIn(each.key());
-      if (chosen == null && Poll.isClosing(each.key()) && mayClose.test(each.sender())) {
+      if (chosen == null && Poll.isClosing(each.key()) && mayClose.test(each)) {
         closing = each;
         break;
       }
@@ -65,7 +65,7 @@ public record Tally(
       Reaction reaction = Reaction.in(opened.apply(chairs.room().entry(each)));
       if (reaction != null) reactions.add(reaction);
     }
-    return of(poll, reactions, chairs.orAuthor(message.roomEvent().sender()));
+    return of(poll, reactions, chairs.closingsFor(message.roomEvent().sender()));
   }
 
   /** The reaction that closes the poll with this result. */

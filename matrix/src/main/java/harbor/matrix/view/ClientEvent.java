@@ -10,12 +10,14 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.MessageOptions;
 import harbor.room.event.PowerLevels;
+import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -62,8 +64,9 @@ public record ClientEvent(
 
   /**
    * @param organisers the members who have every right by their badges, and are not in the table
+   * @param former see {@link FormerModerators}
    */
-  public record Levels(PowerLevels table, List<UserId> organisers) {}
+  public record Levels(PowerLevels table, List<UserId> organisers, Map<UserId, OrderKey> former) {}
 
   public record ThreadSummary(ClientEvent latest, int count, boolean readerParticipated) {}
 

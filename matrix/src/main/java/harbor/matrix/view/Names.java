@@ -44,6 +44,7 @@ public final class Names implements Listener {
   private final Map<String, List<Bearer>> bySkeleton = new HashMap<>();
   private final Set<UserId> numbered = new HashSet<>();
   private final Set<UserId> staff = new HashSet<>();
+  private final Set<UserId> everStaff = new HashSet<>();
   private Consumer<UserId> watcher = user -> {};
 
   /** Null until the first name is read. */
@@ -60,6 +61,12 @@ public final class Names implements Listener {
   /** The watcher hears of each user who gains or loses the number. */
   public void watch(Consumer<UserId> watcher) {
     this.watcher = watcher;
+  }
+
+  /** Those who hold an organiser's badge, even one that is revoked. */
+  Set<UserId> everStaff() {
+    load();
+    return everStaff;
   }
 
   /** Null if the node holds no badge of theirs. */
@@ -196,6 +203,7 @@ public final class Names implements Listener {
             history.isStaff(user),
             badge != null && badge.isVisitors());
     bearers.put(user, bearer);
+    if (badge != null && badge.role() == Role.ORGANISER) everStaff.add(user);
     if (bearer.staff()) staff.add(user);
     else staff.remove(user);
     List<Bearer> alike = bySkeleton.computeIfAbsent(bearer.skeleton(), key -> new ArrayList<>(1));

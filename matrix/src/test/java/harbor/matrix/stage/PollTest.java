@@ -69,7 +69,7 @@ class PollTest {
                 pair.path(1).asText()));
       Poll poll = requireNonNull(Poll.of(each.path("text").asText()));
 
-      Tally tally = Tally.of(poll, reactions, user -> user.number() == 1);
+      Tally tally = Tally.of(poll, reactions, by -> by.sender().number() == 1);
 
       Map<String, Object> found =
           Map.of(

@@ -8,6 +8,7 @@ import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
+import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class Walk {
   private final Map<UserId, List<Step>> unbans = new HashMap<>();
   private final Map<UserId, Placed> lastBans = new HashMap<>();
   private final Map<UserId, List<Step>> demotions = new HashMap<>();
+  private final Map<UserId, OrderKey> formerModerators = new HashMap<>();
   private final Set<EventId> nearMisses = new HashSet<>();
   private final Map<EventId, Placed> overrulings = new HashMap<>();
 
@@ -84,6 +86,7 @@ final class Walk {
           requireNonNull(loweringOnlyTheDemoted(event, requireNonNull(levelsWith(event))));
       Set<UserId> demoted = demotedBy(event, next);
       history.add(step, new LevelChange(levels.table(), next));
+      noteModerators(event, next);
       levels = graph.levels(next);
       for (UserId user : demoted) append(demotions, user, step);
       powers.add(step);
@@ -101,6 +104,23 @@ final class Walk {
     }
     ruleEvent = event;
     return Set.of();
+  }
+
+  private void noteModerators(Placed change, PowerLevels next) {
+    for (UserId user : levels.table().users().keySet())
+      if (moderates(user, levels.table()) && !moderates(user, next))
+        formerModerators.put(user, change.key());
+    for (UserId user : next.users().keySet())
+      if (moderates(user, next)) formerModerators.remove(user);
+  }
+
+  private static boolean moderates(UserId user, PowerLevels table) {
+    return table.of(user) >= table.neededFor(Right.REDACT);
+  }
+
+  /** No verdict depends on it. */
+  Map<UserId, OrderKey> formerModerators() {
+    return formerModerators;
   }
 
   /** The level rule for a power event, under the levels so far. */
