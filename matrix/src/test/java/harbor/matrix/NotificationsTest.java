@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.view.Ids;
 import harbor.room.Action;
+import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.MessageOptions;
 import java.util.List;
@@ -162,6 +163,22 @@ class NotificationsTest {
         .isEqualTo(1);
     ana.post("/rooms/" + room + "/receipt/m.read/" + reply, "{'thread_id': '" + root + "'}");
     assertThat(unread()).isEqualTo("0/0");
+  }
+
+  @Test
+  void aReactionNotifiesOnlyByARuleOfTheUsersOwn() {
+    EventId message = Ids.parseEvent(say(ben, "hello"));
+    ben.does(room, new Action.React(message, "Ana"));
+    ben.tells(phone);
+    assertThat(unread()).isEqualTo("1/0");
+
+    ana.put(
+        "/pushrules/global/override/likes",
+        "{'actions': ['notify'], 'conditions':"
+            + " [{'kind': 'event_match', 'key': 'type', 'pattern': 'm.reaction'}]}");
+    ben.does(room, new Action.React(message, "again"));
+    ben.tells(phone);
+    assertThat(unread()).isEqualTo("3/0");
   }
 
   private String post(String text, MessageOptions options) {

@@ -47,18 +47,47 @@ class PlainSyncTest {
       people.get(1).says(room, "Hello, Ana");
     }
     people.get(1).tells(gateway);
-    gateway.node().ask(replica -> true).join();
 
+    JsonNode sync = pollWhileTheNodeIsBusy(ana, since);
+
+    for (String room : messagesByRoom.keySet()) {
+      JsonNode news = Follower.joined(sync, room);
+      assertThat(Client.bodies(news.at("/timeline/events"))).containsExactly("Hello, Ana");
+      assertThat(news.at("/unread_notifications/highlight_count").asInt()).isOne();
+    }
+  }
+
+  /** Browsers sign their votes before they upload them, so a hall's come in any order. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void soAreVotesThatComeOutOfOrder(int votesEach) throws Exception {
+    Client ana = arrive();
+    String since = ana.get(SYNC).path("next_batch").asText();
+    String room = new ArrayList<>(messagesByRoom.keySet()).get(1);
+    EventId poll = Objects.requireNonNull(messagesByRoom.get(room)).get(0);
+    for (Attendee each : people) each.hears(gateway, room);
+    long now = System.currentTimeMillis();
+    for (Attendee each : people) {
+      each.setClock(now + 3_000 - 1_000L * people.indexOf(each));
+      for (int i = 0; i < votesEach; i++) each.does(room, new Action.React(poll, "choice " + i));
+      each.tells(gateway);
+      gateway.node().ask(replica -> true).join();
+    }
+
+    JsonNode sync = pollWhileTheNodeIsBusy(ana, since);
+
+    assertThat(Follower.joined(sync, room).at("/timeline/events/0/type").asText())
+        .isEqualTo("m.reaction");
+    assertThat(timeless(sync)).isEqualTo(timeless(ana.get(SYNC + "&since=" + since)));
+  }
+
+  private JsonNode pollWhileTheNodeIsBusy(Client client, String since) throws Exception {
+    gateway.node().ask(replica -> true).join();
     CompletableFuture<Boolean> release = new CompletableFuture<>();
     gateway.node().tell(replica -> release.join());
     try {
-      JsonNode sync =
-          ana.begin("GET", SYNC + "&timeout=9000&since=" + since, "").get(1, TimeUnit.MINUTES).ok();
-      for (String room : messagesByRoom.keySet()) {
-        JsonNode news = Follower.joined(sync, room);
-        assertThat(Client.bodies(news.at("/timeline/events"))).containsExactly("Hello, Ana");
-        assertThat(news.at("/unread_notifications/highlight_count").asInt()).isOne();
-      }
+      String path = SYNC + "&timeout=9000&since=" + since;
+      return client.begin("GET", path, "").get(1, TimeUnit.MINUTES).ok();
     } finally {
       release.complete(true);
     }

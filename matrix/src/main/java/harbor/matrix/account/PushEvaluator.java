@@ -38,6 +38,7 @@ public final class PushEvaluator {
 
   private final List<Rule> rules = new ArrayList<>();
   private final int size;
+  private final boolean silencesReactions;
   private volatile Map.Entry<String, String> lastLowered = Map.entry("", "");
 
   public PushEvaluator(PushRules source) {
@@ -51,6 +52,24 @@ public final class PushEvaluator {
       }
     }
     size = rules.stream().mapToInt(rule -> Math.max(1, rule.conditions().size())).sum();
+    silencesReactions = silencesReactions(source);
+  }
+
+  /** A reaction has no text and no mentions, so no default rule before its own holds for it. */
+  private static boolean silencesReactions(PushRules source) {
+    for (JsonNode rule : source.ofKind("override")) {
+      if (!rule.path("enabled").asBoolean()) continue;
+      boolean isSilent = outcomeOf(rule.path("actions")) == Outcome.SILENT;
+      String id = rule.path("rule_id").asText();
+      if (id.equals(".m.rule.reaction") || id.equals(PushRules.MASTER)) return isSilent;
+      if (!isSilent && !rule.path("default").asBoolean()) return false;
+    }
+    return false;
+  }
+
+  /** Whether no reaction notifies the user, so that a hall's votes need not be judged for her. */
+  public boolean silencesReactions() {
+    return silencesReactions;
   }
 
   /** The number of conditions, which bounds the work for one event. */
@@ -59,6 +78,8 @@ public final class PushEvaluator {
   }
 
   public Outcome evaluate(Facts facts) {
+    if (silencesReactions && facts.event().path("type").asText().equals("m.reaction"))
+      return Outcome.SILENT;
     for (Rule rule : rules) {
       if (rule.enabled() && allHold(rule.conditions(), facts)) return rule.outcome();
     }

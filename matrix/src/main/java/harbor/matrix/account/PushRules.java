@@ -24,7 +24,7 @@ public final class PushRules {
   /** In the order in which they are tried. */
   static final List<String> KINDS = List.of("override", "content", "room", "sender", "underride");
 
-  private static final String MASTER = ".m.rule.master";
+  static final String MASTER = ".m.rule.master";
 
   /** Each may be tried on every unread event, on the node's thread. */
   private static final int RULES_MAX = 128;

@@ -1,6 +1,7 @@
 package harbor.matrix.feed;
 
 import harbor.matrix.account.PushEvaluator;
+import harbor.matrix.feed.stock.LateLines;
 import harbor.matrix.session.Reader;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.ReadCache;
@@ -179,11 +180,7 @@ final class PlainTalk {
                             || line.isRestored()
                             || line.entry().isUnwitnessed()
                             || line.entry().redaction() != null);
-    return isPlain && areTheLast(lines, view) ? news : null;
-  }
-
-  private static boolean areTheLast(List<ClientEvent> lines, RoomView view) {
-    return view.page(false, lines.get(0).placed().key(), lines.size()).size() < lines.size();
+    return isPlain && !LateLines.areIn(news, view) ? news : null;
   }
 
   /**

@@ -3,22 +3,28 @@ package harbor.matrix.feed;
 import harbor.matrix.account.PushEvaluator;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.StateKey;
+import harbor.room.identity.UserId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
 /**
- * A room's latest <em>plain talk</em>: new messages and reactions that came in order, outside any
- * thread, and read the same for every member but their sender. Immutable.
+ * A room's latest <em>plain talk</em>: new messages that came in order, and reactions, which are
+ * outside any thread and read the same for every member but their sender. Immutable.
  *
  * @param wholeFrom the position in the feed since which the room has had no other news
  */
 record TalkTail(long wholeFrom, List<TalkTail.Part> parts) {
-  private static final int BYTES_MAX = 64 << 10;
+  /** Over a second of a hall's votes, and fewer events than one sync may have. */
+  private static final int BYTES_MAX = 256 << 10;
+
+  private static final Comparator<ClientEvent> IN_ORDER =
+      Comparator.comparing(line -> line.placed().key());
 
   /**
    * One commit's.
@@ -60,16 +66,23 @@ record TalkTail(long wholeFrom, List<TalkTail.Part> parts) {
 
   /** As one reading of all their news would be. */
   static RoomBatch join(List<Part> parts) {
-    RoomBatch last = parts.get(parts.size() - 1).news();
-    if (parts.size() == 1) return last;
-
-    Map<StateKey, ClientEvent> senders = new LinkedHashMap<>();
+    RoomBatch first = parts.get(0).news();
+    if (parts.size() == 1) return first;
+    Map<StateKey, ClientEvent> members = new HashMap<>();
     List<ClientEvent> lines = new ArrayList<>();
     for (Part each : parts) {
-      for (ClientEvent member : each.news().state())
-        senders.put(Objects.requireNonNull(member.slot()), member);
-      lines.addAll(each.news().timeline());
+      RoomBatch news = each.news();
+      for (ClientEvent member : news.state())
+        members.put(Objects.requireNonNull(member.slot()), member);
+      lines.addAll(news.timeline());
+      if (IN_ORDER.compare(news.timeline().get(0), first.timeline().get(0)) < 0) first = news;
     }
-    return parts.get(0).news().with(new ArrayList<>(senders.values()), lines);
+    lines.sort(IN_ORDER);
+    List<ClientEvent> senders = new ArrayList<>();
+    for (UserId each : ClientEvent.peopleIn(lines)) {
+      ClientEvent member = members.get(StateKey.member(each));
+      if (member != null) senders.add(member);
+    }
+    return first.with(senders, lines);
   }
 }

@@ -318,7 +318,7 @@ final class UnreadCounter {
         bytes += placed.event().bytes().length;
         if (news.before() != null
             || placed.kind() == Kind.REDACTION
-            || isOwn(placed)
+            || (isOwn(placed) && placed.kind() != Kind.REACTION)
             || awaited.contains(Ids.event(placed.id()))
             || bytes > BYTES_MAX) return false;
         add(entry, view);
@@ -331,6 +331,7 @@ final class UnreadCounter {
     private void add(Entry entry, RoomView view) {
       Placed placed = entry.placed();
       workDone += READ_WORK;
+      if (placed.kind() == Kind.REACTION && rules.silencesReactions()) return;
       String thread = threadOf(placed);
       if (!entry.verdict().isAccepted() || placed.key().compareTo(joined) <= 0) return;
       if (isOwn(placed)) {

@@ -8,13 +8,11 @@ import harbor.matrix.feed.RoomReader;
 import harbor.matrix.feed.SyncQuery;
 import harbor.matrix.feed.SyntheticEvent;
 import harbor.matrix.feed.TimelineBudget;
-import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.RoomView;
 import harbor.room.Entry;
 import harbor.room.Room;
 import harbor.room.event.EventId;
-import harbor.room.event.Kind;
 import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.Placed;
 import java.util.Comparator;
@@ -123,7 +121,7 @@ final class TimelineReloads {
     if (sync.query.since() == null || news.limited()) return false;
     return !news.returned().isEmpty()
         || !news.withdrawn().keySet().stream().map(sync::placed).allMatch(Withdrawals::isRedactable)
-        || comesLate(news);
+        || LateLines.areIn(news, filteredView(news.id()));
   }
 
   /**
@@ -137,46 +135,17 @@ final class TimelineReloads {
     if (sync.isNew(sync.ownMembership(room)) && !sync.view(room).wasJoinedAt(from)) return false;
     List<EventId> ids = sync.arrivals.arrivedAfter(room, from, LOOKED_AT_MAX + 1);
     if (ids.size() > LOOKED_AT_MAX) return true;
-    RoomView view = sync.view(room).filtered(sync.query.filter().timeline());
+    RoomView view = filteredView(room);
     return ids.stream()
         .map(view::entry)
-        .filter(entry -> isShownLine(entry, view))
+        .filter(entry -> LateLines.isShownLine(entry, view))
         .map(Entry::placed)
         .min(Comparator.comparing(Placed::key))
-        .filter(first -> comesLate(first, new HashSet<>(ids)))
+        .filter(first -> LateLines.comesLate(first, new HashSet<>(ids), view))
         .isPresent();
   }
 
-  private boolean comesLate(RoomBatch news) {
-    Placed first =
-        news.timeline().stream()
-            .map(ClientEvent::placed)
-            .filter(TimelineReloads::isLine)
-            .findFirst()
-            .orElse(null);
-    if (first == null) return false;
-    Set<EventId> given = new HashSet<>();
-    for (ClientEvent line : news.timeline()) given.add(line.id());
-    for (ClientEvent line : news.superseded()) given.add(line.id());
-    return comesLate(first, given);
-  }
-
-  /** Whether the client already has a line that belongs after the first of those that are given. */
-  private boolean comesLate(Placed first, Set<EventId> given) {
-    int limit = given.size() + StockSync.RECENT;
-    RoomView view = sync.view(first.room()).filtered(sync.query.filter().timeline());
-    List<Entry> later = view.page(false, first.key(), limit);
-    return later.size() == limit
-        || later.stream()
-            .anyMatch(entry -> isShownLine(entry, view) && !given.contains(entry.placed().id()));
-  }
-
-  private static boolean isShownLine(Entry entry, RoomView view) {
-    return entry.isShown() && isLine(entry.placed()) && view.shows(entry.placed());
-  }
-
-  /** The rest only change other lines, so their own place does not show. */
-  private static boolean isLine(Placed placed) {
-    return placed.kind() == Kind.MESSAGE || placed.kind().isState();
+  private RoomView filteredView(EventId room) {
+    return sync.view(room).filtered(sync.query.filter().timeline());
   }
 }
