@@ -395,17 +395,20 @@ final class Guest implements Roaming.Client {
 
   /**
    * A limited timeline says that anything before it may have changed, as when a backlog lies among
-   * what was read. Where something is missing from such a room, it reads that to its start. In a
-   * long room only a sample of the guests does, since all together would take minutes.
+   * what was read. Where something is missing from such a room, it reads that to its start, once
+   * for each such timeline. In a long room only a sample of the guests does, since all together
+   * would take minutes.
    */
   void scrollBack(Map<String, BitSet> owed) {
     loop.execute(
         () -> {
-          for (String room : roomsToReadAgain) {
+          for (String room : List.copyOf(roomsToReadAgain)) {
             Reading reading = requireNonNull(readings.get(room));
             if (reading.isLong() && badge.badge().user().number() % SCROLLERS_ONE_IN != 0)
               reading.leaveHistoryUnread();
-            if (reading.countMissing(owed) > 0) readAgain(room, "");
+            if (reading.countMissing(owed) == 0) continue;
+            roomsToReadAgain.remove(room);
+            readAgain(room, "");
           }
         });
   }

@@ -67,7 +67,7 @@ final class ShareCrowd implements AutoCloseable {
   private final @Nullable SslContext tls;
   private final @Nullable InetAddress from;
   private final PrintWriter out;
-  private final Ledger ledger = new Ledger();
+  private final Ledger ledger = new Ledger(true);
   private final List<Stage> stages = new ArrayList<>();
   private final Map<Integer, Guest> guests = new TreeMap<>();
   private final EventLoopGroup loops =
@@ -153,9 +153,12 @@ final class ShareCrowd implements AutoCloseable {
 
     sleepUntil(startNanos + timetable.endNanos);
     awaitQuiet(messages);
-    Map<String, BitSet> owed = ledger.owed();
-    for (Guest guest : guests.values()) guest.scrollBack(owed);
-    for (int i = 0; i < DRAIN_SECONDS && isWaiting(answers); i++) SECONDS.sleep(1);
+    for (int i = 0; i < DRAIN_SECONDS && isWaiting(answers); i++) {
+      // Readers may still be moving between hosts.
+      Map<String, BitSet> owed = ledger.owed();
+      for (Guest guest : guests.values()) guest.scrollBack(owed);
+      SECONDS.sleep(1);
+    }
     answers.removeIf(each -> each.isDone() && !each.isCompletedExceptionally());
     ledger.fault("never answered", answers.size());
     if (place == Place.PHONE) awaitMembers(startNanos + timetable.endNanos);

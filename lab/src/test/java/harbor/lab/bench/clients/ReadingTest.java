@@ -6,10 +6,12 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The benchmark's checks can fail. */
 class ReadingTest {
-  private final Ledger ledger = new Ledger();
+  private final Ledger ledger = new Ledger(true);
   private final Latencies latencies = new Latencies();
   private final Reading reading = new Reading(ledger, "room", true);
   private final Ledger.Message first = confirmed();
@@ -26,7 +28,10 @@ class ReadingTest {
     for (Ledger.Message message : messages) {
       ObjectNode event = events.addObject().put("type", "m.room.message").put("sender", "ana");
       event.putObject("content").put("body", message.text);
-      event.putObject("unsigned").put("chat.harbor.order", "key" + message.serial);
+      event.put("event_id", "$" + message.serial);
+      ObjectNode unsigned = event.putObject("unsigned");
+      unsigned.put("chat.harbor.order", "key" + message.serial);
+      unsigned.put("chat.harbor.previous", "$" + (message.serial - 1));
     }
     return events;
   }
@@ -52,6 +57,21 @@ class ReadingTest {
     reading.takeTimeline(timeline(first, second), false);
 
     assertThat(ledger.faults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMessageWithNoLinkMayComeFirstOnlyWhereSendersMove(boolean doSendersMove) {
+    Ledger other = new Ledger(doSendersMove);
+    Reading reader = new Reading(other, "room", false);
+    Ledger.Message earlier = other.enter("room", "hello", 0, latencies);
+    ArrayNode unlinked = timeline(other.enter("room", "again", 0, latencies));
+    unlinked.get(0).withObjectProperty("unsigned").remove("chat.harbor.previous");
+
+    reader.takeTimeline(unlinked, false);
+    reader.takeTimeline(timeline(earlier), false);
+
+    assertThat(other.faults().containsKey("overtaken")).isEqualTo(!doSendersMove);
   }
 
   @Test
