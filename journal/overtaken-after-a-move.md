@@ -21,7 +21,10 @@ The fix forgets the senders' latest messages at a limited timeline. The check is
 All nine were in one of the three shares of gateways' browsers. Rooms and gateways are drawn for each person, whatever the share. So a gateway that gave talk out of order would most likely have shown in all three, while one reader's move shows in one.
 The run also had what the steps need: newcomers who did not scroll back, many moves, and gateways up to 146 s behind.
 
-## What was not ruled out
+## A second cause, which was traced
 
-A sender may move to a gateway that lacks its last message, and have the next one drafted there with no link to it. Readers there would then get the two in the wrong order. That was not tried.
-The benchmark should record the reader, the host and both messages of such a fault. It was not run again, and only `ReadingTest` was run with the patch.
+`bench line` was run while one to three servers at a time were stopped for 1.5 to 5 s. Three runs, with about 1,000 moves each, had 40, 19 and 10 such deliveries.
+The last was logged. It had two pairs of messages, and in neither was the later one linked to the earlier: in one, both had the same `chat.harbor.previous`. That is what a host drafts for a sender who has moved there ahead of her last message.
+The order keys were right, so the earlier message is inserted where it belongs, as [the guarantees](../docs/guarantees.md) say. To hold the later one back would silence the sender until her old host returns.
+
+In the benchmarks whose senders move, a message now counts as overtaken only if the reader already has one that is linked to it. `bench clients` keeps the stricter check.

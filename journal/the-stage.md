@@ -72,7 +72,7 @@ All 3,000 are on one gateway under HTTPS, sign their own votes, read the stream,
 | 2% and 5% are stock clients, seed 177 | 465, 747 | 303, 510 |
 | **20% are stock clients,** seed 175 | **12,817** | **6,147** |
 
-With 600 stock clients the gateway grew to 5 GiB and refused 76 sends. In a profile, four fifths of the node's thread read and counted their syncs one by one, so they had fallen off `PlainSync`. Why is not known: votes that arrive out of order would do it, and so would its tail of 64 KiB, which is half a second of votes.
+With 600 stock clients the gateway grew to 5 GiB and refused 76 sends. In a profile, four fifths of the node's thread read and counted their syncs one by one, so they had fallen off `PlainSync`. Votes that arrive out of order did that, and [it is mended](plain-syncs.md#a-hall-votes).
 A fifth of that thread parsed the poll again for each ballot. Doing it once in a reading changed nothing that one run shows: 12.1 s and 7.0 s.
 Each vote still goes to each member: 22 kB/s for every phone, and 540 Mbit/s for the hall. Sending a crowd's ballots only as counts would remove that, and the stream has no way to say so yet.
 
