@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,7 +51,7 @@ class SignOutIT extends BrowserTest {
     assertThat(ana.page().getByText("The event is over")).isVisible();
     assertThat(ana.page().getByRole(LISTITEM).allInnerTexts()).containsExactly("An unsent walrus");
     ana.tab().button("Delete these too").click();
-    assertThat(ana.tab().storage()).doesNotContain("walrus", "@u3");
+    awaitGone("walrus", "@u3");
   }
 
   @Test
@@ -156,7 +157,13 @@ class SignOutIT extends BrowserTest {
     assertThat(ana.page().getByText("The event is over")).isVisible();
     if (ana.tab().button("Delete these too").count() > 0)
       ana.tab().button("Delete these too").click();
-    assertThat(ana.tab().storage()).doesNotContain("walrus");
+    awaitGone("walrus");
+  }
+
+  /** The page tells of the end while it is still deleting its databases. */
+  private void awaitGone(String... words) throws Exception {
+    Shell.await(
+        "the browser is empty", () -> Stream.of(words).noneMatch(ana.tab().storage()::contains));
   }
 
   private void openARoomOfHerOwn() {

@@ -153,6 +153,8 @@ class StatusIT extends BrowserTest {
     assertThat(ben.page().getByRole(AriaRole.ALERT)).containsText("not with an organiser's badge");
     assertThat(findings(ben)).hasCount(0);
     ben.audit("status-refused");
+    // Without the app open, he would count as here for only ten seconds more.
+    ben.page().navigate(gateway.publicAddress());
 
     Tab olga = statusAfterOnboarding(gateway, organiser);
     assertThat(olga.find(AriaRole.IMG, "^Who is here"))
