@@ -188,6 +188,7 @@ final class Tab {
   private void watch(Request request) {
     requests.add(request);
     if (request.isNavigationRequest() || !request.url().startsWith("http")) return;
+    if (isAboutAnIcon(request.url()) && request.frame().url().equals("about:blank")) return;
     String origin = originOf(request.url());
     if (!origin.equals(originOf(request.frame().url())) && !allowedOrigins.contains(origin)) {
       misdeeds.add("asked for " + request.url());
@@ -196,9 +197,15 @@ final class Tab {
 
   /** Chromium reports a breach of the policy here, but also each refusal and each cut cable. */
   private void watch(ConsoleMessage message) {
+    if (isAboutAnIcon(message.text()) && message.text().contains("from origin 'null'")) return;
     if (message.type().equals("error") && !message.text().startsWith("Failed to load resource")) {
       misdeeds.add("logged " + message.text());
     }
+  }
+
+  /** Chromium fetches a page's icon late, and perhaps once the tab has gone on to about:blank. */
+  private static boolean isAboutAnIcon(String text) {
+    return text.contains("/favicon.ico") || text.contains("/icon.png");
   }
 
   private static String originOf(String url) {
