@@ -71,6 +71,7 @@ One or two tests still failed in each full run, and different ones each time. So
 - A script stops nodes and Chromium's renderers at random with `SIGSTOP`, for up to 0.9 or 1.5 s. In later passes it also stops the test's own JVM, Playwright and the rest of Chromium.
 - A cable holds one packet in six for up to 300 ms.
 - A page's timers of under a second are stretched up to fourfold.
+- In one pass each use of IndexedDB may wait up to 120 ms. In another the test is slow: 300 ms before each action, and 5 s after each audit.
 
 | Test | Cause | Mend |
 | --- | --- | --- |
@@ -78,6 +79,9 @@ One or two tests still failed in each full run, and different ones each time. So
 | `OwnStateIT`: no unread badge | The test left the room before the timer of 150 ms that marks rows as read | `Chat.leave` |
 | `LanguagesIT`: an erasure was refused | The cable was mended, but the page was still in its pause between tries | The test waits for news that shows the page to be back |
 | `LanguagesIT`: the service worker. 5 runs of 60 | Chromium left the new worker waiting, despite `skipWaiting`. The copy was right | The test takes either worker, and the app opened under both |
+| `BrowserStorageIT`: a logged error | Chromium fetched a page's icon after the tab had gone on to `about:blank`, and refused itself | `Tab` takes that for no misdeed |
+| `SignOutIT`, found by reading | The storage was read once, while the page might still be deleting its databases | It waits for that |
+| `StatusIT`, found by reading | Ben counts as here for ten seconds, in which an audit and a sign-in had to fit | He keeps the app open |
 
 Wrong guesses:
 
