@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.feed.Syncs;
 import harbor.matrix.session.GuestNotes;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
@@ -87,7 +89,11 @@ class GuestsTest {
     gateway
         .node()
         .tell(
-            replica -> replica.reviseNote("guest/u17", change, refusal -> revised.complete(true)));
+            replica ->
+                replica.reviseNote(
+                    new Note<>("guest/u17", Codec.TEXT),
+                    change,
+                    refusal -> revised.complete(true)));
     revised.join();
   }
 

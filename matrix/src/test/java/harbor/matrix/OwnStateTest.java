@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.session.AccountData;
 import harbor.node.Node;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.event.JoinRule;
@@ -224,7 +226,12 @@ class OwnStateTest {
         """;
     CompletableFuture<Boolean> stored = new CompletableFuture<>();
     String line = note.replace("\n", "").replace("ROOM", ROOM);
-    east.phone.node().tell(it -> it.putNote("account/u17", line, none -> stored.complete(true)));
+    east.phone
+        .node()
+        .tell(
+            it ->
+                it.putNote(
+                    new Note<>("account/u17", Codec.TEXT), line, none -> stored.complete(true)));
     stored.join();
     start(east, west);
 

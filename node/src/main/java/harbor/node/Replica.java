@@ -61,6 +61,7 @@ import harbor.node.signing.Signing;
 import harbor.node.signing.Submission;
 import harbor.node.signing.Upload;
 import harbor.node.store.Delivery;
+import harbor.node.store.Note;
 import harbor.node.store.OwnEvent;
 import harbor.node.store.ScrubSchedule;
 import harbor.node.store.StorageException;
@@ -108,7 +109,7 @@ import org.jspecify.annotations.Nullable;
  * and only then lets anything out: answers, news for listeners, and frames. Read it only straight
  * after {@code advance}, or from its callbacks.
  */
-public final class Replica {
+public final class Replica implements Note.Source {
   private static final long RECOVERY_REVIEW_MILLIS = 1_000;
   private static final long OVERSLEPT_MILLIS = 5_000;
 
@@ -469,12 +470,11 @@ public final class Replica {
   }
 
   /** Sets a note from its last value, with no other write in between. */
-  public void reviseNote(
-      String key,
-      Function<@Nullable String, String> change,
-      Consumer<@Nullable Refused> whenDurable) {
+  public <T> void reviseNote(
+      Note<T> note, Function<@Nullable T, T> change, Consumer<@Nullable Refused> whenDurable) {
     chores.add(
-        new UnsignedWrite(() -> storage.store.putNote(key, change.apply(note(key))), whenDurable));
+        new UnsignedWrite(
+            () -> note.write(storage.store, change.apply(note.read(this))), whenDurable));
   }
 
   /** Begins or ends a user's following of a public room, which need not be held yet. */
@@ -485,8 +485,9 @@ public final class Replica {
   }
 
   /** Sets or removes a note. */
-  public void putNote(String key, @Nullable String value, Consumer<@Nullable Refused> whenDurable) {
-    chores.add(new UnsignedWrite(() -> storage.store.putNote(key, value), whenDurable));
+  public <T> void putNote(
+      Note<T> note, @Nullable T value, Consumer<@Nullable Refused> whenDurable) {
+    chores.add(new UnsignedWrite(() -> note.write(storage.store, value), whenDurable));
   }
 
   /** Does what is due. Returns the {@link Clock#steadyMillis} by which it must be called again. */
@@ -734,6 +735,7 @@ public final class Replica {
     return storage.store.ownByTransaction(transaction) != null;
   }
 
+  @Override
   public @Nullable String note(String key) {
     return storage.store.note(key);
   }

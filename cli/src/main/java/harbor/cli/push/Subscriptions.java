@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.node.Replica;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.room.Refused;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
@@ -18,7 +20,18 @@ import org.jspecify.annotations.Nullable;
 /** The subscriptions, as one note in the store for each user. Only for the node's thread. */
 final class Subscriptions {
   /** A bit for each user who has ever had a note. */
-  private static final String USERS = "push";
+  private static final Note<BitSet> USERS =
+      new Note<>(
+          "push",
+          new Codec<>(
+              text -> BitSet.valueOf(Base64.getDecoder().decode(text)),
+              bits -> Base64.getEncoder().encodeToString(bits.toByteArray())));
+
+  /** By the tags of the user's devices. */
+  private static final Note<Fields> SUBSCRIPTIONS =
+      new Note<>(
+          "push ",
+          new Codec<>(text -> Json.parse(text.getBytes(UTF_8)), all -> all.copy().toString()));
 
   private static final int DEVICES_MAX = 4;
 
@@ -27,8 +40,7 @@ final class Subscriptions {
 
   Subscriptions(Replica replica) {
     this.replica = replica;
-    String note = replica.note(USERS);
-    users = BitSet.valueOf(Base64.getDecoder().decode(note == null ? "" : note));
+    users = USERS.readOr(replica, new BitSet());
   }
 
   boolean isEmpty() {
@@ -44,7 +56,7 @@ final class Subscriptions {
   }
 
   List<Subscription> of(UserId user) {
-    Fields all = parse(replica.note(keyOf(user)));
+    Fields all = SUBSCRIPTIONS.of(user).readOr(replica, Fields.none());
     return all.names().stream()
         .map(tag -> new Subscription(new DeviceId(user, Integer.parseInt(tag)), all.object(tag)))
         .filter(each -> !replica.history().isRevoked(each.device()))
@@ -55,8 +67,8 @@ final class Subscriptions {
   void put(Subscription subscription, Consumer<@Nullable Refused> whenDurable) {
     DeviceId device = subscription.device();
     users.set(device.user().number());
-    String listed = Base64.getEncoder().encodeToString(users.toByteArray());
-    if (!listed.equals(replica.note(USERS))) replica.putNote(USERS, listed, refusal -> {});
+    if (!users.equals(USERS.read(replica)))
+      replica.putNote(USERS, (BitSet) users.clone(), refusal -> {});
     Consumer<ObjectNode> add =
         all -> {
           all.remove(tagOf(subscription));
@@ -77,24 +89,16 @@ final class Subscriptions {
 
   private void revise(UserId user, Consumer<ObjectNode> change, Consumer<@Nullable Refused> then) {
     replica.reviseNote(
-        keyOf(user),
+        SUBSCRIPTIONS.of(user),
         note -> {
-          ObjectNode all = parse(note).copy();
+          ObjectNode all = (note == null ? Fields.none() : note).copy();
           change.accept(all);
-          return all.toString();
+          return Fields.of(all, "subscriptions");
         },
         then);
   }
 
-  private static Fields parse(@Nullable String note) {
-    return note == null ? Fields.none() : Json.parse(note.getBytes(UTF_8));
-  }
-
   private static String tagOf(Subscription subscription) {
     return Integer.toString(subscription.device().tag());
-  }
-
-  private static String keyOf(UserId user) {
-    return USERS + " " + user;
   }
 }

@@ -4,6 +4,8 @@ import harbor.assembly.Assembly;
 import harbor.node.Replica;
 import harbor.node.folder.Bundle;
 import harbor.node.folder.Scratch;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.store.Salvage;
 import harbor.node.store.Sqlite;
 import harbor.node.store.StorageException;
@@ -33,7 +35,7 @@ final class OtherStores {
   private static final String SCRATCH = ".harbor-taking-in";
 
   /** By its folder, the version of a store that stays, and need not be read again. */
-  private static final String NOTE = "other-store/";
+  private static final Note<String> NOTE = new Note<>("other-store/", Codec.TEXT);
 
   /** A copy, the files that hand it over, and its events in the node's own store. */
   private static final int DISK_PER_BYTE = 3;
@@ -108,9 +110,9 @@ final class OtherStores {
   }
 
   private void review(StoreAside store) throws IOException {
-    String note = NOTE + data.toRealPath().relativize(store.folder());
+    Note<String> note = NOTE.of(data.toRealPath().relativize(store.folder()));
     String version = store.version();
-    if (ask(replica -> version.equals(replica.note(note)))) return;
+    if (ask(replica -> version.equals(note.read(replica)))) return;
     boolean isOurs = store.isOfTheVenueOf(assembly.device());
     if (isOurs && takeInWhole(store) && version.equals(store.version())) {
       store.leaveReceipt();

@@ -3,6 +3,8 @@ package harbor.cli.role;
 import harbor.matrix.session.AccountData;
 import harbor.matrix.session.Devices;
 import harbor.node.folder.PrivateFiles;
+import harbor.node.store.AccountNotes;
+import harbor.node.store.Note;
 import harbor.node.store.Store;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
@@ -40,11 +42,11 @@ public final class RestoredNotes {
    */
   public static RestoredNotes ofDevices(Path data) {
     return new RestoredNotes(
-        data.resolve("restored-devices"), Devices.NOTES, Devices.EARLIER_NOTES);
+        data.resolve("restored-devices"), Devices.NOTES.key(), Devices.EARLIER_NOTES.key());
   }
 
   public static RestoredNotes ofAccounts(Path data) {
-    return new RestoredNotes(data.resolve("restored-accounts"), AccountData.NOTES);
+    return new RestoredNotes(data.resolve("restored-accounts"), AccountNotes.ALL.key());
   }
 
   /** The notes of both kinds on those whom the events enrol. */
@@ -53,10 +55,10 @@ public final class RestoredNotes {
     for (Event each : events) {
       if (!(each instanceof Enrolment enrolment)) continue;
       UserId user = enrolment.author();
-      for (String name :
-          List.of(Devices.noteOf(user), Devices.EARLIER_NOTES + user, AccountData.noteOf(user))) {
-        String note = store.note(name);
-        if (note != null) notes.put(name, Set.of(note));
+      for (Note<String> name :
+          List.of(Devices.noteOf(user), Devices.EARLIER_NOTES.of(user), AccountData.noteOf(user))) {
+        String note = name.read(store);
+        if (note != null) notes.put(name.key(), Set.of(note));
       }
     }
     return notes;

@@ -12,6 +12,7 @@ import harbor.node.Listener;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.folder.Bundle;
+import harbor.node.store.AccountNotes;
 import harbor.node.store.MemoryStore;
 import harbor.node.time.Clock;
 import harbor.room.Action;
@@ -376,7 +377,7 @@ class NotifierTest {
   void aBlockOnAnotherDeviceHoldsForABrowserThatIsClosed() throws Exception {
     String note =
         "{'': {'chat.harbor.choices': {'block @%s:harbor': [1, true]}}}".formatted(eve.user());
-    node.tell(it -> it.putNote("account/" + ben.user(), note.replace('\'', '"'), none -> {}));
+    node.tell(it -> it.putNote(AccountNotes.of(ben.user()), note.replace('\'', '"'), none -> {}));
 
     act(eve, lobby, new Action.Post("@Ben, from Eve", null));
     act(olga, news, new Action.Post("Lunch", null));

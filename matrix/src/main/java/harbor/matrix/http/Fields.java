@@ -18,7 +18,7 @@ public final class Fields {
     return new Fields(Json.object());
   }
 
-  static Fields of(JsonNode value, String what) {
+  public static Fields of(JsonNode value, String what) {
     if (!value.isObject()) throw wrongType(what, "an object");
     return new Fields(value);
   }

@@ -12,6 +12,7 @@ import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.accounts.Replicator;
 import harbor.node.store.AccountNotes;
+import harbor.node.store.Note;
 import harbor.node.time.Clock;
 import harbor.room.identity.Badge;
 import harbor.room.identity.UserId;
@@ -38,9 +39,6 @@ public final class AccountData {
   private static final int MERGED_BYTES_MAX = 2 * BYTES_MAX;
 
   private static final Pattern ROOM = Pattern.compile("![0-9a-f]{40}:harbor");
-
-  /** What the name of each user's note begins with. */
-  public static final String NOTES = AccountNotes.PREFIX;
 
   /** Stands for a room, in what belongs to none. */
   public static final String GLOBAL = "";
@@ -194,7 +192,8 @@ public final class AccountData {
    * @param saved a line for every version of the note that was found
    */
   public CompletableFuture<?> restore(String name, String saved) {
-    UserId user = new UserId(Integer.parseInt(name.substring((NOTES + "u").length())));
+    UserId user =
+        new UserId(Integer.parseInt(name.substring((AccountNotes.ALL.key() + "u").length())));
     return revise(
             user,
             (replica, note) -> {
@@ -273,10 +272,10 @@ public final class AccountData {
   }
 
   static AccountNote stored(Replica replica, UserId user) {
-    return AccountNote.stored(replica.note(noteOf(user)));
+    return AccountNote.stored(noteOf(user).read(replica));
   }
 
-  public static String noteOf(UserId user) {
+  public static Note<String> noteOf(UserId user) {
     return AccountNotes.of(user);
   }
 }

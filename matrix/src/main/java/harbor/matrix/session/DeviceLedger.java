@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
 public final class DeviceLedger {
   private static final Logger LOG = LoggerFactory.getLogger(DeviceLedger.class);
   private static final String FILLED = "has-every-guest";
-  private static final Pattern USER = Pattern.compile("(?:" + Devices.NOTES + ")?u([0-9]{1,9})");
+  private static final Pattern USER =
+      Pattern.compile("(?:" + Devices.NOTES.key() + ")?u([0-9]{1,9})");
   private static final int RETRY_SECONDS = 10;
 
   private record Disk(Path file, ScheduledExecutorService writer) {}
@@ -57,7 +58,7 @@ public final class DeviceLedger {
   }
 
   synchronized @Nullable String recordOf(UserId user) {
-    return entries.getProperty(Devices.noteOf(user));
+    return entries.getProperty(Devices.noteOf(user).key());
   }
 
   /** One that an earlier release wrote. There is none once the ledger is filled. */
@@ -67,7 +68,8 @@ public final class DeviceLedger {
 
   /** It reaches the file at the next {@link #flush}. */
   synchronized void keep(UserId user, String record) {
-    if (!isCleared) isChanged |= !record.equals(entries.setProperty(Devices.noteOf(user), record));
+    if (!isCleared)
+      isChanged |= !record.equals(entries.setProperty(Devices.noteOf(user).key(), record));
   }
 
   /** Completes once all is on the disk, or the disk has refused. It is then tried again. */
@@ -99,7 +101,7 @@ public final class DeviceLedger {
 
   synchronized void noteFilled() {
     if (isFilled() || isCleared) return;
-    entries.keySet().removeIf(name -> !name.toString().startsWith(Devices.NOTES));
+    entries.keySet().removeIf(name -> !name.toString().startsWith(Devices.NOTES.key()));
     entries.setProperty(FILLED, "true");
     isChanged = true;
   }

@@ -1,6 +1,8 @@
 package harbor.matrix.session;
 
 import harbor.node.Replica;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.room.History;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;
@@ -22,22 +24,22 @@ import org.jspecify.annotations.Nullable;
  * them. On the node's thread.
  */
 public final class Devices {
-  /** What the name of each user's {@link Guest} record begins with. */
-  public static final String NOTES = "guest/";
+  /** Each user's {@link Guest} record, as its text, by which two copies are compared. */
+  public static final Note<String> NOTES = new Note<>("guest/", Codec.TEXT);
 
-  /** The same for the hosted devices of an earlier release's store. */
-  public static final String EARLIER_NOTES = "hosted/";
+  /** The hosted devices of an earlier release's store. */
+  public static final Note<String> EARLIER_NOTES = new Note<>("hosted/", Codec.TEXT);
 
   private Devices() {}
 
-  public static String noteOf(UserId user) {
-    return NOTES + user;
+  public static Note<String> noteOf(UserId user) {
+    return NOTES.of(user);
   }
 
   /** A store that was full at the upgrade still has the earlier notes. */
   static Guest stored(Replica replica, UserId user) {
-    String note = replica.note(noteOf(user));
-    return note != null || replica.note(EARLIER_NOTES + user) == null
+    String note = noteOf(user).read(replica);
+    return note != null || !EARLIER_NOTES.of(user).isIn(replica)
         ? Guests.parse(user, note)
         : new EarlierNotes(replica, user, new DeviceLedger(), "").read();
   }

@@ -3,6 +3,8 @@ package harbor.matrix.session;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.session.Login.Secret;
 import harbor.node.Replica;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -34,9 +36,11 @@ final class EarlierNotes {
   static final long MIGRATED_REVISION = 1;
 
   private static final Logger LOG = LoggerFactory.getLogger(EarlierNotes.class);
-  private static final String SESSIONS = "sessions/";
-  private static final String PASSWORD = "password/";
-  private static final String REVISION = "hosted-revision/";
+  private static final Note<String> SESSIONS = new Note<>("sessions/", Codec.TEXT);
+  private static final Note<String> PASSWORD = new Note<>("password/", Codec.TEXT);
+  private static final Note<String> REVISION = new Note<>("hosted-revision/", Codec.TEXT);
+  private static final Note<String> RESTORED = new Note<>("restored/hosted/", Codec.TEXT);
+  private static final Note<String> TAKEN_OVER = new Note<>("taken-over/", Codec.TEXT);
   private static final int HASH_LENGTH = 43;
 
   /**
@@ -90,21 +94,24 @@ final class EarlierNotes {
   }
 
   /** The notes of hers that the store has in the earlier form. */
-  static List<String> namesOf(Replica replica, UserId user) {
-    String hosted = Devices.EARLIER_NOTES + user;
-    List<String> names = new ArrayList<>(List.of(hosted, REVISION + user, "restored/" + hosted));
+  static List<Note<String>> namesOf(Replica replica, UserId user) {
+    Note<String> hosted = Devices.EARLIER_NOTES.of(user);
+    List<Note<String>> names =
+        new ArrayList<>(List.of(hosted, REVISION.of(user), RESTORED.of(user)));
     Set<DeviceId> ids = enrolled(replica, user);
-    for (Line each : linesIn(replica.note(hosted))) ids.add(each.id());
-    for (DeviceId id : ids) names.addAll(List.of(SESSIONS + id, PASSWORD + id, "taken-over/" + id));
-    names.removeIf(name -> replica.note(name) == null);
+    for (Line each : linesIn(hosted.read(replica))) ids.add(each.id());
+    for (DeviceId id : ids)
+      names.addAll(List.of(SESSIONS.of(id), PASSWORD.of(id), TAKEN_OVER.of(id)));
+    names.removeIf(name -> !name.isIn(replica));
     return names;
   }
 
   Guest read() {
-    String inStore = replica.note(Devices.EARLIER_NOTES + user);
+    String inStore = Devices.EARLIER_NOTES.of(user).read(replica);
     String inLedger = ledger.earlierEntry(user.toString());
     boolean isStoreOlder =
-        numberIn(replica.note(REVISION + user)) < numberIn(ledger.earlierEntry("revision/" + user));
+        numberIn(REVISION.of(user).read(replica))
+            < numberIn(ledger.earlierEntry("revision/" + user));
     if (isStoreOlder)
       unended =
           List.of(Objects.toString(ledger.earlierEntry("secrets/" + user), "").split(" ", -1));
@@ -158,10 +165,10 @@ final class EarlierNotes {
 
   private Login loginOf(DeviceId id) {
     List<Secret> tokens =
-        secretsIn(SESSIONS + id).stream().map(EarlierNotes::secret).collect(Collectors.toList());
+        secretsIn(SESSIONS.of(id)).stream().map(EarlierNotes::secret).collect(Collectors.toList());
     DeviceId first = devices.containsKey(id) ? devices.keySet().iterator().next() : id;
     Secret password =
-        secretsIn(PASSWORD + first).stream().map(EarlierNotes::secret).findAny().orElse(null);
+        secretsIn(PASSWORD.of(first)).stream().map(EarlierNotes::secret).findAny().orElse(null);
     Login login = new Login(id, 0, null, pepper, tokens, null);
     if (password == null) return login;
     boolean opensIt =
@@ -178,8 +185,8 @@ final class EarlierNotes {
         parts.length > 1 ? parts[1] : "");
   }
 
-  private List<String> secretsIn(String note) {
-    List<String> lines = lines(replica.note(note));
+  private List<String> secretsIn(Note<String> note) {
+    List<String> lines = lines(note.read(replica));
     List<String> starts = unended;
     if (starts != null)
       lines.removeIf(
@@ -214,7 +221,7 @@ final class EarlierNotes {
     Secret password = login.password();
     return Login.hash(
         pepper,
-        String.join("\n", secretsIn(SESSIONS + login.device()))
+        String.join("\n", secretsIn(SESSIONS.of(login.device())))
             + " "
             + (password == null ? "" : (password.hash() + " " + password.parent()).trim()));
   }

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.node.Replica;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.room.Room;
 import harbor.room.event.Body;
 import harbor.room.event.Revocation;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * and so does the list of messages that never left this node. On the node's thread.
  */
 final class EndNotice {
-  private static final String NOTE = "unsent/";
+  private static final Note<String> NOTE = new Note<>("unsent/", Codec.TEXT);
   private static final String TEXTS = "chat.harbor.unsent";
 
   private EndNotice() {}
@@ -32,7 +34,7 @@ final class EndNotice {
    * The notes that say who has unsent messages. The owner's have their texts. A guest's texts are
    * left to the guest's client, since this disk is a stranger's.
    */
-  static Map<String, String> notesOnUnsent(Replica replica) {
+  static Map<Note<String>, String> notesOnUnsent(Replica replica) {
     List<Placed> messages = replica.listMessagesOnlyHere();
     messages.sort(Comparator.comparingLong(each -> each.event().clock()));
     Map<UserId, ObjectNode> byAuthor = new HashMap<>();
@@ -44,8 +46,8 @@ final class EndNotice {
           .withArrayProperty(TEXTS)
           .add(ownersText(replica, room, each));
     }
-    Map<String, String> notes = new HashMap<>();
-    byAuthor.forEach((user, json) -> notes.put(NOTE + user, new String(Json.bytes(json), UTF_8)));
+    Map<Note<String>, String> notes = new HashMap<>();
+    byAuthor.forEach((user, json) -> notes.put(NOTE.of(user), new String(Json.bytes(json), UTF_8)));
     return notes;
   }
 
@@ -67,7 +69,7 @@ final class EndNotice {
     String note =
         caller == null
             ? null
-            : notesOnUnsent(replica).getOrDefault(NOTE + caller, replica.note(NOTE + caller));
+            : notesOnUnsent(replica).getOrDefault(NOTE.of(caller), NOTE.of(caller).read(replica));
     ObjectNode unsent = note == null ? Json.object() : Json.parse(note.getBytes(UTF_8)).copy();
     int count = unsent.path(TEXTS).size();
     String words =

@@ -3,6 +3,7 @@ package harbor.matrix.session;
 import harbor.matrix.http.MatrixError;
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.node.store.Note;
 import harbor.node.time.Clock;
 import harbor.room.History;
 import harbor.room.Refused;
@@ -64,7 +65,7 @@ final class Guests {
   }
 
   Guest of(Replica replica, UserId user) {
-    String note = replica.note(Devices.noteOf(user));
+    String note = Devices.noteOf(user).read(replica);
     Guest guest = parse(user, ledger.recordOf(user)).merge(parse(user, note));
     return note != null && ledger.earlierEntry(user.toString()) == null
         ? guest
@@ -96,7 +97,7 @@ final class Guests {
     Guest guest = withSanctions(of(replica, user), replica.history());
     if (guest.logins().isEmpty()) return;
     copyToLedger(replica, user, guest.text());
-    if (!guest.text().equals(replica.note(Devices.noteOf(user))))
+    if (!guest.text().equals(Devices.noteOf(user).read(replica)))
       write(replica, user, present -> withSanctions(present, replica.history()), refusal -> {});
   }
 
@@ -193,16 +194,16 @@ final class Guests {
       UserId user,
       UnaryOperator<Guest> change,
       Consumer<@Nullable Refused> whenDurable) {
-    String name = Devices.noteOf(user);
-    List<String> earlier =
-        replica.note(name) == null ? EarlierNotes.namesOf(replica, user) : List.of();
+    Note<String> name = Devices.noteOf(user);
+    List<Note<String>> earlier =
+        name.isIn(replica) ? List.of() : EarlierNotes.namesOf(replica, user);
     replica.reviseNote(
         name,
         note -> change.apply(of(replica, user)).text(),
         refusal -> {
           if (refusal == null) {
             copyToLedger(replica, user, of(replica, user).text());
-            for (String each : earlier) replica.putNote(each, null, triedOnce -> {});
+            for (Note<String> each : earlier) replica.putNote(each, null, triedOnce -> {});
             onChange.accept(user);
           }
           whenDurable.accept(refusal);

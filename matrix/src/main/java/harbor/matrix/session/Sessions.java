@@ -10,6 +10,7 @@ import harbor.matrix.session.Login.Secret;
 import harbor.node.Listener;
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.node.store.Note;
 import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
@@ -158,7 +159,7 @@ public final class Sessions {
         .ending()
         .keep(
             () -> {
-              Map<String, String> notes = EndNotice.notesOnUnsent(replica);
+              Map<Note<String>, String> notes = EndNotice.notesOnUnsent(replica);
               UserId own = replica.device().user();
               notes.put(Devices.noteOf(own), guests.of(replica, own).text());
               return notes;
@@ -444,7 +445,7 @@ public final class Sessions {
    */
   public CompletableFuture<@Nullable Void> restore(String name, String versions) {
     UserId user = new UserId(Integer.parseInt(name.substring(name.indexOf("/u") + 2)));
-    return guests.restore(user, name.startsWith(Devices.EARLIER_NOTES), versions);
+    return guests.restore(user, name.startsWith(Devices.EARLIER_NOTES.key()), versions);
   }
 
   private static String pepperOf(String password) {

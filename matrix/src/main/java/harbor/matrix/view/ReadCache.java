@@ -170,7 +170,7 @@ public final class ReadCache implements Listener {
   /** As {@link Devices#keysOf}, which takes too long to be asked at each reading. */
   List<Device> keysOf(Replica replica, DeviceId reader, EventId room) {
     if (replica.device().id().equals(reader)) return List.of(replica.device());
-    String note = replica.note(Devices.noteOf(reader.user()));
+    String note = Devices.noteOf(reader.user()).read(replica);
     Hosted known = devices.get(reader);
     if (known == null || !Objects.equals(known.note(), note)) {
       known = new Hosted(note, Devices.keysOf(replica, reader));

@@ -1,6 +1,8 @@
 package harbor.node.carry;
 
 import harbor.node.commit.StoredHistory;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.store.OwnEvent;
 import harbor.node.store.Store;
 import harbor.room.event.Event;
@@ -12,7 +14,7 @@ import harbor.sync.lane.Arrival;
  * no server. That takes in some that are, which costs only their names.
  */
 public final class CargoNote {
-  private static final String NOTE = "cargo.from";
+  private static final Note<Long> NOTE = new Note<>("cargo.from", Codec.LONG);
 
   /** So that steady talk rewrites the note only so often. */
   private static final long STEP_MILLIS = 60_000;
@@ -22,8 +24,8 @@ public final class CargoNote {
 
   public CargoNote(Store store, Sync sync) {
     this.sync = sync;
-    String note = store.note(NOTE);
-    noted = note == null ? Long.MAX_VALUE : Long.parseLong(note);
+    Long note = NOTE.read(store);
+    noted = note == null ? Long.MAX_VALUE : note;
     sync.carryFrom(note == null ? oldestOwnUnderway(store) : noted);
   }
 
@@ -37,7 +39,7 @@ public final class CargoNote {
     long from = oldest - oldest % STEP_MILLIS;
     // A note that is too early is safe, and not worth a commit of its own.
     if (from == noted || (storage.group().stored.isEmpty() && oldest >= noted)) return;
-    storage.store.putNote(NOTE, Long.toString(from));
+    NOTE.write(storage.store, from);
     storage.group().answers.add(() -> noted = from);
   }
 

@@ -1,24 +1,45 @@
 package harbor.node.carry;
 
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.store.Store;
 import harbor.room.event.EventId;
 import harbor.room.graph.ArrivalOrder;
-import java.util.Arrays;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
+import java.util.List;
 
 /**
  * When the next eviction is due, and what the last ones have left. A store that lacks the note is
  * from a release that recorded no pledges, so all that it holds is inherited.
  */
 public final class EvictionNote {
-  private static final String NOTE = "eviction";
+  private static final Note<Saved> NOTE = new Note<>("eviction", Saved.CODEC);
 
   /** A cached post goes at the second turn after it came, so within a day. */
   private static final long TURN_MILLIS = 12 * 3_600_000;
 
   /** The size is written so often between two evictions. A restart forgets the rest. */
   private static final int WRITES_PER_SLACK = 32;
+
+  private record Saved(
+      long size, long evictedCount, long inheritedUpTo, long turnedAtArrival, long turnedAtMillis) {
+    static final Codec<Saved> CODEC =
+        Codec.fields(
+            " ",
+            fields ->
+                new Saved(
+                    Long.parseLong(fields[0]),
+                    Long.parseLong(fields[1]),
+                    Long.parseLong(fields[2]),
+                    Long.parseLong(fields[3]),
+                    Long.parseLong(fields[4])),
+            saved ->
+                List.of(
+                    saved.size,
+                    saved.evictedCount,
+                    saved.inheritedUpTo,
+                    saved.turnedAtArrival,
+                    saved.turnedAtMillis));
+  }
 
   private final Store store;
   private long size;
@@ -33,17 +54,14 @@ public final class EvictionNote {
 
   public EvictionNote(Store store, long wallMillis) {
     this.store = store;
-    String note = store.note(NOTE);
+    Saved note = NOTE.read(store);
     long latest = store.events().latestArrival();
-    long[] fields =
-        note == null
-            ? new long[] {0, 0, latest, latest, wallMillis}
-            : Arrays.stream(note.split(" ", -1)).mapToLong(Long::parseLong).toArray();
-    size = fields[0];
-    evictedCount = fields[1];
-    inheritedUpTo = fields[2];
-    turnedAtArrival = fields[3];
-    turnedAtMillis = fields[4];
+    Saved saved = note == null ? new Saved(0, 0, latest, latest, wallMillis) : note;
+    size = saved.size;
+    evictedCount = saved.evictedCount;
+    inheritedUpTo = saved.inheritedUpTo;
+    turnedAtArrival = saved.turnedAtArrival;
+    turnedAtMillis = saved.turnedAtMillis;
     writtenSize = size;
     isWritten = note != null;
   }
@@ -99,11 +117,8 @@ public final class EvictionNote {
 
   public void flush(CarryingSpace space) {
     if (!hasChanged && size - writtenSize <= space.slack() / WRITES_PER_SLACK) return;
-    store.putNote(
-        NOTE,
-        LongStream.of(size, evictedCount, inheritedUpTo, turnedAtArrival, turnedAtMillis)
-            .mapToObj(Long::toString)
-            .collect(Collectors.joining(" ")));
+    NOTE.write(
+        store, new Saved(size, evictedCount, inheritedUpTo, turnedAtArrival, turnedAtMillis));
     writtenSize = size;
     isWritten = true;
     hasChanged = false;

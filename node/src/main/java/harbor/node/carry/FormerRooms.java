@@ -1,7 +1,7 @@
 package harbor.node.carry;
 
-import static java.util.stream.Collectors.joining;
-
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.store.Store;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
@@ -15,20 +15,16 @@ import java.util.TreeMap;
  * stranger's talk. After a rollback, make a new one.
  */
 public final class FormerRooms {
-  /** It has a line for each room: {@code id arrival}. */
-  private static final String NOTE = "former.rooms";
+  /** Each room's last arrival. */
+  private static final Note<Map<EventId, Long>> NOTE =
+      new Note<>("former.rooms", Codec.LONG.byId());
 
   private final Store store;
   private final Map<EventId, Long> lastArrivals = new TreeMap<>();
 
   public FormerRooms(Store store) {
     this.store = store;
-    String note = store.note(NOTE);
-    if (note == null) return;
-    for (String line : note.split("\n", -1)) {
-      String[] words = line.split(" ", -1);
-      lastArrivals.put(EventId.parse(words[0]), Long.parseLong(words[1]));
-    }
+    lastArrivals.putAll(NOTE.readOr(store, Map.of()));
   }
 
   public Set<EventId> ids() {
@@ -40,8 +36,7 @@ public final class FormerRooms {
     if (rooms.equals(ids())) return false;
     ids().retainAll(rooms);
     for (EventId room : rooms) lastArrivals.putIfAbsent(room, store.events().latestArrival());
-    String lines = ids().stream().map(id -> id + " " + lastArrivals.get(id)).collect(joining("\n"));
-    store.putNote(NOTE, rooms.isEmpty() ? null : lines);
+    NOTE.write(store, rooms.isEmpty() ? null : lastArrivals);
     return true;
   }
 

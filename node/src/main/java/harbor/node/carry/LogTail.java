@@ -1,5 +1,7 @@
 package harbor.node.carry;
 
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.store.Store;
 import harbor.node.time.Clock;
 import harbor.room.event.EventId;
@@ -13,7 +15,7 @@ import java.util.List;
  * <p>Move it only in a commit that writes all pledges.
  */
 public final class LogTail {
-  private static final String NOTE = "pledges.tail";
+  private static final Note<Long> NOTE = new Note<>("pledges.tail", Codec.LONG);
 
   /** A catch-up must not push out what is still being claimed, unless it is large. */
   private static final long MOVE_GAP_MILLIS = 600_000;
@@ -32,8 +34,8 @@ public final class LogTail {
     this.clock = clock;
     movedAt = clock.steadyMillis();
     this.store = store;
-    String note = store.note(NOTE);
-    after = note == null ? store.events().latestArrival() : Long.parseLong(note);
+    Long note = NOTE.read(store);
+    after = note == null ? store.events().latestArrival() : note;
     isWritten = note != null;
     nextAfter = store.events().latestArrival();
   }
@@ -63,7 +65,7 @@ public final class LogTail {
   }
 
   private void moveTo(long arrival) {
-    store.putNote(NOTE, Long.toString(arrival));
+    NOTE.write(store, arrival);
     isWritten = true;
     movedAt = clock.steadyMillis();
     after = arrival;

@@ -1,5 +1,7 @@
 package harbor.node.carry;
 
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.store.Store;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -14,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -29,12 +30,13 @@ import org.jspecify.annotations.Nullable;
  * #flush flushed}: after a rollback, make a new one.
  */
 public final class Pledges {
-  /** One note for each first byte of an id. It has a line for each pledge: {@code id charge}. */
-  private static final String PAGE_NOTE = "pledges.";
+  /** One note for each first byte of an id, with each pledge's charge. */
+  private static final Note<Map<EventId, Integer>> PAGE_NOTE =
+      new Note<>("pledges.", Codec.INT.byId());
 
   private static final int PAGES = 256;
   private static final int CHAIN_STEPS_MAX = 64;
-  private static final String SIZE_NOTE = "pledges.size";
+  private static final Note<Long> SIZE_NOTE = new Note<>("pledges.size", Codec.LONG);
 
   private final Store store;
   private final Past past;
@@ -52,16 +54,9 @@ public final class Pledges {
     this.past = past;
     this.store = store;
     this.space = space;
-    String size = store.note(SIZE_NOTE);
-    surveyedSize = size == null ? 0 : Long.parseLong(size);
-    for (int page = 0; page < PAGES; page++) {
-      String note = store.note(PAGE_NOTE + page);
-      if (note == null) continue;
-      for (String line : note.split("\n", -1)) {
-        String[] words = line.split(" ", -1);
-        put(EventId.parse(words[0]), Integer.parseInt(words[1]));
-      }
-    }
+    surveyedSize = SIZE_NOTE.readOr(store, 0L);
+    for (int page = 0; page < PAGES; page++)
+      PAGE_NOTE.of(page).readOr(store, Map.of()).forEach(this::put);
     changedPages.clear();
   }
 
@@ -131,7 +126,7 @@ public final class Pledges {
   }
 
   void surveyed(long size, List<EventId> ids) {
-    if (size != surveyedSize) store.putNote(SIZE_NOTE, Long.toString(size));
+    if (size != surveyedSize) SIZE_NOTE.write(store, size);
     surveyedSize = size;
     pinned = areFree() ? new HashSet<>() : new HashSet<>(ids);
   }
@@ -140,9 +135,8 @@ public final class Pledges {
     for (int page : changedPages) {
       EventId first = new EventId((long) page << 56, 0, 0);
       EventId last = new EventId(first.high() | -1L >>> 8, -1, -1);
-      StringJoiner lines = new StringJoiner("\n");
-      charges.subMap(first, true, last, true).forEach((id, charge) -> lines.add(id + " " + charge));
-      store.putNote(PAGE_NOTE + page, lines.length() == 0 ? null : lines.toString());
+      Map<EventId, Integer> ofPage = charges.subMap(first, true, last, true);
+      PAGE_NOTE.of(page).write(store, ofPage.isEmpty() ? null : ofPage);
     }
     changedPages.clear();
   }

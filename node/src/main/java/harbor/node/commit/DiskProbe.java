@@ -1,5 +1,7 @@
 package harbor.node.commit;
 
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.store.StorageException;
 import harbor.node.store.Store;
 import harbor.node.time.Clock;
@@ -13,7 +15,7 @@ import org.slf4j.LoggerFactory;
 public final class DiskProbe {
   private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
   private static final long PAUSE_MILLIS = 1_000;
-  private static final String NOTE = "store.probe";
+  private static final Note<String> NOTE = new Note<>("store.probe", Codec.TEXT);
   private static final String FILLER = "0123456789abcdef".repeat(2_048);
 
   /** So a node spends at most a twentieth of its time on undoing failed writes. */
@@ -74,7 +76,7 @@ public final class DiskProbe {
     try {
       write();
       store.commit();
-      store.putNote(NOTE, null);
+      NOTE.remove(store);
       store.commit();
       LOG.info("There is room again");
       setDueAt(Timers.NEVER);
@@ -88,7 +90,7 @@ public final class DiskProbe {
   /** Makes the present group fail, unless there is room. */
   public void write() {
     store.requireRoom();
-    store.putNote(NOTE, FILLER);
+    NOTE.write(store, FILLER);
   }
 
   private void setDueAt(long millis) {

@@ -1,6 +1,7 @@
 package harbor.node.commit;
 
 import harbor.node.store.Delivery;
+import harbor.node.store.Note;
 import harbor.node.store.OwnEvent;
 import harbor.node.store.Store;
 import harbor.node.time.Clock;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The store and the history over it, written in groups that take effect whole or not at all. */
 public final class StoredHistory implements History.Observer {
-  private static final String IMPORTED_NOTE = "imported.";
+  private static final Note<Boolean> IMPORTED_NOTE = Note.flag("imported.", "yes");
   private static final long NEAR_MILLIS = 86_400_000;
 
   public final Store store;
@@ -207,12 +208,12 @@ public final class StoredHistory implements History.Observer {
   /** A revocation puts people's posts into the venue's file, whether or not they have left. */
   void noteImported(Event event) {
     if (event instanceof RoomEvent signed && signed.kind().isPost())
-      store.putNote(IMPORTED_NOTE + event.id(), "yes");
+      IMPORTED_NOTE.of(event.id()).write(store, true);
   }
 
   /** Whether the post has no record of its delivery, and yet did not come from another node. */
   public boolean isOnlyImported(EventId id) {
-    return store.note(IMPORTED_NOTE + id) != null && store.own(id) == null;
+    return IMPORTED_NOTE.of(id).isIn(store) && store.own(id) == null;
   }
 
   /** Forgets the group. The history is derived, so it is simply made anew. */

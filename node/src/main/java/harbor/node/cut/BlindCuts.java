@@ -2,6 +2,8 @@ package harbor.node.cut;
 
 import harbor.node.commit.StoredHistory;
 import harbor.node.partial.Backfill;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.time.Clock;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
@@ -9,13 +11,15 @@ import harbor.room.graph.OrderKey;
 import harbor.room.identity.UserId;
 import harbor.room.window.PageQuery;
 import harbor.sync.time.Timers;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * events in it.
  */
 final class BlindCuts implements Backfill.Proofs {
-  private static final String NOTE = "rooms.fetched";
+  private static final Note<List<EventId>> NOTE = new Note<>("rooms.fetched", Codec.IDS);
 
   /** In a room that has been fetched, and is kept up with, a keeper gets so long to answer. */
   private static final long GLANCE_MILLIS = 4_000;
@@ -66,12 +70,12 @@ final class BlindCuts implements Backfill.Proofs {
 
   /** A store from before the note is taken to have the rooms that its user is in. */
   void load(StoredHistory storage) {
-    String note = storage.store.note(NOTE);
+    List<EventId> note = NOTE.read(storage.store);
     if (note == null) {
       proved.addAll(storage.history().roomsConcerning(storage.owner()));
       return;
     }
-    for (String id : note.split(" ", -1)) if (!id.isEmpty()) proved.add(EventId.parse(id));
+    proved.addAll(note);
     noted = Set.copyOf(proved);
   }
 
@@ -79,8 +83,7 @@ final class BlindCuts implements Backfill.Proofs {
   void write(StoredHistory storage) {
     if (proved.equals(noted)) return;
     Set<EventId> written = Set.copyOf(proved);
-    storage.store.putNote(
-        NOTE, written.stream().sorted().map(EventId::toString).collect(Collectors.joining(" ")));
+    NOTE.write(storage.store, new ArrayList<>(new TreeSet<>(written)));
     storage.group().answers.add(() -> noted = written);
   }
 

@@ -4,7 +4,9 @@ import harbor.node.commit.BackgroundWriter;
 import harbor.node.commit.Group;
 import harbor.node.commit.StoredHistory;
 import harbor.node.replication.GatewayLogs;
+import harbor.node.store.Codec;
 import harbor.node.store.Delivery;
+import harbor.node.store.Note;
 import harbor.node.store.OwnEvent;
 import harbor.node.store.Store;
 import harbor.node.time.Clock;
@@ -26,7 +28,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Which of a store's events a home server holds with all their needs, whoever wrote them. A gateway
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * to be stored.
  */
 public final class HeldAtHome implements BackgroundWriter {
-  private static final String NOTE = "home.holds";
+  private static final Note<Long> NOTE = new Note<>("home.holds", Codec.LONG);
   private static final int PAGE_EVENTS = 1_024;
   private static final int PENDING_MAX = 32_768;
   private static final long PAGE_GAP_MILLIS = 100;
@@ -95,7 +96,7 @@ public final class HeldAtHome implements BackgroundWriter {
 
   /** For a store that was prepared together with the home server's. */
   public static void noteAllOf(Store store) {
-    store.putNote(NOTE, Long.toString(store.events().latestArrival()));
+    NOTE.write(store, store.events().latestArrival());
   }
 
   /** The arrival number up to which a home server is noted to hold everything. */
@@ -104,12 +105,8 @@ public final class HeldAtHome implements BackgroundWriter {
   }
 
   private static long notedIn(Store store) {
-    return parse(store.note(NOTE), store.events());
-  }
-
-  private static long parse(@Nullable String note, ArrivalOrder arrivals) {
-    long number = note == null ? ArrivalOrder.START : Long.parseLong(note);
-    return arrivals.hasArrival(number) ? number : ArrivalOrder.START;
+    long number = NOTE.readOr(store, ArrivalOrder.START);
+    return store.events().hasArrival(number) ? number : ArrivalOrder.START;
   }
 
   private static boolean hasArrivedBy(long number, Event event, Store store) {
@@ -208,7 +205,7 @@ public final class HeldAtHome implements BackgroundWriter {
     if (noteDueAt() > clock.steadyMillis()) return;
     long upTo = confirmedUpTo();
     notedAt = clock.steadyMillis();
-    storage.store.putNote(NOTE, Long.toString(upTo));
+    NOTE.write(storage.store, upTo);
     storage.group().answers.add(() -> noted = upTo);
   }
 

@@ -6,7 +6,9 @@ import harbor.node.commit.BackgroundWriter;
 import harbor.node.commit.StoredHistory;
 import harbor.node.partial.Followers;
 import harbor.node.store.AccountNotes;
+import harbor.node.store.Codec;
 import harbor.node.store.Delivery;
+import harbor.node.store.Note;
 import harbor.node.store.OwnEvent;
 import harbor.node.time.Clock;
 import harbor.room.Erasures;
@@ -31,7 +33,9 @@ import java.util.function.Predicate;
 public final class Eraser implements BackgroundWriter {
   public static final long USUAL_DELAY_MILLIS = 86_400_000;
 
-  private static final String QUEUE_NOTE = "erasures";
+  private static final Note<Integer> QUEUE_START = new Note<>("erasures", Codec.INT);
+  private static final Note<List<ErasureQueue.Entry>> QUEUE_PAGE =
+      new Note<>("erasures.", ErasureQueue.PAGE);
   private static final int STEPS_PER_COMMIT = 256;
 
   private final StoredHistory storage;
@@ -61,7 +65,7 @@ public final class Eraser implements BackgroundWriter {
     this.missing = missing;
     this.clock = clock;
     purges = new PurgeSchedule(storage, clock);
-    queue = new ErasureQueue(storage.store, QUEUE_NOTE);
+    queue = new ErasureQueue(storage.store, QUEUE_START, QUEUE_PAGE);
     stubs = new StubList(storage.store);
     time = new ErasureClock(storage.store, storage.time);
   }
@@ -77,7 +81,7 @@ public final class Eraser implements BackgroundWriter {
 
   @Override
   public void reload() {
-    queue = new ErasureQueue(storage.store, QUEUE_NOTE);
+    queue = new ErasureQueue(storage.store, QUEUE_START, QUEUE_PAGE);
     stubs = new StubList(storage.store);
     hasReviewedStubs = false;
     underway.clear();
@@ -202,8 +206,8 @@ public final class Eraser implements BackgroundWriter {
   }
 
   private void eraseRecordOf(UserId user) {
-    if (storage.store.note(AccountNotes.of(user)) == null) return;
-    storage.store.putNote(AccountNotes.of(user), null);
+    if (!AccountNotes.of(user).isIn(storage.store)) return;
+    AccountNotes.of(user).remove(storage.store);
     purges.owe();
   }
 

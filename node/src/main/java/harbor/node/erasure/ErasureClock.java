@@ -1,9 +1,13 @@
 package harbor.node.erasure;
 
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.store.Store;
 import harbor.node.time.Timekeeper;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * Times the wait before an erasure, which is final. It counts only time that is known to have
@@ -15,19 +19,27 @@ final class ErasureClock {
   /** A power cut loses no more than this of what was counted. */
   static final long SAVED_EVERY_MILLIS = 3_600_000;
 
-  private static final String NOTE = "erasures.clock";
+  /** The stops, and then the last reading. */
+  private static final Note<List<Reading>> NOTE =
+      new Note<>("erasures.clock", Reading.CODEC.list(","));
 
   /** Forgetting an older one only makes an erasure later. */
   private static final int STOPS_MAX = 16;
 
   /** Both times at one moment, and whether the venue's was borne out. */
   private record Reading(long millis, long venueMillis, boolean isConfirmed) {
+    static final Codec<Reading> CODEC =
+        Codec.fields(
+            " ",
+            fields ->
+                new Reading(
+                    Long.parseLong(fields[0]),
+                    Long.parseLong(fields[1]),
+                    Boolean.parseBoolean(fields[2])),
+            reading -> List.of(reading.millis, reading.venueMillis, reading.isConfirmed));
+
     long lag() {
       return venueMillis - millis;
-    }
-
-    String text() {
-      return millis + " " + venueMillis + " " + isConfirmed;
     }
   }
 
@@ -43,21 +55,14 @@ final class ErasureClock {
   ErasureClock(Store store, Timekeeper time) {
     this.store = store;
     this.time = time;
-    String note = store.note(NOTE);
-    if (note != null) for (String each : note.split(",", -1)) stops.add(parse(each));
-    Reading last = note == null ? new Reading(0, time.venueMillis(), false) : stops.removeLast();
+    stops.addAll(NOTE.readOr(store, List.of()));
+    Reading last = stops.isEmpty() ? new Reading(0, time.venueMillis(), false) : stops.removeLast();
     if (last.isConfirmed() && !time.ranOn()) stops.add(last);
     if (stops.size() > STOPS_MAX) stops.remove();
     long timedStop = time.ranOn() ? Math.max(0, time.venueMillis() - last.venueMillis()) : 0;
     saved = last;
     // One more, to tell this run's times from the last one's.
     offset = last.millis() + timedStop + 1 - time.elapsedMillis();
-  }
-
-  private static Reading parse(String note) {
-    String[] fields = note.split(" ", -1);
-    return new Reading(
-        Long.parseLong(fields[0]), Long.parseLong(fields[1]), Boolean.parseBoolean(fields[2]));
   }
 
   long nowMillis() {
@@ -89,8 +94,8 @@ final class ErasureClock {
 
   void save() {
     saved = read();
-    StringBuilder note = new StringBuilder();
-    for (Reading stop : stops) note.append(stop.text()).append(',');
-    store.putNote(NOTE, note + saved.text());
+    List<Reading> readings = new ArrayList<>(stops);
+    readings.add(saved);
+    NOTE.write(store, readings);
   }
 }

@@ -1,10 +1,14 @@
 package harbor.node.erasure;
 
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.store.Store;
 import harbor.room.event.EventId;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,44 +25,49 @@ final class ErasureQueue {
    */
   record Entry(EventId id, long since, boolean isStub) {}
 
+  static final Codec<List<Entry>> PAGE =
+      Codec.<Entry>fields(
+              ",",
+              fields ->
+                  new Entry(
+                      EventId.parse(fields[0]),
+                      Long.parseLong(fields[1]),
+                      Boolean.parseBoolean(fields[2])),
+              entry -> List.of(entry.id, entry.since, entry.isStub))
+          .list(" ");
+
   private final Store store;
-  private final String name;
+  private final Note<Integer> start;
+  private final Note<List<Entry>> pages;
   private final Deque<Entry> entries = new ArrayDeque<>(0);
   private final Map<EventId, Entry> latest = new HashMap<>();
 
   /** How many were ever removed. */
   private int first;
 
-  ErasureQueue(Store store, String name) {
-    this.name = name;
+  ErasureQueue(Store store, Note<Integer> start, Note<List<Entry>> pages) {
+    this.start = start;
+    this.pages = pages;
     this.store = store;
-    String note = store.note(name);
+    Integer note = start.read(store);
     if (note == null) return;
-    first = Integer.parseInt(note);
-    String page;
+    first = note;
+    List<Entry> page;
     for (int at = first;
-        (page = store.note(pageOf(at))) != null;
+        (page = pageOf(at).read(store)) != null;
         at += PAGE_ENTRIES - at % PAGE_ENTRIES) {
-      String[] texts = page.split(" ", -1);
-      for (int i = at % PAGE_ENTRIES; i < texts.length; i++) {
-        String[] fields = texts[i].split(",", -1);
-        remember(
-            new Entry(
-                EventId.parse(fields[0]),
-                Long.parseLong(fields[1]),
-                Boolean.parseBoolean(fields[2])));
-      }
+      for (int i = at % PAGE_ENTRIES; i < page.size(); i++) remember(page.get(i));
     }
   }
 
   /** If the event is queued already, only this entry counts. */
   void add(Entry entry) {
     if (entry.equals(latest.get(entry.id()))) return;
-    if (entries.isEmpty()) store.putNote(name, Integer.toString(first));
-    String key = pageOf(first + entries.size());
-    String page = store.note(key);
-    String text = entry.id() + "," + entry.since() + "," + entry.isStub();
-    store.putNote(key, page == null ? text : page + " " + text);
+    if (entries.isEmpty()) start.write(store, first);
+    Note<List<Entry>> last = pageOf(first + entries.size());
+    List<Entry> page = last.readOr(store, new ArrayList<>());
+    page.add(entry);
+    last.write(store, page);
     remember(entry);
   }
 
@@ -82,15 +91,15 @@ final class ErasureQueue {
   void remove() {
     Entry entry = entries.remove();
     latest.remove(entry.id(), entry);
-    if ((first + 1) % PAGE_ENTRIES == 0) store.putNote(pageOf(first), null);
-    store.putNote(name, Integer.toString(++first));
+    if ((first + 1) % PAGE_ENTRIES == 0) pageOf(first).remove(store);
+    start.write(store, ++first);
   }
 
   void forEachStub(Consumer<EventId> action) {
     for (Entry each : entries) if (each.isStub()) action.accept(each.id());
   }
 
-  private String pageOf(int number) {
-    return name + "." + number / PAGE_ENTRIES;
+  private Note<List<Entry>> pageOf(int number) {
+    return pages.of(number / PAGE_ENTRIES);
   }
 }

@@ -2,6 +2,7 @@ package harbor.node.erasure;
 
 import harbor.node.commit.Group;
 import harbor.node.commit.StoredHistory;
+import harbor.node.store.Note;
 import harbor.node.store.StorageException;
 import harbor.node.store.Store;
 import harbor.node.time.Clock;
@@ -15,7 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 final class PurgeSchedule {
   private static final Logger LOG = LoggerFactory.getLogger(PurgeSchedule.class);
-  private static final String NOTE = "purge";
+  private static final Note<Boolean> NOTE = Note.flag("purge", "owed");
 
   /** A minute after 20 ms, and four hours after 5 s. */
   private static final int REST_PER_WORK = 3_000;
@@ -33,14 +34,14 @@ final class PurgeSchedule {
     this.store = storage.store;
     this.evicts = !storage.isHost;
     this.clock = clock;
-    isNoted = store.note(NOTE) != null;
+    isNoted = NOTE.isIn(store);
     isOwed = isNoted;
     restsUntil = clock.steadyMillis();
   }
 
   /** Part of the transaction that erases. */
   void owe() {
-    store.putNote(NOTE, "owed");
+    NOTE.write(store, true);
     store.markForPurge();
     isNoted = true;
     isOwed = true;
@@ -55,7 +56,7 @@ final class PurgeSchedule {
     if (isOwed) {
       group.answers.add(() -> run(restMaxMillis));
     } else {
-      store.putNote(NOTE, null);
+      NOTE.remove(store);
       isNoted = false;
     }
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import harbor.node.commit.BackgroundWriter;
 import harbor.node.commit.StoredHistory;
+import harbor.node.store.Note;
 import harbor.node.store.Store;
 import harbor.node.time.Clock;
 import harbor.room.History;
@@ -24,7 +25,7 @@ public final class StoreWiper implements BackgroundWriter {
   /** Time to pass the end on over links that are up, before they are all opened anew. */
   private static final long NOTICE_MILLIS = 10_000;
 
-  private static final String NOTE = "emptied";
+  private static final Note<Boolean> NOTE = Note.flag("emptied", "yes");
 
   /** Stops a node whose memory still has what its store has lost. Start it again. */
   public static final class StoreEmptied extends RuntimeException {
@@ -39,7 +40,7 @@ public final class StoreWiper implements BackgroundWriter {
   private final Device device;
   private final Clock clock;
   private final OwedRevocations revocations;
-  private Supplier<Map<String, String>> keptNotes = Map::of;
+  private Supplier<Map<Note<String>, String>> keptNotes = Map::of;
   private long dueAt = Timers.NEVER;
   private boolean isEmptied;
 
@@ -51,11 +52,11 @@ public final class StoreWiper implements BackgroundWriter {
   }
 
   public static boolean hasEmptied(Store store) {
-    return store.note(NOTE) != null;
+    return NOTE.isIn(store);
   }
 
   /** The supplier is asked just before the store is emptied, for notes to put into it then. */
-  public void keep(Supplier<Map<String, String>> notes) {
+  public void keep(Supplier<Map<Note<String>, String>> notes) {
     keptNotes = notes;
   }
 
@@ -83,15 +84,15 @@ public final class StoreWiper implements BackgroundWriter {
 
   private void empty() {
     Revocation end = requireNonNull(storage.history().end());
-    Map<String, String> notes = keptNotes.get();
+    Map<Note<String>, String> notes = keptNotes.get();
     Store store = storage.store;
     store.clear();
     History emptied =
         new History(device.venue(), store.events(), Notary.PLAIN, new History.Observer() {});
     emptied.add(device.enrolment());
     emptied.add(end);
-    notes.forEach(store::putNote);
-    store.putNote(NOTE, "yes");
+    notes.forEach((note, text) -> note.write(store, text));
+    NOTE.write(store, true);
     new PurgeSchedule(storage, clock).owe();
     store.commit();
     throw new StoreEmptied();

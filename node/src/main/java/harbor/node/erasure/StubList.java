@@ -1,5 +1,7 @@
 package harbor.node.erasure;
 
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.store.Store;
 import harbor.room.event.EventId;
 import java.util.ArrayList;
@@ -8,8 +10,10 @@ import java.util.function.Consumer;
 
 /** Every event that has been a stub here. Its order may be rejected at any later time. */
 final class StubList {
-  private static final String NOTE = "stubs";
-  private static final String WHOLE_NOTE = "stubs.whole";
+  private static final Note<Integer> START = new Note<>("stubs", Codec.INT);
+  private static final Note<List<ErasureQueue.Entry>> PAGE =
+      new Note<>("stubs.", ErasureQueue.PAGE);
+  private static final Note<Boolean> WHOLE_NOTE = Note.flag("stubs.whole", "yes");
 
   private final Store store;
   private final ErasureQueue entries;
@@ -17,8 +21,8 @@ final class StubList {
 
   StubList(Store store) {
     this.store = store;
-    entries = new ErasureQueue(store, NOTE);
-    isWhole = store.note(WHOLE_NOTE) != null;
+    entries = new ErasureQueue(store, START, PAGE);
+    isWhole = WHOLE_NOTE.isIn(store);
   }
 
   /**
@@ -37,7 +41,7 @@ final class StubList {
                 if (each.isStub()) found.add(each.id());
               });
     found.forEach(this::add);
-    store.putNote(WHOLE_NOTE, "yes");
+    WHOLE_NOTE.write(store, true);
     isWhole = true;
   }
 

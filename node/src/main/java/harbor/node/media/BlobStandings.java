@@ -2,6 +2,7 @@ package harbor.node.media;
 
 import harbor.node.Replica;
 import harbor.node.media.Media.Standing;
+import harbor.node.store.Note;
 import harbor.room.History;
 import harbor.room.event.BlobId;
 import harbor.room.event.EventId;
@@ -18,6 +19,7 @@ import java.util.Set;
  * blob.
  */
 final class BlobStandings {
+  private static final Note<Boolean> TOMBSTONE = Note.flag("erased-file/", "yes");
   private static final long RETRY_MILLIS = 60_000;
 
   private final Replica replica;
@@ -58,7 +60,7 @@ final class BlobStandings {
   private void save(BlobId blob) {
     replica.putNote(
         tombstoneOf(blob),
-        "yes",
+        true,
         refusal -> {
           if (refusal == null) unsaved.remove(blob);
           else retry.within(RETRY_MILLIS);
@@ -66,12 +68,12 @@ final class BlobStandings {
   }
 
   private boolean hasTombstone(BlobId blob) {
-    return unsaved.contains(blob) || replica.note(tombstoneOf(blob)) != null;
+    return unsaved.contains(blob) || tombstoneOf(blob).isIn(replica);
   }
 
   /** It is hashed, so as not to tell even the size. */
-  private static String tombstoneOf(BlobId blob) {
-    return "erased-file/" + EventId.hashOf(blob.write(new WireWriter()).toBytes());
+  private static Note<Boolean> tombstoneOf(BlobId blob) {
+    return TOMBSTONE.of(EventId.hashOf(blob.write(new WireWriter()).toBytes()));
   }
 
   /** Such a blob is neither sought nor stored. */

@@ -1,6 +1,8 @@
 package harbor.node.moderation;
 
 import harbor.node.commit.StoredHistory;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.store.Store;
 import harbor.room.event.EventId;
 import harbor.room.graph.ArrivalOrder;
@@ -18,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * and this is the server's. There is one entry for each commit, in pages among the store's notes.
  */
 final class ArrivalLog {
-  private static final String PAGES_NOTE = "arrivals.pages";
-  private static final String PAGE_NOTE = "arrivals.";
+  private static final Note<Integer> PAGES_NOTE = new Note<>("arrivals.pages", Codec.INT);
+  private static final Note<List<Entry>> PAGE_NOTE =
+      new Note<>("arrivals.", new Codec<>(ArrivalLog::readPage, ArrivalLog::writePage));
   private static final int PAGE_ENTRIES = 16;
   private static final int PAGES_CACHED = 256;
   private static final int RADIX = Character.MAX_RADIX;
@@ -52,8 +55,7 @@ final class ArrivalLog {
 
   void reload() {
     cached.clear();
-    String note = store.note(PAGES_NOTE);
-    pageCount = note == null ? 0 : Integer.parseInt(note);
+    pageCount = PAGES_NOTE.readOr(store, 0);
     // A salvage numbers the events anew.
     if (!store.events().hasArrival(last().upTo())) pageCount = 0;
   }
@@ -90,7 +92,7 @@ final class ArrivalLog {
     }
     begun = true;
     cached.put(pageCount, new ArrayList<>());
-    store.putNote(PAGES_NOTE, Integer.toString(++pageCount));
+    PAGES_NOTE.write(store, ++pageCount);
   }
 
   /** A server that started offline with a wrong clock learns its error only afterwards. */
@@ -152,10 +154,19 @@ final class ArrivalLog {
   private List<Entry> page(int index) {
     List<Entry> page = cached.get(index);
     if (page != null) return page;
-    page = new ArrayList<>();
-    String note = store.note(PAGE_NOTE + index);
+    page = PAGE_NOTE.of(index).readOr(store, new ArrayList<>());
+    cached.put(index, page);
+    return page;
+  }
+
+  private void save(int index, List<Entry> page) {
+    PAGE_NOTE.of(index).write(store, page);
+  }
+
+  private static List<Entry> readPage(String note) {
+    List<Entry> page = new ArrayList<>();
     Entry before = ORIGIN;
-    for (String entry : note == null ? new String[0] : note.split(" ", -1)) {
+    for (String entry : note.split(" ", -1)) {
       String[] fields = entry.split(",", -1);
       before =
           new Entry(
@@ -165,12 +176,11 @@ final class ArrivalLog {
               fields[2].contains("h"));
       page.add(before);
     }
-    cached.put(index, page);
     return page;
   }
 
   /** Each entry as its difference from the one before. */
-  private void save(int index, List<Entry> page) {
+  private static String writePage(List<Entry> page) {
     StringJoiner note = new StringJoiner(" ");
     Entry before = ORIGIN;
     for (Entry each : page) {
@@ -183,6 +193,6 @@ final class ArrivalLog {
               + (each.fromHome() ? "h" : ""));
       before = each;
     }
-    store.putNote(PAGE_NOTE + index, note.toString());
+    return note.toString();
   }
 }

@@ -1,6 +1,8 @@
 package harbor.node.moderation;
 
 import harbor.node.commit.StoredHistory;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.identity.UserId;
@@ -15,7 +17,19 @@ import java.util.Map;
  * by when it was placed, which is too late if the talk had to wait for its link or its target.
  */
 final class EarlyArrivals {
-  private static final String NOTE = "arrivals.early.";
+  /** The mark is the log's, and may have commas of its own. */
+  private record Early(EventId talk, String mark) {
+    static final Codec<Early> CODEC =
+        new Codec<>(
+            text -> {
+              String[] idAndMark = text.split(",", 2);
+              return new Early(EventId.parse(idAndMark[0]), idAndMark[1]);
+            },
+            early -> early.talk + "," + early.mark);
+  }
+
+  private static final Note<List<Early>> NOTE =
+      new Note<>("arrivals.early.", Early.CODEC.list(" "));
 
   /** A few are enough, since talk proves that all which its links reach is older. */
   private static final int PER_AUTHOR = 8;
@@ -45,24 +59,22 @@ final class EarlyArrivals {
 
   /** Notes that the talk came with the log's last entry. */
   void write(EventId talk) {
-    List<String> marks = marksOf(talk.author());
-    marks.add(talk + "," + log.markOfLast());
+    List<Early> marks = marksOf(talk.author());
+    marks.add(new Early(talk, log.markOfLast()));
     if (marks.size() > PER_AUTHOR) marks.remove(0);
-    storage.store.putNote(NOTE + talk.author(), String.join(" ", marks));
+    NOTE.of(talk.author()).write(storage.store, marks);
   }
 
   Map<EventId, ArrivalLog.Entry> of(UserId author) {
     Map<EventId, ArrivalLog.Entry> entries = new HashMap<>();
-    for (String each : marksOf(author)) {
-      String[] idAndMark = each.split(",", 2);
-      ArrivalLog.Entry entry = log.at(idAndMark[1]);
-      if (entry != null) entries.put(EventId.parse(idAndMark[0]), entry);
+    for (Early each : marksOf(author)) {
+      ArrivalLog.Entry entry = log.at(each.mark);
+      if (entry != null) entries.put(each.talk, entry);
     }
     return entries;
   }
 
-  private List<String> marksOf(UserId author) {
-    String note = storage.store.note(NOTE + author);
-    return new ArrayList<>(note == null ? List.of() : List.of(note.split(" ", -1)));
+  private List<Early> marksOf(UserId author) {
+    return NOTE.of(author).readOr(storage.store, new ArrayList<>());
   }
 }

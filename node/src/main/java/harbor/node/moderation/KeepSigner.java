@@ -6,6 +6,8 @@ import harbor.node.commit.Request;
 import harbor.node.commit.StoredHistory;
 import harbor.node.signing.RulesVersion;
 import harbor.node.signing.Signing;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.Refused;
@@ -42,18 +44,18 @@ public final class KeepSigner {
   static final int KEEPS_MAX = 16;
 
   private static final Logger LOG = LoggerFactory.getLogger(KeepSigner.class);
-  private static final String IN_STAFF_ROOMS = "kept.";
-  private static final String IN_OTHER_ROOMS = "kept.elsewhere.";
+  private static final Note<Account> IN_STAFF_ROOMS = new Note<>("kept.", Account.CODEC);
+  private static final Note<Account> IN_OTHER_ROOMS = new Note<>("kept.elsewhere.", Account.CODEC);
   private static final int SANCTIONS_LISTED_MAX = 128;
   private static final String SPENT = "this server has kept as much for one person as it may";
 
   /** For what the members of an attendee's rooms have no account left for, and for repeats. */
-  private static final String IN_OWN_ROOMS = "kept.members.";
+  private static final Note<Account> IN_OWN_ROOMS = new Note<>("kept.members.", Account.CODEC);
 
   /** For talk that a second act has withdrawn after all. */
-  private static final String AGAIN = "kept.again.";
+  private static final Note<Account> AGAIN = new Note<>("kept.again.", Account.CODEC);
 
-  private static final String MODERATION = "kept.moderation.";
+  private static final Note<Account> MODERATION = new Note<>("kept.moderation.", Account.CODEC);
 
   /** For each {@code KEEP} so far, so that a backlog which trickles in takes only a few. */
   private static final long REST_MILLIS = 2_000;
@@ -66,6 +68,15 @@ public final class KeepSigner {
   private record Paid(int keepsBefore, int events) {}
 
   private record Resting(EventId room, UserId author) {}
+
+  /** What has been signed for one person: so many {@code KEEP}s, which list so much talk. */
+  private record Account(int keeps, int listed) {
+    static final Codec<Account> CODEC =
+        Codec.fields(
+            " ",
+            fields -> new Account(Integer.parseInt(fields[0]), Integer.parseInt(fields[1])),
+            account -> List.of(account.keeps, account.listed));
+  }
 
   private final StoredHistory storage;
   private final Signing signing;
@@ -98,7 +109,7 @@ public final class KeepSigner {
         talk.stream().collect(Collectors.partitioningBy(listedBefore::contains));
     List<EventId> repeats = requireNonNull(byIsRepeat.get(true));
     List<EventId> news = requireNonNull(byIsRepeat.get(false));
-    String account = accountFor(room);
+    Note<Account> account = accountFor(room);
     Paid paid = sign(room, account, author, news, listing);
     Paid more;
     if (account.equals(IN_STAFF_ROOMS)) {
@@ -162,11 +173,11 @@ public final class KeepSigner {
     long share =
         storage.isHome ? Allowance.USUAL.honestStaffShare() : Allowance.USUAL.honestShare();
     if (storage.history().affords(device.user(), share / 2))
-      storage.store.putNote(MODERATION + moderator, null);
+      MODERATION.of(moderator).remove(storage.store);
     sign(room, MODERATION, moderator, List.of(), none -> List.of(new Action.Keep(none, acts)));
   }
 
-  private String accountFor(EventId room) {
+  private Note<Account> accountFor(EventId room) {
     Badge creator =
         storage
             .history()
@@ -179,21 +190,20 @@ public final class KeepSigner {
    */
   private Paid sign(
       EventId room,
-      String account,
+      Note<Account> account,
       UserId charged,
       List<EventId> talk,
       Function<List<EventId>, List<Action.Keep>> listing) {
-    String note = storage.store.note(account + charged);
-    String[] spent = (note == null ? "0 0" : note).split(" ", -1);
-    int keeps = Integer.parseInt(spent[0]);
-    int listed = Integer.parseInt(spent[1]);
+    Account spent = account.of(charged).readOr(storage.store, new Account(0, 0));
+    int keeps = spent.keeps;
+    int listed = spent.listed;
     int count = keeps < KEEPS_MAX ? Math.min(talk.size(), LISTED_MAX - listed) : 0;
     if (keeps >= KEEPS_MAX || (count == 0 && !talk.isEmpty())) return new Paid(keeps, 0);
     int signed = keeps;
     try {
       for (Action.Keep keep : listing.apply(talk.subList(0, count))) {
         signing.sign(new Request(device, room, keep, null));
-        storage.store.putNote(account + charged, ++signed + " " + (listed + count));
+        account.of(charged).write(storage.store, new Account(++signed, listed + count));
       }
     } catch (Refused refusal) {
       warn(charged, String.valueOf(refusal.getMessage()));

@@ -3,6 +3,8 @@ package harbor.node.moderation;
 import harbor.node.commit.BackgroundWriter;
 import harbor.node.commit.NotedIds;
 import harbor.node.commit.StoredHistory;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.time.Clock;
 import harbor.room.History;
 import harbor.room.WithdrawnTalk;
@@ -25,7 +27,7 @@ import java.util.TreeSet;
  * overdraws. Otherwise a moderator could undo them all, by signing more than she may.
  */
 public final class ModerationRetainer implements BackgroundWriter {
-  private static final String NOTE = "retaining";
+  private static final Note<List<EventId>> NOTE = new Note<>("retaining", Codec.IDS);
 
   /**
    * A moderator can give each gateway that is cut off a different history, and every node stores

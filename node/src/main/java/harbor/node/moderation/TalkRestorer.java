@@ -7,6 +7,8 @@ import harbor.node.commit.BackgroundWriter;
 import harbor.node.commit.NotedIds;
 import harbor.node.commit.StoredHistory;
 import harbor.node.signing.Readiness;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.time.Clock;
 import harbor.node.time.Timekeeper;
 import harbor.room.History;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * cannot tell such talk from what was backdated, so it would stay folded, or under a ban hidden.
  */
 public final class TalkRestorer implements BackgroundWriter {
-  private static final String NOTE = "restoring";
+  private static final Note<List<EventId>> NOTE = new Note<>("restoring", Codec.IDS);
 
   /** A cut can overtake the talk that it names. After so long, that may be lost. */
   private static final long TIPS_WAIT_MILLIS = 60_000;

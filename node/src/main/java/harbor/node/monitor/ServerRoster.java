@@ -1,6 +1,8 @@
 package harbor.node.monitor;
 
 import harbor.node.Replica;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.time.Clock;
 import harbor.room.History;
 import harbor.room.event.Enrolment;
@@ -12,9 +14,10 @@ import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The servers whose enrolments this one holds, and since when each is connected or cut off. It is
@@ -22,15 +25,33 @@ import java.util.TreeMap;
  * thread.
  */
 final class ServerRoster {
-  private static final String NOTE = "monitor.gateways";
+  private static final Note<List<Line>> NOTE =
+      new Note<>("monitor.gateways", Line.CODEC.list("\n"));
   private static final long MINUTE_MILLIS = 60_000;
 
   private record Entry(DeviceId device, boolean connected, long since) {}
 
+  /** Earlier releases noted no time for one that was connected. */
+  private record Line(DeviceId device, @Nullable Long cutAt) {
+    static final Codec<Line> CODEC =
+        Codec.fields(
+            " ",
+            fields ->
+                new Line(
+                    new DeviceId(
+                        new UserId(Integer.parseInt(fields[0])), Integer.parseInt(fields[1])),
+                    fields[2].isEmpty() ? null : Long.valueOf(fields[2])),
+            line ->
+                List.of(
+                    line.device.user().number(),
+                    line.device.tag(),
+                    Objects.toString(line.cutAt, "")));
+  }
+
   private final Clock clock;
   private final Map<UserId, Entry> entries = new TreeMap<>();
   private boolean isServer;
-  private String saved = "";
+  private List<Line> saved = List.of();
 
   ServerRoster(Clock clock) {
     this.clock = clock;
@@ -38,16 +59,13 @@ final class ServerRoster {
 
   void load(Replica replica) {
     isServer = isServers(replica.device().enrolment());
-    String note = replica.note(NOTE);
+    List<Line> note = NOTE.read(replica);
     if (note == null && isServer) findServers(replica.history());
-    if (note == null || note.isEmpty()) return;
+    if (note == null) return;
     saved = note;
-    for (String line : note.split("\n", -1)) {
-      String[] fields = line.split(" ", -1);
-      UserId user = new UserId(Integer.parseInt(fields[0]));
-      // Earlier releases noted no time for one that was connected.
-      long since = fields[2].isEmpty() ? clock.wallMillis() : Long.parseLong(fields[2]);
-      entries.put(user, new Entry(new DeviceId(user, Integer.parseInt(fields[1])), false, since));
+    for (Line line : note) {
+      long since = line.cutAt == null ? clock.wallMillis() : line.cutAt;
+      entries.put(line.device.user(), new Entry(line.device, false, since));
     }
   }
 
@@ -62,14 +80,12 @@ final class ServerRoster {
   /** Called at intervals and not at each change, so that a flapping line costs few writes. */
   void save(Replica replica) {
     long thisMinute = clock.wallMillis() / MINUTE_MILLIS * MINUTE_MILLIS;
-    StringJoiner lines = new StringJoiner("\n");
+    List<Line> note = new ArrayList<>();
     for (Entry entry : entries.values()) {
-      DeviceId device = entry.device();
       // If this server ends now, that is when a connected one was last heard.
       long cutAt = entry.connected() ? Math.max(entry.since(), thisMinute) : entry.since();
-      lines.add(device.user().number() + " " + device.tag() + " " + cutAt);
+      note.add(new Line(entry.device(), cutAt));
     }
-    String note = lines.toString();
     if (note.equals(saved)) return;
     replica.putNote(
         NOTE,

@@ -4,6 +4,8 @@ import harbor.node.commit.BackgroundWriter;
 import harbor.node.commit.StoredHistory;
 import harbor.node.commit.UnsignedWrite;
 import harbor.node.commit.Write;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.time.Clock;
 import harbor.room.Refused;
 import harbor.sync.link.MobileData;
@@ -13,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a phone's {@link MobileData} across restarts, and begins its count anew after a day. */
 public final class DataAllowance implements BackgroundWriter {
-  private static final String CAP = "mobile.cap";
-  private static final String SPENT = "mobile.spent";
-  private static final String SINCE = "mobile.since";
+  private static final Note<Long> CAP = new Note<>("mobile.cap", Codec.LONG);
+  private static final Note<Long> SPENT = new Note<>("mobile.spent", Codec.LONG);
+  private static final Note<Long> SINCE = new Note<>("mobile.since", Codec.LONG);
   private static final long DAY_MILLIS = 86_400_000;
 
   /** A power cut forgets at most about so much. */
@@ -58,7 +60,7 @@ public final class DataAllowance implements BackgroundWriter {
     chores.accept(
         new UnsignedWrite(
             () -> {
-              storage.store.putNote(CAP, Long.toString(bytes));
+              CAP.write(storage.store, bytes);
               storage.group().answers.add(() -> data.setCapBytes(bytes));
             },
             whenDurable));
@@ -70,8 +72,8 @@ public final class DataAllowance implements BackgroundWriter {
     long spent = data.spentBytes();
     if (spent == notedBytes || (Math.abs(spent - notedBytes) < STEP_BYTES && !isNewlyUsedUp()))
       return;
-    storage.store.putNote(SPENT, Long.toString(spent));
-    storage.store.putNote(SINCE, Long.toString(sinceMillis));
+    SPENT.write(storage.store, spent);
+    SINCE.write(storage.store, sinceMillis);
     storage.group().answers.add(() -> notedBytes = spent);
   }
 
@@ -96,8 +98,7 @@ public final class DataAllowance implements BackgroundWriter {
   @Override
   public void reload() {}
 
-  private long read(String key, long otherwise) {
-    String note = storage.store.note(key);
-    return note == null ? otherwise : Long.parseLong(note);
+  private long read(Note<Long> note, long otherwise) {
+    return note.readOr(storage.store, otherwise);
   }
 }

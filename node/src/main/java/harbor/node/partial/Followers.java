@@ -3,6 +3,8 @@ package harbor.node.partial;
 import harbor.node.commit.Group;
 import harbor.node.commit.NotedIds;
 import harbor.node.commit.StoredHistory;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.room.Refused;
 import harbor.room.Room;
 import harbor.room.event.Body;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Followers {
   private static final int CHOSEN_MAX = 16;
-  private static final String NOTE = "follows.";
+  private static final Note<List<EventId>> NOTE = new Note<>("follows.", Codec.IDS);
 
   private final StoredHistory storage;
   private List<EventId> ownersRooms = List.of();
@@ -136,6 +138,6 @@ public final class Followers {
   }
 
   private NotedIds chosenBy(UserId user) {
-    return new NotedIds(storage.store, NOTE + user);
+    return new NotedIds(storage.store, NOTE.of(user));
   }
 }

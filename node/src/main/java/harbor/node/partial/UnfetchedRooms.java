@@ -4,12 +4,15 @@ import harbor.node.commit.BackgroundWriter;
 import harbor.node.commit.Group;
 import harbor.node.commit.NotedIds;
 import harbor.node.commit.StoredHistory;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import harbor.sync.Progress;
 import harbor.sync.time.Timers;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -17,7 +20,8 @@ import java.util.Set;
  * then such a room must not pass for an empty one, even offline and after a restart.
  */
 public final class UnfetchedRooms implements BackgroundWriter {
-  private static final String PARTIAL = "partial";
+  private static final Note<List<EventId>> UNFETCHED = new Note<>("unfetched", Codec.IDS);
+  private static final Note<Boolean> PARTIAL = Note.flag("partial", "true");
 
   private final StoredHistory storage;
   private final Followers followers;
@@ -35,7 +39,7 @@ public final class UnfetchedRooms implements BackgroundWriter {
     this.storage = storage;
     this.followers = followers;
     this.progress = progress;
-    this.note = new NotedIds(storage.store, "unfetched");
+    this.note = new NotedIds(storage.store, UNFETCHED);
     reload();
   }
 
@@ -43,7 +47,7 @@ public final class UnfetchedRooms implements BackgroundWriter {
   public void reload() {
     followers.unfetched = note.reload();
     kept = followers.keptHere();
-    wasPartial = storage.store.note(PARTIAL) != null;
+    wasPartial = PARTIAL.isIn(storage.store);
   }
 
   @Override
@@ -63,7 +67,7 @@ public final class UnfetchedRooms implements BackgroundWriter {
 
   private void notePartial() {
     if (wasPartial || !progress.hasBeenPartial()) return;
-    storage.store.putNote(PARTIAL, "true");
+    PARTIAL.write(storage.store, true);
     wasPartial = true;
   }
 

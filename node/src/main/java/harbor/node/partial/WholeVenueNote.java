@@ -1,6 +1,8 @@
 package harbor.node.partial;
 
 import harbor.node.commit.StoredHistory;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.room.History;
 import harbor.room.identity.Badge;
 import harbor.room.identity.Role;
@@ -13,28 +15,29 @@ import org.jspecify.annotations.Nullable;
  * restart must not make one pass for whole.
  */
 public final class WholeVenueNote {
-  private static final String NOTE = "holds.every.room";
+  private static final Note<Boolean> NOTE = new Note<>("holds.every.room", Codec.BOOLEAN);
 
   private final StoredHistory storage;
   private final Progress progress;
-  private @Nullable String noted;
+  private @Nullable Boolean noted;
 
   public WholeVenueNote(StoredHistory storage, Progress progress) {
     this.storage = storage;
     this.progress = progress;
-    this.noted = storage.store.note(NOTE);
+    this.noted = NOTE.read(storage.store);
   }
 
   public boolean holdsEveryRoom() {
     if (storage.isHost) return true;
-    String known = known();
+    Boolean known = known();
     // One that has never compared with anyone is all there is of a venue that has no server.
-    return known == null ? !knowsOfServer(storage.history()) : Boolean.parseBoolean(known);
+    return known == null ? !knowsOfServer(storage.history()) : known;
   }
 
-  private @Nullable String known() {
-    if (progress.isPartial()) return Boolean.toString(false);
-    return progress.isLevel() ? Boolean.toString(true) : noted;
+  private @Nullable Boolean known() {
+    if (progress.isPartial()) return false;
+    if (progress.isLevel()) return true;
+    return noted;
   }
 
   private static boolean knowsOfServer(History history) {
@@ -46,11 +49,11 @@ public final class WholeVenueNote {
   }
 
   public void write() {
-    String known = storage.isHost ? null : known();
+    Boolean known = storage.isHost ? null : known();
     if (known == null || known.equals(noted)) return;
     // A phone can turn partial and whole with each neighbour, which is not worth a commit.
-    if (noted != null && Boolean.parseBoolean(known) && storage.group().stored.isEmpty()) return;
-    storage.store.putNote(NOTE, known);
+    if (noted != null && known && storage.group().stored.isEmpty()) return;
+    NOTE.write(storage.store, known);
     storage.group().answers.add(() -> noted = known);
   }
 }

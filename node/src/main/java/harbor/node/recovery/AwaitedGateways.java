@@ -2,6 +2,8 @@ package harbor.node.recovery;
 
 import harbor.node.commit.StoredHistory;
 import harbor.node.replication.GatewayLogs;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
@@ -25,7 +27,8 @@ import java.util.stream.Collectors;
  * a loss, an empty stand-in does not count for its badge.
  */
 final class AwaitedGateways {
-  private static final String NOTE = "gateway/";
+  /** The tag of the device that last served for a badge. */
+  private static final Note<String> NOTE = new Note<>("gateway/", Codec.TEXT);
 
   /** A device that is silent for so long gives way to another of its badge. */
   private static final long SUCCESSION_MILLIS = 30_000;
@@ -52,8 +55,8 @@ final class AwaitedGateways {
             .add(Integer.toString(each.device.tag()));
     tags.forEach(
         (badge, serving) -> {
-          if (!serving.contains(storage.store.note(NOTE + badge)))
-            storage.store.putNote(NOTE + badge, serving.iterator().next());
+          if (!serving.contains(NOTE.of(badge).read(storage.store)))
+            NOTE.of(badge).write(storage.store, serving.iterator().next());
         });
   }
 
@@ -82,7 +85,7 @@ final class AwaitedGateways {
   private boolean isWitness(GatewayLogs.Peer gateway) {
     DeviceId device = gateway.device();
     return !gateway.logs().source.isAskerUntried()
-        || Integer.toString(device.tag()).equals(storage.store.note(NOTE + device.user()))
+        || Integer.toString(device.tag()).equals(NOTE.of(device.user()).read(storage.store))
         || storage.store.events().enrolmentsOf(device.user()).stream()
             .map(Enrolment::device)
             .allMatch(each -> each.equals(device) || storage.history().isRevoked(each));

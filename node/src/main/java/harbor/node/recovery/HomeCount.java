@@ -1,6 +1,8 @@
 package harbor.node.recovery;
 
 import harbor.node.commit.StoredHistory;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.store.Store;
 import harbor.node.time.Timekeeper;
 import harbor.sync.Sync;
@@ -12,7 +14,8 @@ import harbor.sync.reconcile.Tally;
  * that the node holds the very events that were counted. Holding as many proves nothing.
  */
 public final class HomeCount {
-  private static final String NOTE = "recovering.home";
+  private static final Note<Count> NOTE =
+      new Note<>("recovering.home", new Codec<>(Count::parse, Count::text));
 
   /** Any true count replaces it, and no hash can meet it. */
   private static final Tally UNCOUNTED = new Tally(1, false, 0, 0);
@@ -33,7 +36,7 @@ public final class HomeCount {
       return new Count(tally, Long.parseLong(values[1]));
     }
 
-    String note() {
+    String text() {
       String proof = tally.isWhole() ? " " + tally.salt() + " " + tally.hash() : "";
       return tally.events() + " " + atMillis + proof;
     }
@@ -48,8 +51,7 @@ public final class HomeCount {
 
   public HomeCount(Store store, Sync sync) {
     this.sync = sync;
-    String note = store.note(NOTE);
-    count = note == null ? Count.NONE : Count.parse(note);
+    count = NOTE.readOr(store, Count.NONE);
     noted = count;
     if (isUnmet()) sync.progress().homeLag().resume(count.tally());
   }
@@ -88,7 +90,7 @@ public final class HomeCount {
   public void write(StoredHistory storage) {
     Count written = count;
     if (written.equals(noted)) return;
-    storage.store.putNote(NOTE, isUnmet() ? written.note() : null);
+    NOTE.write(storage.store, isUnmet() ? written : null);
     storage.group().answers.add(() -> noted = written);
   }
 }

@@ -5,12 +5,13 @@ import harbor.node.replication.Continuity;
 import harbor.node.replication.GatewayLogs;
 import harbor.node.replication.Siblings;
 import harbor.node.replication.StoredLog;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.room.identity.UserId;
 import harbor.sync.SideChannel;
 import harbor.sync.reconcile.HomeLag;
 import harbor.sync.time.Timers;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,14 +21,30 @@ import org.jspecify.annotations.Nullable;
  * a {@link Recovery}, but they hold only their own rooms.
  */
 public final class LossNote {
-  private static final String NOTE = "recovering.until.home";
-  private static final String LOST = "yes";
+  private enum Loss {
+    LOST("yes"),
 
-  /** One of several home servers cannot tell its first start from the loss of its whole folder. */
-  private static final String NEW = "new";
+    /**
+     * One of several home servers cannot tell its first start from the loss of its whole folder.
+     */
+    NEW("new"),
 
-  /** A home server has been level with some of the other servers. */
-  private static final String REFILLED = "refilled";
+    /** A home server has been level with some of the other servers. */
+    REFILLED("refilled");
+
+    final String word;
+
+    Loss(String word) {
+      this.word = word;
+    }
+
+    static Loss of(String word) {
+      return word.equals(NEW.word) ? NEW : word.equals(REFILLED.word) ? REFILLED : LOST;
+    }
+  }
+
+  private static final Note<Loss> NOTE =
+      new Note<>("recovering.until.home", new Codec<>(Loss::of, loss -> loss.word));
 
   /** How long a home server waits for gateways, in one run. They may have been packed away. */
   private static final long GATEWAY_WAIT_MILLIS = 900_000;
@@ -41,7 +58,7 @@ public final class LossNote {
   private final StoredLog log;
   private final GatewayLogs logs;
   private AwaitedGateways gateways;
-  private @Nullable String noted;
+  private @Nullable Loss noted;
   private boolean isNew;
   private boolean wasCounted;
   private boolean isRefilled;
@@ -75,12 +92,12 @@ public final class LossNote {
     this.log = log;
     this.logs = logs;
     this.gateways = new AwaitedGateways(storage);
-    this.noted = storage.store.note(NOTE);
-    this.isRefilled = REFILLED.equals(noted) && !state.knowsOfLoss();
+    this.noted = NOTE.read(storage.store);
+    this.isRefilled = noted == Loss.REFILLED && !state.knowsOfLoss();
   }
 
   static boolean isCertain(StoredHistory storage) {
-    return LOST.equals(storage.store.note(NOTE));
+    return NOTE.read(storage.store) == Loss.LOST;
   }
 
   public void noteLineToHome() {
@@ -116,7 +133,7 @@ public final class LossNote {
   }
 
   private boolean isCertain() {
-    return isShown || state.knowsOfLoss() || (noted != null && !noted.equals(NEW));
+    return isShown || state.knowsOfLoss() || (noted != null && noted != Loss.NEW);
   }
 
   /** The gateways that may hold what a home server has lost. */
@@ -133,9 +150,9 @@ public final class LossNote {
     if (storage.history().end() != null) isMadeGood = true;
     else if (storage.isHome) reviewAtHome(siblings, side, now);
     else reviewAtGateway();
-    String due = dueNote();
-    if (Objects.equals(due, noted) || !expectsAnother) return;
-    storage.store.putNote(NOTE, due);
+    Loss due = dueNote();
+    if (due == noted || !expectsAnother) return;
+    NOTE.write(storage.store, due);
     storage.group().answers.add(() -> noted = due);
   }
 
@@ -198,9 +215,9 @@ public final class LossNote {
     wasAway &= siblings.state() == Siblings.State.JOINING;
   }
 
-  private @Nullable String dueNote() {
+  private @Nullable Loss dueNote() {
     if (!isOpen()) return null;
-    if (!isCertain()) return NEW;
-    return isRefilled ? REFILLED : LOST;
+    if (!isCertain()) return Loss.NEW;
+    return isRefilled ? Loss.REFILLED : Loss.LOST;
   }
 }

@@ -1,9 +1,9 @@
 package harbor.node.recovery;
 
-import static java.util.stream.Collectors.joining;
-
 import harbor.node.commit.Group;
 import harbor.node.commit.StoredHistory;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.store.Store;
 import harbor.node.time.Clock;
 import harbor.room.event.EventId;
@@ -11,10 +11,11 @@ import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.sync.lane.Arrival;
 import harbor.sync.time.BoundedMap;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers that the disk was lost, until the node has caught up with someone. What sync knows of
@@ -22,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  * history look whole.
  */
 public final class Recovery {
-  private static final String NOTE = "recovering";
-  private static final String RESTORED_NOTE = "restored";
-  private static final String SIGNED_NOTE = "recovering.signed";
+  private static final Note<Stage> NOTE = new Note<>("recovering", Stage.CODEC);
+  private static final Note<Boolean> RESTORED_NOTE = Note.flag("restored", "yes");
+  private static final Note<List<EventId>> SIGNED_NOTE = new Note<>("recovering.signed", Codec.IDS);
   private static final int SIGNED_ROOMS_NOTED_MAX = 256;
 
   /** The first neighbours to answer may lack something too. The others get this long to say so. */
@@ -40,20 +41,16 @@ public final class Recovery {
   private static final long WAIT_MILLIS = 120_000;
 
   private enum Stage {
-    OVER(null),
-    BEGUN("yes"),
+    /** It is noted by removing the note. */
+    OVER,
+    BEGUN,
     /** Others are known to hold what the node lacks, and some of that may be its own. */
-    SAW_GAPS("gaps");
+    SAW_GAPS;
 
-    final @Nullable String note;
-
-    Stage(@Nullable String note) {
-      this.note = note;
-    }
-
-    static Stage of(@Nullable String note) {
-      return note == null ? OVER : note.equals(SAW_GAPS.note) ? SAW_GAPS : BEGUN;
-    }
+    static final Codec<Stage> CODEC =
+        new Codec<>(
+            word -> word.equals("gaps") ? SAW_GAPS : BEGUN,
+            stage -> stage == SAW_GAPS ? "gaps" : "yes");
   }
 
   private final Clock clock;
@@ -76,25 +73,23 @@ public final class Recovery {
 
   public Recovery(Store store, Clock clock) {
     this.clock = clock;
-    this.noted = Stage.of(store.note(NOTE));
+    this.noted = NOTE.readOr(store, Stage.OVER);
     this.stage = noted;
-    this.restoreNoted = store.note(RESTORED_NOTE) != null;
+    this.restoreNoted = RESTORED_NOTE.isIn(store);
     this.restored = restoreNoted;
     this.unprovedAt = clock.steadyMillis();
     this.fedAt = clock.steadyMillis();
-    String rooms = isUnderway() ? store.note(SIGNED_NOTE) : null;
-    if (rooms != null)
-      for (String room : rooms.split(" ", -1)) signedRooms.add(EventId.parse(room));
+    if (isUnderway()) signedRooms.addAll(SIGNED_NOTE.readOr(store, List.of()));
     this.signedRoomsNoted = signedRooms.size();
   }
 
   public static boolean isNoted(Store store) {
-    return store.note(NOTE) != null || store.note(RESTORED_NOTE) != null;
+    return NOTE.isIn(store) || RESTORED_NOTE.isIn(store);
   }
 
   public static void noteRestore(Store store) {
-    store.putNote(RESTORED_NOTE, "yes");
-    store.putNote(SIGNED_NOTE, null);
+    RESTORED_NOTE.write(store, true);
+    SIGNED_NOTE.remove(store);
     store.commit();
   }
 
@@ -156,13 +151,13 @@ public final class Recovery {
 
   public void write(StoredHistory storage, DeviceId self) {
     if (restoreNoted && !restored) {
-      storage.store.putNote(RESTORED_NOTE, null);
+      RESTORED_NOTE.remove(storage.store);
       storage.group().answers.add(() -> restoreNoted = false);
     }
     writeSignedRooms(storage, self);
     Stage written = stage;
     if (written == noted) return;
-    storage.store.putNote(NOTE, written.note);
+    NOTE.write(storage.store, written == Stage.OVER ? null : written);
     storage.group().answers.add(() -> noted = written);
   }
 
@@ -176,8 +171,7 @@ public final class Recovery {
     }
     int count = Math.min(signed.size(), SIGNED_ROOMS_NOTED_MAX);
     if (count == signedRoomsNoted) return;
-    String rooms = signed.stream().limit(count).map(EventId::toString).collect(joining(" "));
-    storage.store.putNote(SIGNED_NOTE, count == 0 ? null : rooms);
+    SIGNED_NOTE.write(storage.store, count == 0 ? null : new ArrayList<>(signed).subList(0, count));
     storage.group().answers.add(() -> signedRoomsNoted = count);
   }
 }

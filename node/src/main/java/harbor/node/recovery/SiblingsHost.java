@@ -8,6 +8,7 @@ import harbor.node.replication.Continuity;
 import harbor.node.replication.Log;
 import harbor.node.replication.Mark;
 import harbor.node.replication.Siblings;
+import harbor.node.store.Note;
 import harbor.room.identity.UserId;
 import harbor.sync.Sync;
 import java.util.Set;
@@ -23,7 +24,7 @@ public record SiblingsHost(
     DiskProbe disk,
     Consumer<Write> chores)
     implements Siblings.Host {
-  private static final String NOTE = "sibling/";
+  private static final Note<Mark> NOTE = new Note<>("sibling/", Mark.CODEC);
 
   @Override
   public Set<UserId> gateways() {
@@ -32,14 +33,14 @@ public record SiblingsHost(
 
   @Override
   public Mark markOf(UserId sibling) {
-    return Mark.parse(archive.store.note(NOTE + sibling));
+    return NOTE.of(sibling).readOr(archive.store, Mark.START);
   }
 
   /** If the disk is full, the next start only has more to check. */
   @Override
   public void saveMark(UserId sibling, Mark mark) {
     chores.accept(
-        new UnsignedWrite(() -> archive.store.putNote(NOTE + sibling, mark.note()), refusal -> {}));
+        new UnsignedWrite(() -> NOTE.of(sibling).write(archive.store, mark), refusal -> {}));
   }
 
   @Override

@@ -3,6 +3,7 @@ package harbor.node.replication;
 import harbor.node.commit.Group;
 import harbor.node.commit.StoredHistory;
 import harbor.node.replication.LogExchange.Standby;
+import harbor.node.store.Note;
 import harbor.node.time.Clock;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * on their stream if they have one.
  */
 public final class GatewayLogs {
-  private static final String NOTE = "log/";
+  private static final Note<Mark> NOTE = new Note<>("log/", Mark.CODEC);
   private static final String PURPOSE = "logs";
   private static final long SAVE_GAP_MILLIS = 10_000;
   private static final long SEARCH_GAP_MILLIS = 2_000;
@@ -68,7 +69,7 @@ public final class GatewayLogs {
   private final Map<DeviceId, Peer> peers = new LinkedHashMap<>();
 
   /** The marks that have moved since the last save, by their notes' keys. */
-  private final Map<String, Mark> unsaved = new HashMap<>();
+  private final Map<Note<Mark>, Mark> unsaved = new HashMap<>();
 
   /** At a gateway, the home server that it last dialled, though the line may have failed since. */
   private @Nullable Peer dialled;
@@ -112,12 +113,12 @@ public final class GatewayLogs {
   }
 
   private Peer open(Neighbour other) {
-    String key = keyOf(other.device);
+    Note<Mark> key = keyOf(other.device);
     int bytesMax = SideChannel.datagramBytesMax(other.lane) - SealedChannel.OVERHEAD_BYTES;
     LogExchange logs =
         new LogExchange(
             log,
-            unsaved.getOrDefault(key, Mark.parse(storage.store.note(key))),
+            unsaved.getOrDefault(key, key.readOr(storage.store, Mark.START)),
             LogExchange.Pace.thrifty(bytesMax),
             datagram -> channel.send(datagram, other),
             clock.steadyMillis());
@@ -129,8 +130,8 @@ public final class GatewayLogs {
   }
 
   /** A home server that has lost its whole folder has a new device, and must be shown the mark. */
-  private String keyOf(DeviceId other) {
-    return NOTE + (storage.isHome ? other : other.user());
+  private Note<Mark> keyOf(DeviceId other) {
+    return NOTE.of(storage.isHome ? other : other.user());
   }
 
   public static boolean isNew(Event event, StoredHistory storage) {
@@ -251,7 +252,7 @@ public final class GatewayLogs {
     log.write();
     if (unsaved.isEmpty() || clock.steadyMillis() - savedAt < SAVE_GAP_MILLIS) return;
     savedAt = clock.steadyMillis();
-    unsaved.forEach((key, mark) -> storage.store.putNote(key, mark.note()));
+    unsaved.forEach((key, mark) -> key.write(storage.store, mark));
     unsaved.clear();
   }
 

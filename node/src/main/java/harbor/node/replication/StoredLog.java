@@ -1,6 +1,8 @@
 package harbor.node.replication;
 
 import harbor.node.commit.StoredHistory;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.room.History;
 import harbor.room.event.EventId;
 import harbor.room.graph.ArrivalOrder;
@@ -10,10 +12,10 @@ import java.util.stream.Collectors;
 
 /** A server's store as a {@link Log}, with the two notes that go with it. */
 public final class StoredLog implements Log {
-  private static final String GENERATION_NOTE = "log.generation";
+  private static final Note<Integer> GENERATION_NOTE = new Note<>("log.generation", Codec.INT);
 
   /** A store of an earlier release has none, and has been in service. */
-  private static final String UNTRIED_NOTE = "log.untried";
+  private static final Note<Boolean> UNTRIED_NOTE = Note.flag("log.untried", "yes");
 
   private static final int GENERATIONS_LOST_MAX = 1_000;
 
@@ -27,10 +29,9 @@ public final class StoredLog implements Log {
 
   public StoredLog(StoredHistory storage, boolean isEmpty) {
     this.storage = storage;
-    String note = storage.store.note(GENERATION_NOTE);
-    generation = note == null ? 0 : Integer.parseInt(note);
+    generation = GENERATION_NOTE.readOr(storage.store, 0);
     notedGeneration = generation;
-    notedUntried = storage.store.note(UNTRIED_NOTE) != null;
+    notedUntried = UNTRIED_NOTE.isIn(storage.store);
     isUntried = notedUntried || (isEmpty && storage.isHost && !storage.isHome);
   }
 
@@ -92,8 +93,8 @@ public final class StoredLog implements Log {
     int dueGeneration = generation;
     boolean dueUntried = isUntried;
     if (dueGeneration == notedGeneration && dueUntried == notedUntried) return;
-    storage.store.putNote(GENERATION_NOTE, Integer.toString(dueGeneration));
-    storage.store.putNote(UNTRIED_NOTE, dueUntried ? "yes" : null);
+    GENERATION_NOTE.write(storage.store, dueGeneration);
+    UNTRIED_NOTE.write(storage.store, dueUntried ? true : null);
     storage
         .group()
         .answers

@@ -2,15 +2,18 @@ package harbor.node.showing;
 
 import harbor.node.commit.UnsignedWrite;
 import harbor.node.commit.Write;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.store.Store;
 import harbor.room.Refused;
 import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
 import harbor.sync.time.BoundedMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +23,17 @@ import org.jspecify.annotations.Nullable;
  * has shown, and one phone once a server has counted that.
  */
 final class ShowingCounts {
-  private static final String NOTE = "showings";
+  private static final Note<Map<EventId, Numbers>> NOTE =
+      new Note<>("showings", Numbers.CODEC.byId());
   private static final int PINS_MAX = 16;
+
+  private record Numbers(int pages, int phones) {
+    static final Codec<Numbers> CODEC =
+        Codec.fields(
+            " ",
+            fields -> new Numbers(Integer.parseInt(fields[0]), Integer.parseInt(fields[1])),
+            numbers -> List.of(numbers.pages, numbers.phones));
+  }
 
   static final class Count {
     int pages;
@@ -44,14 +56,14 @@ final class ShowingCounts {
   Map<EventId, Count> all() {
     if (counts != null) return counts;
     Map<EventId, Count> stored = new BoundedMap<>(PINS_MAX);
-    String note = store.note(NOTE);
-    for (String line : note == null ? new String[0] : note.split("\n", -1)) {
-      String[] fields = line.split(" ", -1);
-      Count count = new Count();
-      count.pages = Integer.parseInt(fields[1]);
-      count.phones = Integer.parseInt(fields[2]);
-      stored.put(EventId.parse(fields[0]), count);
-    }
+    NOTE.readOr(store, Map.of())
+        .forEach(
+            (pin, numbers) -> {
+              Count count = new Count();
+              count.pages = numbers.pages;
+              count.phones = numbers.phones;
+              stored.put(pin, count);
+            });
     counts = stored;
     return stored;
   }
@@ -64,8 +76,8 @@ final class ShowingCounts {
     Count count = of(pin);
     change.accept(count);
     all().put(pin, count);
-    StringJoiner lines = new StringJoiner("\n");
-    all().forEach((id, each) -> lines.add(id + " " + each.pages + " " + each.phones));
-    chores.accept(new UnsignedWrite(() -> store.putNote(NOTE, lines.toString()), whenDurable));
+    Map<EventId, Numbers> note = new LinkedHashMap<>();
+    all().forEach((id, each) -> note.put(id, new Numbers(each.pages, each.phones)));
+    chores.accept(new UnsignedWrite(() -> NOTE.write(store, note), whenDurable));
   }
 }

@@ -4,6 +4,8 @@ import harbor.node.commit.BackgroundWriter;
 import harbor.node.commit.NotedIds;
 import harbor.node.commit.Request;
 import harbor.node.commit.StoredHistory;
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.History;
@@ -20,6 +22,7 @@ import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.sync.time.Timers;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -34,7 +37,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RulesVersion implements BackgroundWriter {
   private static final Logger LOG = LoggerFactory.getLogger(RulesVersion.class);
-  private static final String NOTE = "rules";
+  private static final Note<List<EventId>> NOTE = new Note<>("rules", Codec.IDS);
 
   private final StoredHistory storage;
   private final Signing signing;

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import harbor.node.commit.Group;
 import harbor.node.commit.Request;
 import harbor.node.commit.StoredHistory;
+import harbor.node.store.Codec;
 import harbor.node.store.Delivery;
+import harbor.node.store.Note;
 import harbor.node.store.OwnEvent;
 import harbor.node.time.Clock;
 import harbor.room.Action;
@@ -29,6 +31,8 @@ public record Signing(
     TimeCreditor timeCreditor,
     KeptListSigner keptLists,
     Clock clock) {
+  private static final Note<EventId> LAST_SIGNED = new Note<>("signed.", Codec.ID);
+
   /** Each follows 16 concurrent acts. */
   private static final int LINKING_EVENTS_MAX = 16;
 
@@ -92,16 +96,14 @@ public record Signing(
     group.answers.add(() -> readiness.signed(event.device(), request.room()));
     OwnEvent own = new OwnEvent(event.id(), request.transaction(), Delivery.ONLY_ON_THIS_DEVICE);
     archive.store.putOwn(own);
-    if (event.kind() != Kind.CREATE)
-      archive.store.putNote(lastSignedKey(request), event.id().toString());
+    if (event.kind() != Kind.CREATE) lastSignedNote(request).write(archive.store, event.id());
     group.deliveries.add(own);
     group.signed.add(new Group.Signed(event.device(), request.room()));
     return event;
   }
 
   private RoomEvent compose(Request request) throws Refused {
-    String note = archive.store.note(lastSignedKey(request));
-    EventId lastSigned = note == null ? null : EventId.parse(note);
+    EventId lastSigned = lastSignedNote(request).read(archive.store);
     timeCreditor.prepareFor(request.author(), request.room());
     long now = archive.time.dateToSign(request.room(), request.action());
     long time = timeMin(request, lastSigned);
@@ -124,7 +126,7 @@ public record Signing(
     return Math.max(time, archive.time.estimateAfterLoss(lastOwn, archive.history()));
   }
 
-  private static String lastSignedKey(Request request) {
-    return "signed." + request.author().id() + "." + request.room();
+  private static Note<EventId> lastSignedNote(Request request) {
+    return LAST_SIGNED.of(request.author().id() + "." + request.room());
   }
 }

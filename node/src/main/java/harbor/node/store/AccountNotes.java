@@ -4,11 +4,12 @@ import harbor.room.identity.UserId;
 
 /** Where the store keeps each person's account record. */
 public final class AccountNotes {
-  public static final String PREFIX = "account/";
+  /** JSON, which only the client API reads. */
+  public static final Note<String> ALL = new Note<>("account/", Codec.TEXT);
 
   private AccountNotes() {}
 
-  public static String of(UserId user) {
-    return PREFIX + user;
+  public static Note<String> of(UserId user) {
+    return ALL.of(user);
   }
 }

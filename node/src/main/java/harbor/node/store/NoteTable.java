@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The notes of an {@link SqlStore}. */
 final class NoteTable implements StorePart, IndexedTable.Index {
-  record Note(String name, String value) {}
+  record Entry(String name, String value) {}
 
   private static final int CACHED_MAX = 1_024;
   private static final int CACHED_CHARS_MAX = 512;
 
-  static final RowFormat<Note> FORMAT =
+  static final RowFormat<Entry> FORMAT =
       new RowFormat<>() {
         @Override
         public String table() {
@@ -28,7 +28,7 @@ final class NoteTable implements StorePart, IndexedTable.Index {
         }
 
         @Override
-        public @Nullable Object[] values(Note note) {
+        public @Nullable Object[] values(Entry note) {
           return new Object[] {note.name(), note.value()};
         }
 
@@ -38,32 +38,32 @@ final class NoteTable implements StorePart, IndexedTable.Index {
         }
 
         @Override
-        public Note read(Database.Row row) {
+        public Entry read(Database.Row row) {
           String value = row.text(1);
           if (value == null) throw StorageException.damaged("a note has no value");
-          return new Note(requireNonNull(row.text(0)), value);
+          return new Entry(requireNonNull(row.text(0)), value);
         }
 
         @Override
-        public byte[] entry(Note note) {
+        public byte[] entry(Entry note) {
           return new WireWriter().fixed(Integer.BYTES, HashIndex.keyOf(note.name())).toBytes();
         }
 
         @Override
-        public boolean isWorthCaching(Note note) {
+        public boolean isWorthCaching(Entry note) {
           return note.name().length() + note.value().length() <= CACHED_CHARS_MAX;
         }
       };
 
   private final HashIndex byName = new HashIndex();
-  private final IndexedTable<Note> table;
+  private final IndexedTable<Entry> table;
 
   NoteTable(CommitGroup group) {
     table = new IndexedTable<>(group, FORMAT, this, CACHED_MAX);
   }
 
   @Override
-  public IndexedTable<Note> table() {
+  public IndexedTable<Entry> table() {
     return table;
   }
 
@@ -83,18 +83,18 @@ final class NoteTable implements StorePart, IndexedTable.Index {
     if (value == null) {
       if (position != 0) table.set(position, null);
     } else if (position == 0) {
-      table.set(table.vacancy(), new Note(name, value));
+      table.set(table.vacancy(), new Entry(name, value));
     } else {
-      table.revise(position, new Note(name, value));
+      table.revise(position, new Entry(name, value));
     }
   }
 
   @Nullable String get(String name) {
-    Note note = table.first(byName.find(HashIndex.keyOf(name)), isNamed(name));
+    Entry note = table.first(byName.find(HashIndex.keyOf(name)), isNamed(name));
     return note == null ? null : note.value();
   }
 
-  private static Predicate<Note> isNamed(String name) {
+  private static Predicate<Entry> isNamed(String name) {
     return note -> HashIndex.isSameText(name, note.name());
   }
 }

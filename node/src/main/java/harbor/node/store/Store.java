@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * durable with one sync. Any method may throw {@link StorageException}; the store has then rolled
  * back to the last commit, and is usable again. Single-threaded.
  */
-public interface Store extends AutoCloseable {
+public interface Store extends Note.Source, AutoCloseable {
   EventStore events();
 
   /** Adds the record, or replaces the one with its id. */
@@ -23,9 +23,10 @@ public interface Store extends AutoCloseable {
   /** The own events that have not reached the home server, in the order that they were made. */
   List<OwnEvent> ownUnderway();
 
-  /** Small facts that belong to this node alone, such as its clients' sessions. Null removes. */
+  /** Stores the text of a {@link Note}, which alone calls it. Null removes. */
   void putNote(String key, @Nullable String value);
 
+  @Override
   @Nullable String note(String key);
 
   /** Reads every row, and so fails if any is damaged. It takes as long as the store is large. */

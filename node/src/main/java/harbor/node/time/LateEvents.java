@@ -1,5 +1,7 @@
 package harbor.node.time;
 
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.store.Store;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
@@ -22,6 +24,8 @@ import java.util.function.Consumer;
  * late leaves it open, and is <em>doubtful</em> until a neighbour says that it had it on time.
  */
 final class LateEvents {
+  private static final Note<Long> NOTE = new Note<>("doubted.", Codec.LONG);
+
   /** Clocks that count as right differ by less, the delay of a message included. */
   static final long CLOCK_ERROR_MILLIS = 30_000;
 
@@ -97,7 +101,7 @@ final class LateEvents {
   void copyToStore(Consumer<Runnable> afterCommit) {
     if (uncopied.isEmpty()) return;
     List<EventId> rooms = new ArrayList<>(uncopied);
-    for (EventId room : rooms) store.putNote(noteOf(room), Long.toString(doubtedUpTo(room)));
+    for (EventId room : rooms) NOTE.of(room).write(store, doubtedUpTo(room));
     afterCommit.accept(() -> rooms.forEach(uncopied::remove));
   }
 
@@ -107,11 +111,6 @@ final class LateEvents {
   }
 
   private long load(EventId room) {
-    String note = store.note(noteOf(room));
-    return note == null ? 0 : Long.parseLong(note);
-  }
-
-  private static String noteOf(EventId room) {
-    return "doubted." + room;
+    return NOTE.of(room).readOr(store, 0L);
   }
 }

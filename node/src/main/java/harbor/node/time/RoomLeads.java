@@ -1,5 +1,7 @@
 package harbor.node.time;
 
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.store.Store;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
@@ -18,6 +20,8 @@ import java.util.function.LongUnaryOperator;
  * backup or a standby.
  */
 final class RoomLeads {
+  private static final Note<Long> NOTE = new Note<>("lead.", Codec.LONG);
+
   /** In place of its author's number, which no room has, it makes a room's id its lead's key. */
   private static final int KEY_BITS = EventId.BADGE_NUMBER_MAX + 1;
 
@@ -47,8 +51,7 @@ final class RoomLeads {
   private long load(EventId room) {
     EventId key = keyOf(room);
     if (marks.has(key) && !sharesStore) return marks.get(key);
-    String note = store.note(noteOf(room));
-    return Math.max(marks.get(key), note == null ? 0 : Long.parseLong(note));
+    return Math.max(marks.get(key), NOTE.of(room).readOr(store, 0L));
   }
 
   void set(EventId room, long lead) {
@@ -76,15 +79,11 @@ final class RoomLeads {
   void copyToStore(Consumer<Runnable> afterCommit) {
     if (uncopied.isEmpty()) return;
     List<EventId> rooms = new ArrayList<>(uncopied);
-    for (EventId room : rooms) store.putNote(noteOf(room), Long.toString(of(room)));
+    for (EventId room : rooms) NOTE.of(room).write(store, of(room));
     afterCommit.accept(() -> rooms.forEach(uncopied::remove));
   }
 
   private static EventId keyOf(EventId room) {
     return new EventId(room.high(), room.middle(), room.low() | KEY_BITS);
-  }
-
-  private static String noteOf(EventId room) {
-    return "lead." + room;
   }
 }

@@ -1,14 +1,16 @@
 package harbor.node.time;
 
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.node.store.Store;
 import harbor.room.event.EventId;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
 import java.util.function.Consumer;
 
 /** A copy in the store of what the {@link VenueClock} keeps among the marks, for a backup. */
 final class TimeNote {
-  private static final String NOTE = "venue.time";
+  private static final Note<List<Long>> NOTE = new Note<>("venue.time", Codec.LONG.list(" "));
   private static final List<EventId> KEYS =
       List.of(
           OrderMarks.CORRECTION,
@@ -29,10 +31,9 @@ final class TimeNote {
 
   /** Fills in marks that were lost. Returns whether it did. */
   boolean restore() {
-    String note = marks.has(OrderMarks.TIME_BASIS) ? null : store.note(NOTE);
+    List<Long> note = marks.has(OrderMarks.TIME_BASIS) ? null : NOTE.read(store);
     if (note == null) return false;
-    String[] values = note.split(" ", -1);
-    for (int i = 0; i < KEYS.size(); i++) marks.put(KEYS.get(i), Long.parseLong(values[i]));
+    for (int i = 0; i < KEYS.size(); i++) marks.put(KEYS.get(i), note.get(i));
     return true;
   }
 
@@ -43,9 +44,9 @@ final class TimeNote {
   /** As {@link RoomLeads#copyToStore}. */
   void copyToStore(Consumer<Runnable> afterCommit) {
     if (!stale) return;
-    StringJoiner values = new StringJoiner(" ");
-    for (EventId key : KEYS) values.add(Long.toString(marks.get(key)));
-    store.putNote(NOTE, values.toString());
+    List<Long> values = new ArrayList<>();
+    for (EventId key : KEYS) values.add(marks.get(key));
+    NOTE.write(store, values);
     afterCommit.accept(() -> stale = false);
   }
 }

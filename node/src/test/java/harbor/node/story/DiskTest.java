@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harbor.node.Listener;
 import harbor.node.folder.LagFile;
+import harbor.node.store.Codec;
 import harbor.node.store.MemoryStore;
+import harbor.node.store.Note;
 import harbor.node.store.StorageException;
 import harbor.room.Action;
 import harbor.room.Refused;
@@ -135,7 +137,10 @@ class DiskTest {
     Reply second = new Reply();
     ana.tell(
         replica ->
-            replica.putNote("k", "v", refusal -> replica.submit(ana.request(HELLO, null), second)));
+            replica.putNote(
+                new Note<>("k", Codec.TEXT),
+                "v",
+                refusal -> replica.submit(ana.request(HELLO, null), second)));
     venue.pass(0);
     assertThat(ana.timeline()).containsExactly(second.event());
   }

@@ -3,6 +3,8 @@ package harbor.node.story;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.room.Action;
 import harbor.room.event.Cut;
 import harbor.room.event.Event;
@@ -87,7 +89,8 @@ class ErasurePropertyTest {
       }
       gateway.disk.setFull(isFull);
       gateway.tell(replica -> replica.eraser().setDelay(DAY));
-      gateway.tell(replica -> replica.putNote("step", "at " + now, refusal -> {}));
+      gateway.tell(
+          replica -> replica.putNote(new Note<>("step", Codec.TEXT), "at " + now, refusal -> {}));
       pass(2_000);
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.store.AccountNotes;
+import harbor.node.store.Note;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.event.Cut;
@@ -124,20 +125,21 @@ class ErasureTest {
 
   @Test
   void anErasedPersonsOwnStateGoesAfterTheSameDay() {
-    String anas = AccountNotes.of(ana.device.user());
-    String bens = AccountNotes.of(ben.device.user());
+    Note<String> anas = AccountNotes.of(ana.device.user());
+    Note<String> bens = AccountNotes.of(ben.device.user());
     ana.act(new Action.Redact(ana.post("walrus").id()));
     venue.meet(ana, ben, gateway, olga);
-    for (String each : List.of(anas, bens)) gateway.replica().putNote(each, "{}", refusal -> {});
+    for (Note<String> each : List.of(anas, bens))
+      gateway.replica().putNote(each, "{}", refusal -> {});
     olga.actIn(EventId.VENUE, new Action.Retire(ben.device.user(), Reason.ERASED));
     venue.meet(gateway, olga);
 
     pass(23, gateway);
-    assertThat(gateway.replica().note(bens)).isNotNull();
+    assertThat(bens.read(gateway.replica())).isNotNull();
     pass(1, gateway);
 
-    assertThat(gateway.replica().note(bens)).isNull();
-    assertThat(gateway.replica().note(anas)).isNotNull();
+    assertThat(bens.read(gateway.replica())).isNull();
+    assertThat(anas.read(gateway.replica())).isNotNull();
   }
 
   @Test

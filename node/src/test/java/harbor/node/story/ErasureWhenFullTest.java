@@ -3,6 +3,8 @@ package harbor.node.story;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
 import harbor.room.Action;
 import harbor.room.event.Cut;
 import harbor.room.event.Event;
@@ -170,6 +172,7 @@ class ErasureWhenFullTest {
 
   private static void fill(Peer node) {
     node.disk.setFull(true);
-    node.tell(replica -> replica.putNote("more", "than fits", refusal -> {}));
+    node.tell(
+        replica -> replica.putNote(new Note<>("more", Codec.TEXT), "than fits", refusal -> {}));
   }
 }

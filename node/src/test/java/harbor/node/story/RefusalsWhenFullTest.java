@@ -3,7 +3,9 @@ package harbor.node.story;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Replica;
+import harbor.node.store.Codec;
 import harbor.node.store.MemoryStore;
+import harbor.node.store.Note;
 import harbor.node.store.Store;
 import harbor.node.time.Clock;
 import harbor.room.Refused;
@@ -61,7 +63,7 @@ class RefusalsWhenFullTest implements Clock {
   private void writeAfter(long pauseMillis, Replica home) {
     millis += pauseMillis;
     home.putNote(
-        "key",
+        new Note<>("key", Codec.TEXT),
         "value",
         refusal -> {
           if (refusal != null) refusals.add(refusal.reason());
