@@ -1,0 +1,5 @@
+/**
+ * Attachments, which travel apart from the events: their store, their transfer, and custody until a
+ * server has them. See docs/files.md.
+ */
+package harbor.node.media;
