@@ -44,7 +44,7 @@ The office, a revocation with its replacement, the archive and an option by `sys
 | An option that is added to `start` is lost with the next folder | The guide uses `systemctl edit` |
 | `harbor install` was silent while the node tuned Java, and `tar` complained of each file that it kept | It says what it waits for, and `tar` is quiet |
 | For any user but root, the demo printed 17 warnings of Netty's before its address. The tests had run only as root | The option is set on the platform's socket |
-| **In the first walk, one gateway's JVM crashed twice,** each time at the entry of a compiled method of the JDK's own. `harbor install` reported that, and systemd's next try worked | The likely cause is code that is patched while two emulated processors run it. That is not proved. The second walk gave each guest one processor |
+| **In the first walk, one gateway's JVM crashed twice,** each time at the entry of a compiled method of the JDK's own. `harbor install` reported that, and systemd's next try worked | The likely cause is code that is patched while two emulated processors run it. That is not proved. A second walk from fresh systems gave each guest one processor, and no step failed |
 
 ## Files as people save them
 
