@@ -198,6 +198,8 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [A review of the tests that changed with the new rules](review-of-changed-tests.md)
 - [What the new forms showed in sync](new-draws.md)
 - [The manual, and a walk through it](the-manual.md)
+- [From a ticket export to a second gateway in a dozen commands](the-short-way.md)
+- [Why `node/` has these packages, and notes a type](node-layout.md)
 - [The audit's earlier runs](earlier-audits.md)
 
 ## Measurements
