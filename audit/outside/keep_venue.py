@@ -37,8 +37,7 @@ class Venue:
         self.options, self.dice, self.ids = options, random.Random(options.seed), itertools.count()
         self.rig = rig = Rig(options.harbor, out, [*HALLS, *CORNERS, "internet"], options.loss)
         self.note: Callable[..., Line] = rig.note
-        self.homes: list[Node] = rig.add("home", ["home", "home2", "home3"][:options.homes])
-        self.gateways: list[Node] = rig.add("gateway", ["g0", "g1"])
+        self.homes, self.gateways = self.add_servers()
         self.phones: list[Node] = rig.add("organiser", ["m0"]) + rig.add("attendee", [f"p{i}" for i in range(options.phones - 1)])
         self.organiser, self.walkers, self.servers = self.phones[0], self.phones[:-2], self.homes + self.gateways
         self.postgres = Postgres() if options.postgres else None
@@ -54,6 +53,10 @@ class Venue:
         self.tasks: list[asyncio.Task[None]] = []
         self.followers: list[asyncio.Task[None]] = []
         self.over = False
+
+    def add_servers(self) -> tuple[list[Node], list[Node]]:
+        """Gives the home servers and the gateways."""
+        return self.rig.add("home", ["home", "home2", "home3"][:self.options.homes]), self.rig.add("gateway", ["g0", "g1"])
 
     def add_standby(self, holder: Node) -> list[Node]:
         standby = Node(self.rig, "standby", "home", holder.badge)

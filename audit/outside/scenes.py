@@ -12,9 +12,16 @@ STORIES = [story for part in (scenes_windows, scenes_carrying, scenes_starts) fo
 
 
 class Play(Scenes):
+    stories = STORIES
+
+    def __init__(self, options: argparse.Namespace, out: Path) -> None:
+        if unknown := set(options.only) - {name for story in self.stories for name in (story.__name__, story.__module__)}:
+            raise SystemExit(f"no such story: {unknown}")
+        super().__init__(options, out)
+
     async def run(self) -> None:
         await self.build()
-        for story in STORIES:
+        for story in self.stories:
             if not self.options.only or {story.__name__, story.__module__}.intersection(self.options.only):
                 await self.tell([story])
                 await self.dismiss_extras()
@@ -22,6 +29,4 @@ class Play(Scenes):
 
 
 async def measure(options: argparse.Namespace, out: Path) -> bool:
-    if unknown := set(options.only) - {name for story in STORIES for name in (story.__name__, story.__module__)}:
-        raise SystemExit(f"no such story: {unknown}")
     return await keep.run_and_judge(Play(options, out))

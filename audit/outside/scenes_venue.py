@@ -36,6 +36,8 @@ def status(key: str) -> Probe:
 
 
 class Scenes(Stories):
+    announcements = ""  # Only `hall` has that room.
+
     def __init__(self, options: argparse.Namespace, out: Path) -> None:
         super().__init__(options, out)
         self.extras: list[Node] = []
@@ -68,6 +70,11 @@ class Scenes(Stories):
         await gateway.start()
         self.expect("all settle", await self.until(has_everything, 120), True, gateway.name)
         return gateway
+
+    async def empty_store(self, node: Node) -> None:
+        await node.kill()
+        self.destroy(node, "store")
+        await node.start()
 
     async def let_a_day_pass(self, node: Node) -> None:
         for hours in 13, 26:

@@ -6,7 +6,7 @@ from collections import Counter
 from pathlib import Path
 
 COUNT = re.compile(r"^(?:ok|BROKEN) +(.+): (\d+) of (\d+)$", re.MULTILINE)
-PROMISE = re.compile(r"^\| ([BDEF]\d+) \|", re.MULTILINE)
+PROMISE = re.compile(r"^\| ([BDEFG]\d+) \|", re.MULTILINE)
 
 
 def coverage() -> dict[str, tuple[list[str], str]]:
