@@ -91,6 +91,7 @@ public final class Showings {
     this.counts = new ShowingCounts(storage.store, chores);
     this.poll = new ShowingPoll(new PollHost(), device.user(), side.timers, random);
     this.telling = side.timers.alarm(this::tellAServer);
+    if (!storage.isHost && !untold().isEmpty()) telling.after(SPREAD_MILLIS);
     channel.receiveWith((body, from) -> heard(ShowingMessage.decode(body), from));
   }
 
@@ -126,10 +127,15 @@ public final class Showings {
     return poll.ask(pin, wording);
   }
 
-  private void tellAServer() {
+  private List<EventId> untold() {
     List<EventId> untold = new ArrayList<>();
     for (Map.Entry<EventId, ShowingCounts.Count> each : counts.all().entrySet())
       if (each.getValue().phones == 0) untold.add(each.getKey());
+    return untold;
+  }
+
+  private void tellAServer() {
+    List<EventId> untold = untold();
     if (untold.isEmpty()) return;
     boolean isLastGone = retryMillis == RETRY_MILLIS_MAX;
     telling.after(retryMillis + random.nextInt(SPREAD_MILLIS));

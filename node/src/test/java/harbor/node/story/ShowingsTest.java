@@ -176,6 +176,22 @@ class ShowingsTest {
   }
 
   @Test
+  void aPhoneThatRestartsBeforeItHasToldAServerIsCounted() {
+    Peer east = onWifi(conference.gateway("East"));
+    Peer ana = onWifi(conference.member("Ana"));
+    announce(onWifi(organiser()));
+    lostOfTen = 10;
+    show(ana, ana.device.id());
+    conference.pass(10_000);
+
+    ana.restart();
+    lostOfTen = 0;
+    conference.pass(300_000);
+
+    assertThat(ask(east, 0)).extractingByKey("East").extracting(Tally::phones).isEqualTo(1);
+  }
+
+  @Test
   void anAttendeeIsToldNothingAndCannotCountWhatIsNoAnnouncementOrSendNonsense() {
     Peer east = onWifi(conference.gateway("East"));
     Peer eve = onWifi(conference.member("Eve"));
