@@ -19,6 +19,7 @@ The defaults are 60 messages a minute and 30 rooms an hour, with a third of each
 - **A refusal is refunded.** An outbox tries a reaction whose target is missing every two to four seconds. Five of those would have used up her whole rate, and starved her messages.
 - **The table forgets those who have rested first.** The limiter for addresses kept the last 4,096 callers. At 4,000 sends a second, that forgives a flooder after a pause of one second. It now drops whoever has her whole burst again, and only beyond 32,768 anyone else.
 - **Reports have their own bucket,** though each is a room. Someone who has just begun ten conversations can still report.
+- **A new room's invitations count too.** At first they did not, so ten rooms brought over 1,200 invitations at once. They may overdraw the bucket, since a group of over 20 could otherwise never be made. Whoever makes a group of 30 then waits 11 s to write.
 - **The limits are read at most once a second, and no send waits for that.** The first sends after a change may meet the old limit.
 
 ## What it does not stop

@@ -87,6 +87,12 @@ async def rooms_and_invitations(venue: Scenes, stage: Stage) -> None:
                            ("PUT", f"{V3}/rooms/{room}/state/m.room.member/{user}", {"membership": "invite"}))
                 passed += (await ana.call(*request))[0] == 200
         venue.expect("invitations are held to the limit", passed <= BURST + venue.rig.now() - began + 1, True, way, passed)
+    ben = await venue.newcomer(gateway)
+    await ben.join(venue.lobby.id)
+    began, passed = venue.rig.now(), 0
+    for _ in range(ROOMS_BURST):
+        passed += len(subjects) * ((await ben.post(V3 + "/createRoom", {"invite": subjects}))[0] == 200)
+    venue.expect("invitations are held to the limit", BURST <= passed <= BURST + len(subjects) + venue.rig.now() - began, True, "new rooms", passed)
 
 
 async def a_lower_limit(venue: Scenes, stage: Stage) -> None:

@@ -1,5 +1,6 @@
 package harbor.matrix;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.matrix.http.RateLimit;
@@ -11,6 +12,7 @@ import harbor.room.identity.UserId;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +102,18 @@ class SendLimitsTest {
   }
 
   @Test
+  void aNewRoomsInvitationsCountAsMessagesAndMayOverdrawOnce() {
+    String invitees =
+        IntStream.range(100, 130).mapToObj("'@u%d:harbor'"::formatted).collect(joining(","));
+    Supplier<Client.Reply> create =
+        () -> ana.call("POST", "/createRoom", "{'invite':[" + invitees + "]}");
+
+    assertThat(countOf(200, 15, create)).isOne();
+    assertThat(post(ana).json().path("retry_after_ms").asLong()).isEqualTo(11_000);
+    assertThat(countOf(200, 15, () -> ana.call("POST", "/createRoom", "{}"))).isEqualTo(9);
+  }
+
+  @Test
   void whatIsRefusedAnywayCostsNothingAndDeletingIsNeverRefused() {
     String own = ana.say(hall, "Oops");
     String toNothing =
@@ -148,7 +162,7 @@ class SendLimitsTest {
 
     for (int sender = 0; sender < 6_000; sender++) assertThat(limit.trySpend(sender)).isTrue();
 
-    assertThat(limit.spendOrWait("flooder")).isEqualTo(1_000);
+    assertThat(limit.spendOrWait("flooder", 1)).isEqualTo(1_000);
     for (int sender = 6_000; sender < 14_000; sender++) limit.spend(sender);
     assertThat(limit.trySpend("flooder")).as("beyond the bound on memory").isTrue();
   }

@@ -148,8 +148,12 @@ public final class Api {
 
   /** For what counts against an attendee's limits. */
   Endpoint limited(SendLimits.Deed deed, Endpoint endpoint) {
-    if (limits == null) return endpoint;
-    return exchange -> limits.within(deed, exchange, () -> endpoint.answer(exchange));
+    return limited(deed, 1, endpoint);
+  }
+
+  Endpoint limited(SendLimits.Deed deed, int count, Endpoint endpoint) {
+    if (limits == null || count == 0) return endpoint;
+    return exchange -> limits.within(deed, count, exchange, () -> endpoint.answer(exchange));
   }
 
   private Endpoint afterTalkIfBulk(String path, Endpoint endpoint) {

@@ -77,8 +77,11 @@ final class CreationApi {
     CreationApi asked = new CreationApi(exchange.call().body(), exchange.session().user());
     List<Action> steps = asked.steps();
     if (!asked.isSealed()
-        || !steps.contains(new Action.Configure(Body.Setting.NAME, ReportApi.ROOM_NAME)))
-      return api.limited(SendLimits.Deed.ROOM, same -> create(same, steps)).answer(exchange);
+        || !steps.contains(new Action.Configure(Body.Setting.NAME, ReportApi.ROOM_NAME))) {
+      Api.Endpoint inviting =
+          api.limited(SendLimits.Deed.MESSAGE, asked.invitees.size(), same -> create(same, steps));
+      return api.limited(SendLimits.Deed.ROOM, inviting).answer(exchange);
+    }
     Api.Endpoint report = api.limited(SendLimits.Deed.REPORT, same -> create(same, steps));
     return exchange
         .node()

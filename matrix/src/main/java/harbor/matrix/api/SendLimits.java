@@ -73,14 +73,14 @@ final class SendLimits {
    * @throws MatrixError with the time to wait
    */
   <T> CompletableFuture<T> within(
-      Deed deed, Exchange exchange, Supplier<CompletableFuture<T>> doing) {
+      Deed deed, int count, Exchange exchange, Supplier<CompletableFuture<T>> doing) {
     Badge badge = exchange.session().device().enrolment().badge();
     if (badge.role() != Role.ATTENDEE) return doing.get();
     rereadIfDue();
     RateLimit buckets = rates.get(deed.ordinal()).buckets();
     if (buckets == null) return doing.get();
     UserId user = badge.user();
-    long waitMillis = buckets.spendOrWait(user);
+    long waitMillis = buckets.spendOrWait(user, count);
     if (waitMillis > 0)
       throw new MatrixError(429, "M_LIMIT_EXCEEDED", deed.refusal)
           .retryAfter(waitMillis)
@@ -89,7 +89,7 @@ final class SendLimits {
         .thenCompose(Supplier::get)
         .whenComplete(
             (done, failure) -> {
-              if (failure != null) buckets.refund(user);
+              if (failure != null) buckets.refund(user, count);
             });
   }
 

@@ -43,14 +43,17 @@ public final class RateLimit {
 
   /** Returns false, and spends nothing, if the caller must wait. */
   public boolean trySpend(Object caller) {
-    return spendOrWait(caller) == 0;
+    return spendOrWait(caller, 1) == 0;
   }
 
-  /** Returns 0 if it has spent, and otherwise the milliseconds to wait. */
-  public synchronized long spendOrWait(Object caller) {
+  /**
+   * Returns 0 if it has spent, and otherwise the milliseconds to wait. Whoever may spend one may
+   * spend any count, and then waits the longer, since a count beyond the burst would never pass.
+   */
+  public synchronized long spendOrWait(Object caller, int count) {
     double waitMillis = waitMillis(caller);
     if (waitMillis > 0) return (long) Math.ceil(waitMillis);
-    charge(caller);
+    for (int i = 0; i < count; i++) charge(caller);
     return 0;
   }
 
@@ -77,9 +80,9 @@ public final class RateLimit {
       unseen.remove();
   }
 
-  /** Undoes one charge. */
-  public synchronized void refund(Object caller) {
-    restedAt.computeIfPresent(caller, (same, millis) -> millis - gapMillis);
+  /** Undoes so many charges. */
+  public synchronized void refund(Object caller, int count) {
+    restedAt.computeIfPresent(caller, (same, millis) -> millis - count * gapMillis);
   }
 
   private double restedAfterOneMore(Object caller) {
