@@ -185,4 +185,5 @@ async def carriers_that_fail(venue: Scenes, stage: Stage) -> None:
     await shape(gateways[0], "del")
 
 
-STORIES = [choices_across_a_split, a_stream_that_breaks, carriers_that_fail]
+# An emptied home server waits 15 minutes for the gateways that other stories have dismissed, so that story comes last.
+STORIES = [a_stream_that_breaks, carriers_that_fail, choices_across_a_split]

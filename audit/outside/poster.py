@@ -9,7 +9,7 @@ from pathlib import Path
 import keep
 from clients import EXT, V3, Guest, NoAnswer
 from life_stage import Abandoned, Stage
-from rig import HOME_ADDRESS, Node
+from rig import HOME_ADDRESS, Node, sh
 from signing import Key, raw, text
 
 WORD, ENTRIES_PER_S, READY_S = "lantern", 8, 150
@@ -55,7 +55,7 @@ class Poster(keep.Keep):
     def wire_up(self) -> None:
         super().wire_up()
         for server in self.servers:
-            shutil.copy(self.setup_of(server.name) / "poster", server.disk)
+            sh(f"cp {self.setup_of(server.name)}/poster {server.disk} && sync -f {server.disk}")
             server.flags += ["--poster", server.disk / "poster"] + ["--import", self.rig.venue / "venue.events"] * (server in self.gateways)
 
     async def run(self) -> None:
