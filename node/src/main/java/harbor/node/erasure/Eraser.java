@@ -109,6 +109,7 @@ public final class Eraser implements BackgroundWriter {
       if (each.event().isStub()) missing.suspect(each.id());
       if (mayRejectOrders(each.kind())) hasReviewedStubs = false;
     }
+    for (Placed each : storage.group().filledIn) watchOrderOf(each.id());
     if (!hasReviewedStubs || storage.group().overdrawn) stubs.forEach(missing::suspect);
     hasReviewedStubs = true;
   }

@@ -281,6 +281,27 @@ class ErasureTest {
     venue.within(60_000, () -> !has(gateway, "walrus"));
   }
 
+  @Test
+  void aTextThatCameBackGoesAgainOnceItsDeletionIsRestored() {
+    Event message = ana.post("walrus");
+    venue.meet(ana, ben, gateway, olga);
+    Cut cut = olga.replica().history().cutOf(ana.device.user());
+    ana.act(new Action.Redact(message.id()));
+    venue.meet(ana, ben, gateway);
+    pass(24, ben, olga);
+    assertThat(has(ben, "walrus")).isFalse();
+    olga.publish(venue.revoke(ana.device.user(), Reason.LOST, cut));
+    venue.air.hall(ben, olga);
+    venue.within(120_000, () -> has(ben, "walrus"));
+
+    gateway.restart();
+    venue.air.hall(ben, gateway);
+    venue.within(600_000, () -> ben.replica().history().erasures().isDeleted(message.id()));
+    pass(24, ben);
+
+    assertThat(has(ben, "walrus")).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aTextThatWasErasedHereIsSoughtOnceItsDeletionIsRejected(boolean byAnEarlierRelease) {
