@@ -9,7 +9,7 @@ from pathlib import Path
 import keep
 from clients import EXT, V3, Guest, NoAnswer
 from life_stage import Abandoned, Stage
-from rig import HOME_ADDRESS, Node, sh
+from rig import HOME_ADDRESS, Node, ash, sh
 from signing import Key, raw, text
 
 WORD, ENTRIES_PER_S, READY_S = "lantern", 8, 150
@@ -156,7 +156,7 @@ class Poster(keep.Keep):
             await asyncio.gather(*(node.crash() for node in self.rig.nodes))
             for node in self.rig.nodes:
                 shutil.rmtree(node.data)
-                shutil.move(self.rig.work / f"{node.name}.old", node.data)
+                await ash(f"mv {self.rig.work}/{node.name}.old {node.data} && sync -f {node.disk}")
                 self.note_loss(node, "what came after a backup")
             await self.rig.start_all(self.rig.nodes)
 
