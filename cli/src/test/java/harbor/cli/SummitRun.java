@@ -24,7 +24,7 @@ record SummitRun(String name, Path scenario, Path folder, Process process) {
       Pattern.compile("(Wi-Fi|Bluetooth)( \\+ internet)?, .* p90 (\\S+) s, .*");
 
   /** What it grows to anyway, by a full collection for each step (journal/test-suite.md). */
-  private static final String FIRST_HEAP = "-Xms12g -Xmn4g -XX:MetaspaceSize=256m";
+  private static final String FIRST_HEAP = "-Xms10g -Xmn3g -XX:MetaspaceSize=256m";
 
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
