@@ -5,6 +5,8 @@
 At `97b06091`, `CI=true scripts/test` took 40 to 52 minutes on 32 cores, and the cores were mostly idle. Maven ran eight modules in turn, with eight forks at most, and each module waited for its slowest class.
 Every module was first compiled again under Error Prone. The two Summits came last, one after the other. The first failure ended the run.
 
+[The suite has since grown, and was made quicker again](the-suite-in-twenty-minutes.md).
+
 The roofline is the processor time, shared among the cores, plus the build. The tests take 305 minutes of it, and the build 77 s, so 32 cores cannot do better than about 11 minutes. The three Summits are 103 of those minutes, and `AcceptanceTest` is 25.
 Three classes are long by themselves: `SummitRadiosIT`, `StockClientStoriesIT` (608 s) and `ProcessesIT` (487 s). The last two mostly wait for real time to pass.
 
