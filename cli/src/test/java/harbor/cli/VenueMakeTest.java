@@ -497,6 +497,16 @@ class VenueMakeTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"a@b, give the name", "Ana, give the email"})
+  void anOrganiserWhoCouldBeSeveralPeopleIsAskedForByWhatDiffers(String organiser, String advice)
+      throws IOException {
+    Files.writeString(conf, "name = A\norganisers = " + organiser);
+    Files.writeString(desk.resolve("attendees.csv"), "name,email\nAna,a@b\nBen,a@b\nAna,c@d");
+
+    assertThat(make(1)).hasLineCount(1).contains("venue.conf line 2: several", advice);
+  }
+
+  @ParameterizedTest
   @CsvSource({"true, 0", "false, 3600000", "true, 3600000"})
   void aTopicFromTheFileReplacesOneFromTheAppButARerunDoesNot(boolean promotes, long aheadMillis)
       throws Exception {

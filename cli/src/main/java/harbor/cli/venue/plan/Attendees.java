@@ -71,7 +71,12 @@ final class Attendees {
   Holder find(String word, Place asker) throws IOException {
     Set<List<String>> found = byNameOrEmail.getOrDefault(Holder.folded(word), Set.of());
     if (found.isEmpty()) throw asker.mistake("nobody in " + file + " is called '" + word + "'");
-    if (found.size() > 1) throw asker.mistake("several are called '" + word + "': give the email");
+    if (found.size() > 1) {
+      throw asker.mistake(
+          word.contains("@")
+              ? "several share the email " + word + ": give the name"
+              : "several are called '" + word + "': give the email");
+    }
     return requireNonNull(people.get(found.iterator().next()));
   }
 
