@@ -1,6 +1,7 @@
 package harbor.sync;
 
 import harbor.sync.held.SyncContext;
+import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +27,7 @@ final class CustodianChoice {
       LaneHandler handler = stations.get(context.random.nextInt(stations.size()));
       // Any other peer would have to fetch the event, on air that is short.
       if (tries < 4)
-        handler = stations.stream().filter(LaneHandler::isFeeder).findFirst().orElse(handler);
+        handler = stations.stream().filter(this::getsTheEventAnyway).findFirst().orElse(handler);
       Neighbour custodian = handler.hub();
       // In a quiet room a false hub is also the one heard last, so it takes a name that is real.
       if (custodian != null && tries >= 4 && tries % 2 == 0)
@@ -36,6 +37,11 @@ final class CustodianChoice {
       if (custodian != null) chosen.add(custodian);
     }
     return chosen;
+  }
+
+  private boolean getsTheEventAnyway(LaneHandler handler) {
+    Lane lane = handler.lane;
+    return handler.isFeeder() || (lane.isStream() && ports.isOnTrunk(lane.link, lane.peer));
   }
 
   private static boolean standsBy(LaneHandler handler) {

@@ -140,9 +140,11 @@ final class GatewayRoute implements Routes {
   @Override
   public void noteEvent(Event event, Neighbour from, boolean isOfOwnRoom) {
     if (context.isServer) return;
-    boolean goesUp = ports.sharesStream() && (from.lane.isToChild() || trunk.includes(from.lane));
-    if (from.lane.isStream() ? !isOfOwnRoom : goesUp)
-      context.mobileData.spend(event.bytes().length);
+    if (from.lane.isStream()) {
+      if (!isOfOwnRoom) context.mobileData.spend(event.bytes().length);
+    } else if (ports.sharesStream() && (from.lane.isToChild() || trunk.includes(from.lane))) {
+      context.mobileData.noteOffered(event);
+    }
   }
 
   /** Among a few, connections make several trees, and only slow broadcasts may join them. */

@@ -53,6 +53,11 @@ final class Ports implements Attachments {
   }
 
   @Override
+  public boolean takesOverTrunk(Link link, long peer) {
+    return trunk != null && trunk.monitor().isHandedOverTo(link, peer);
+  }
+
+  @Override
   public boolean hasJustHeardSearch() {
     return route != null && route.hasJustHeardSearch();
   }

@@ -24,6 +24,9 @@ public interface Attachments {
    */
   boolean isOnTrunk(Link link, long peer);
 
+  /** Whether this gateway has moved its trunk to the peer, from a way that still worked. */
+  boolean takesOverTrunk(Link link, long peer);
+
   /** Whether a gateway with no line has just been heard to look for a stream. */
   boolean hasJustHeardSearch();
 

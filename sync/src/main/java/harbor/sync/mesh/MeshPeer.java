@@ -126,6 +126,10 @@ public final class MeshPeer {
     return mesh.isOnTrunk(lane);
   }
 
+  boolean takesOverTrunk() {
+    return mesh.takesOverTrunk(lane);
+  }
+
   boolean isInTree() {
     return mesh.tree.isInside();
   }

@@ -162,6 +162,8 @@ final class TreePeer {
   private void open() {
     feeding = true;
     meshPeer.lane.link.setInTree(meshPeer.lane.peer, true);
+    // The last trunk has missed nothing, and this one's phone would pay to take it all home again.
+    if (meshPeer.takesOverTrunk() && !isChild() && !isCrossing()) return;
     if (!meshPeer.isFeeder() || !meshPeer.lane.link.isLossless()) meshPeer.recall(this::wants);
   }
 

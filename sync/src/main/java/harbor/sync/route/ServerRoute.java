@@ -134,8 +134,7 @@ public final class ServerRoute {
    * @param isOwn this node is that gateway
    */
   void judge(Neighbour side, BeatRequest.Verdict verdict, boolean isOwn) {
-    RouteLane lane = known.get(side.lane);
-    RouteLane.Heard entry = lane == null ? null : lane.of(side);
+    RouteLane.Heard entry = heardFrom(side);
     if (entry == null || verdict == BeatRequest.Verdict.NONE) return;
     // A server may refuse an event, so stores that stay apart never put the only way out of reach.
     switch (verdict) {
@@ -185,6 +184,16 @@ public final class ServerRoute {
 
   boolean leadsHome() {
     return mine.leadsHome();
+  }
+
+  boolean leadsHomeBy(Neighbour side) {
+    RouteLane.Heard entry = heardFrom(side);
+    return entry != null && entry.offer().leadsHome();
+  }
+
+  private RouteLane.@Nullable Heard heardFrom(Neighbour side) {
+    RouteLane lane = known.get(side.lane);
+    return lane == null ? null : lane.of(side);
   }
 
   /** What the next hop says of the rest of the way. */

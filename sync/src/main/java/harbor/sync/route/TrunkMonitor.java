@@ -2,6 +2,7 @@ package harbor.sync.route;
 
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.link.Link;
 import harbor.sync.route.BeatRequest.Verdict;
 import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
@@ -48,6 +49,8 @@ public final class TrunkMonitor {
   private @Nullable Neighbour way;
   private Verdict verdict = Verdict.NONE;
   private boolean hasJustFailed;
+  private boolean isProved;
+  private boolean wasHandedOver;
   private long serial;
   private long askedAt = Timers.LONG_AGO;
   private long unansweredSince = Timers.NEVER;
@@ -75,6 +78,11 @@ public final class TrunkMonitor {
     return difference != null;
   }
 
+  /** Whether the way is by this peer, and the last one carried all and still leads home. */
+  public boolean isHandedOverTo(Link link, long peer) {
+    return wasHandedOver && way != null && way.lane.link == link && way.lane.peer == peer;
+  }
+
   boolean awaits(long beatsSerial) {
     return asked.containsKey(beatsSerial);
   }
@@ -89,6 +97,7 @@ public final class TrunkMonitor {
     if (isLevel) route.judge(request.way, Verdict.CARRIES, true);
     if (request.way != way) return;
     hasJustFailed &= !isLevel;
+    isProved = isLevel;
     unansweredSince = beat.serial() == serial ? Timers.NEVER : askedAt;
     verdict = isLevel ? Verdict.CARRIES : Verdict.NONE;
     if (difference != null && difference.upToClock != request.upToClock) return;
@@ -128,6 +137,8 @@ public final class TrunkMonitor {
   }
 
   private void startOver(@Nullable Neighbour next) {
+    wasHandedOver = isProved && way != null && route.leadsHomeBy(way);
+    isProved = false;
     way = next;
     verdict = Verdict.NONE;
     askedAt = Timers.LONG_AGO;

@@ -24,6 +24,11 @@ abstract class FewAttachments implements Attachments {
   }
 
   @Override
+  public boolean takesOverTrunk(Link link, long peer) {
+    return false;
+  }
+
+  @Override
   public boolean hasJustHeardSearch() {
     return false;
   }

@@ -18,6 +18,8 @@ import java.util.Random;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node of a trunk at a time. The test plays its neighbours. */
 class TrunkTest {
@@ -39,6 +41,25 @@ class TrunkTest {
     assertThat(requestsOn(stream)).extracting(BeatRequest::serial).containsExactly(7L);
     assertThat(signedOn(radio, Beat.KIND)).hasSize(1);
     assertThat(phone.sync.mobileData().spentBytes()).isBetween(300L, 400L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPhoneCountsTheTrunksTalkOnlyIfItCrosses(boolean hasHomeNamedIt) {
+    Rig phone = onlinePhone();
+    phone.hear(radio, Samples.BEN, request(Samples.GATEWAY, 7));
+    phone.pass(100);
+    long before = phone.sync.mobileData().spentBytes();
+    Event talk = Samples.numbered(1);
+
+    if (hasHomeNamedIt)
+      phone.hear(stream, Samples.HOME, new Item.Have(Item.Tone.LIVE, List.of(talk.id().hint())));
+    for (Item slice : Item.Slice.cut(talk, 200, false, false, 0))
+      phone.hear(radio, Samples.BEN, slice);
+    phone.pass(500);
+
+    assertThat(stream.sent(Item.Slice.class).isEmpty()).isEqualTo(hasHomeNamedIt);
+    assertThat(phone.sync.mobileData().spentBytes() == before).isEqualTo(hasHomeNamedIt);
   }
 
   @Test
