@@ -45,7 +45,29 @@ These are runs of the finished step, one for each line. Each kept every promise.
 | | 15 | 5.4 s | 2.75 MB | 2.91 MB | |
 
 On real processes, on a busy machine, three phones with mobile data were two and three hops from two gateways. One was frozen, and the other two were killed 5 s before it woke. No message then waited over 11.1 s. With a liar on the gateways' Wi-Fi, none waited over 4 s once a phone was online.
-So few radios keep their crossings, so those runs show the route, the beats and the sweeps. The saving in mobile data has been seen only in the simulator.
+So few radios keep their crossings, so those runs show the route, the beats and the sweeps.
+
+## Mobile data on real processes
+
+    ./harbor bench split s --seed 601
+
+Four phones have mobile data, and 20 messages a second are said by browsers on both sides. One copy with its headers is about 320 bytes. The phones paid two to three times that, and all of them paid. A log of every frame showed three causes.
+
+| What was seen | Cause | Mend |
+| --- | --- | --- |
+| Phones off the trunk each fetched half of the home server's talk | A home server with no gateway wants custody for its guests' messages, and asked a new random stream at each try. Each phone then fetched a deposit | It asks the trunk's phone, which has them anyway |
+| The trunk passed through all four phones in three seconds | Each was named the last 30 s, which is 450 events, and was charged for all, though the home server had them and few crossed. That was a whole turn | An event counts when it leaves on the stream |
+| A phone that took its turn sent up to 200 events that were home already | The same naming | None after a way that was proved and still leads home |
+
+| Bytes for each message | The uplink fails | The busiest phone dies |
+| --- | --- | --- |
+| Before: seed 501, and seed 601 twice | 1,030, 615, 733 | 801, 861, 669 |
+| All three mends: seeds 601, 602, 603 | 598, 562, 490 | 560, 513, 611 |
+
+That is 1.5 to 1.9 copies. The machine was busy, and the mends were not measured apart. No message waited over 16 s, before or after.
+What is left is mostly the 6 s in which two trunks overlap, since a first turn lasts only 18 s at this rate, and the deposits of the seconds before there is a trunk.
+
+**Naming nothing to any new trunk failed.** It cost as little, but on one seed of two the outage's first messages took 41 s. The gateway's first sweep went into a stream that was dying, and the next came 30 s later, as it does on a channel that seems full.
 
 ## What went wrong on the way
 

@@ -57,9 +57,18 @@ With 100 phones, 20 Mbit/s and 5% loss, and the serial collector, the p90s were 
 ## The outage with browsers on both sides
 
 `bench split` has two gateways, 400 browsers, four phones on the Wi-Fi with streams of their own, and four more with mobile data, of which the busiest is killed. It has no Bluetooth. On seed 501 nothing was lost, and the longest wait was 10 s after the uplink failed and 15 s after the kill.
-Mobile data took 1,030 and then 801 bytes for each message, where one copy with its headers is about 320. All the phones with mobile data paid, and not only the bridge, so the simulator's twice the floor is **not confirmed**.
+Mobile data took 1,030 and then 801 bytes for each message, where one copy with its headers is about 320. All the phones with mobile data paid, and not only the bridge. [Three mends](one-trunk.md#mobile-data-on-real-processes) have brought that under two copies.
 
 ## What failed
 
 The final runs on three new seeds shared a machine whose cores waited for their host for longer than they worked, and too many ran side by side. Those of the line, the backlog and the split are void as timings: waits reached 176 s.
-They do show that overloaded servers, between which browsers keep moving, give a sender's messages out of turn (22 to 668 deliveries a run). One run lacked 49 deliveries at its end. Neither was traced. The line's figures above therefore rest on two runs.
+They do show that overloaded servers, between which browsers keep moving, give a sender's messages out of turn (22 to 668 deliveries a run). One run lacked 49 deliveries at its end. [The first is traced](overtaken-after-a-move.md#a-second-cause-which-was-traced).
+
+## The 49 deliveries
+
+That run's record is gone, so `bench line` was run with one to three servers at a time stopped, and each reader's moves logged. With stops of up to 5 s, three runs with some 3,500 moves lacked nothing. With stops of up to 22 s, deliveries were missing, for two reasons that both lie in the benchmark.
+
+- **A reader scrolled back only once.** Those whose logs were read had moved again after that, and been given a limited timeline, which they left unread. They now scroll after each.
+- **A share stops after 25 s without news.** In one run the gateways stood still for longer, so the home server's readers stopped, and its history was read, as the backlog began to cross. This is left as it is.
+
+After the first mend, one run with such stops and 750 moves ended whole, and the other is the run just described. No loss by a server was seen. That the 49 had one of these causes is inferred.
