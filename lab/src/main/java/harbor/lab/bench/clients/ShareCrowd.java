@@ -143,7 +143,7 @@ final class ShareCrowd implements AutoCloseable {
       Guest guest = guests.get(step.who().number());
       if (guest == null) continue;
 
-      stage.tally.lateness.addSince(due);
+      guest.loop.execute(() -> stage.tally.lateness.addSince(due));
       Latencies joins = stage.timesOf("joins");
       answers.add(
           message == null
