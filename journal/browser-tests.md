@@ -83,6 +83,10 @@ One or two tests still failed in each full run, and different ones each time. So
 | `SignOutIT`, found by reading | The storage was read once, while the page might still be deleting its databases | It waits for that |
 | `StatusIT`, found by reading | Ben counts as here for ten seconds, in which an audit and a sign-in had to fit | He keeps the app open |
 
+With stalls of up to 4.5 s, that test of `MovingIT` failed 2 runs of 12 without the tether, both times after a move, and none of 12 with it. Fifteen classes then passed with stalls of up to 3.5 s. The failed full run left no record of the page's host, so the move is its likely cause, and not a proven one.
+The slow database and the slow test each ran against nearly every class, and broke none. Nor did stalls of nodes break a test in `role`, of which those with deadlines, a guest machine or a built release were left out.
+Stretched timers broke `FileSendingIT` once, by the method's fault: at first only timers of up to 500 ms were stretched, so one of 300 ms came after one of 800.
+
 Wrong guesses:
 
 - The message that never showed looked like a race between a join and the stream. Reading the publisher found none, and the first failure that printed the page's notices said "Now connected through West".
