@@ -132,3 +132,16 @@ Runs that start together have the same process numbers in their namespaces, and 
 
 **The stalled window** ([N122](bugs/n122-window-stalls-after-a-lost-disk.md)) was left failing. The model of a stock client reads a room back to its start before it syncs again, which a real one does not, so changing the model would have given a pass. But the wait for earlier talk is real.
 Three rooms' gaps closed 66, 66 and 67 s after they had opened, which points to a timer of a minute, and not to the load. No confirmed message was lost in that run.
+
+## The hall and the poster
+
+Two parts were added for the 27 promises that came after the list was frozen. No earlier check was changed. With one run of `wide`, they found three bugs, and each now has a test that fails without its fix.
+
+| Bug | Found by | Cause |
+| --- | --- | --- |
+| One attendee could send over 1,200 invitations at once | Reading `CreationApi`, and then `hall`: 80 of 80 passed | A new room's invitations were not counted ([the fix](spam-brake.md)) |
+| A phone that showed an urgent announcement while it was cut off, and then restarted, was never counted | `hall`, seed 12002 | Only a showing set the alarm that tells a server. The old test showed it again after each restart, which the app does not |
+| A deleted text stayed on one phone's disk | `wide`, seed 12003: 1 of 1,514 | It was erased, came back when a revocation withdrew the deletion, and a server then restored the deletion. `Eraser` had a rule for this, but looked only at newly stored events, and a stub that gets its text back is not one. A text that is already in this state stays |
+
+**The audit's own faults.** Two runs of `poster` were given up, since the rig copied the lots, and then the restored data, without a sync and cut the power. Harbor rightly called both damaged.
+In `hall`, new gateways never became level after a story had emptied the home server. It was waiting its 15 minutes for a gateway that an earlier story had dismissed, as it should. That story now comes last.

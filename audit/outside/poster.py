@@ -7,12 +7,12 @@ from collections import defaultdict
 from pathlib import Path
 
 import keep
-from clients import EXT, V3, Guest, NoAnswer
+from clients import EXT, V3, Guest, NoAnswer, number_of
 from life_stage import Abandoned, Stage
 from rig import HOME_ADDRESS, Node, ash, sh
 from signing import Key, raw, text
 
-WORD, ENTRIES_PER_S, READY_S = "lantern", 8, 150
+WORD, ENTRIES_PER_S, READY_S, FORGOTTEN_S = "lantern", 8, 150, 50
 SETTINGS = f"name = Fest\naddress = http://10.76.0.2:8008\nhome = {HOME_ADDRESS}\ngateways = g0, g1, g2\nposter = {WORD}\nposter-cap = 20000\n[room Foyer]\n"
 PASSING = ["power_cut_at_the_door", "terminate", "freeze", "cut_line", "cut_off"]
 FORGETTING = ["empty_all", "restore_all", "lose_one_disk", "start_twice", "lose_two_disks"]
@@ -74,6 +74,7 @@ class Poster(keep.Keep):
             self.expect("no number is given twice", len(places), 1, number, places)
         with contextlib.suppress(Abandoned):
             await self.guests_talk_until_it_is_shut(Stage(self, "the poster", []))
+        await self.forget_everything()
 
     # People
 
@@ -176,6 +177,23 @@ class Poster(keep.Keep):
     async def lose_two_disks(self) -> None:
         """The other two servers are in reach."""
         await self.lose_disks(*self.dice.sample(self.servers, 2))
+
+    async def forget_everything(self) -> None:
+        """No disk is left, but guests of every lot come back before anyone else asks to enter."""
+        async def answers_of(door: Node) -> None:
+            answers = set()
+            for _ in range(FORGOTTEN_S):
+                answers.add(await self.enter(door))
+                await asyncio.sleep(1)
+            self.expect("a forgotten lot admits nobody", sorted(answers), ["CHAT.HARBOR_POSTER_WAITS"], door.name)
+        await asyncio.gather(*(node.kill() for node in self.rig.nodes))
+        for server in self.servers:
+            self.destroy(server, "everything")
+            (server.disk / "poster-ledger").unlink()
+        await self.rig.start_all(self.servers)
+        for guest in {number_of(guest.badge) // 64: guest for guest in self.unused}.values():
+            await self.persist(guest, "GET", V3 + "/account/whoami")
+        await asyncio.gather(*map(answers_of, self.servers))
 
     async def start_twice(self) -> None:
         """A copy of a gateway's whole disk runs in the other hall."""
