@@ -47,8 +47,10 @@ async def floods(venue: Scenes, stage: Stage) -> None:
         await client.join(stage.room)
     first, event = await stage.say(ben)
     said = await flood(venue, stage, [ana, twin]) + await flood(venue, stage, [phone])
-    said += [(await stage.say(olga))[0] for _ in range(3 * BURST)] + [first, (await stage.say(ben))[0]]
-    venue.expect("a flood stops nobody else", len(said) >= 5 * BURST + 2, True)
+    said.append(first)
+    for client in [ben] + [olga] * 3 * BURST:
+        said.append(words := stage.word())
+        venue.expect("a flood stops nobody else", (await venue.persist(client, "PUT", *request_for(stage.room, words)))[0], 200, client.name)
 
     while (refusal := await ana.send(stage.room, words := stage.word()))[0] == 200:
         said.append(words)
