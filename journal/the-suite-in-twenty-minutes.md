@@ -19,8 +19,10 @@ All figures below are processor time, from one run each on a machine with a load
 | To Linux a processor that runs a job at niceness 19 is busy, so a waking thread had no reason to prefer it to one that ran a page | It takes a processor with only `SCHED_IDLE` threads for idle |
 | The quick classes of `node` take 226 s together, and started near the end as a job of 40 s | They count as 150 s, and twenty other lines of `scripts/test.costs` are corrected |
 
-The Summits now count for 18 cores, not 14, and have 8 and 10 threads, not 7. That also lets fewer browser tests run at once than could before. `AcceptanceTest` is patient, and fills the reserved cores from the start.
-These changes were not measured apart, since that takes a whole quiet machine for each. A model of the schedule, fed with the figures of this page, ends 916 s after the build.
+The Summits now count for 18 cores, not 14, which lets fewer browser tests run at once than could before. `summit` has 8 threads, `summit-floor` 5 and `summit-links` 15, where each had 7. `AcceptanceTest` is patient, and fills the reserved cores from the start.
+These changes were not measured apart, since that takes a whole quiet machine for each. A rough model of the schedule ends 985 s after the build.
+
+`summit-links` is the critical path. Its whole run still took 5,511 s of processor time on ten threads, under the profiler, and `summit-floor` 925 s. It has one hall, whose air is 6% of the work and runs on one thread. So ten threads cannot make it more than 6.3 times quicker, and fifteen 8 times.
 
 ## The compiler in the forks
 
@@ -43,7 +45,7 @@ Each new context started a renderer for the address bar's pop-ups, which no test
 
 ## The Summits
 
-A Summit spends about half of its time in the warm-up, where every phone fetches the others' enrolments. These are sampled seconds, up to the same moment of the scenario.
+A Summit spends a quarter to a third of its time in the warm-up, where every phone fetches the others' enrolments. These are sampled seconds, up to the same moment of the scenario.
 
 | | `summit`, to 60 s | `summit-links`, to 155 s |
 | --- | --- | --- |
@@ -54,10 +56,12 @@ A Summit spends about half of its time in the warm-up, where every phone fetches
 | The collector. The heap grew from 2 GiB by a dozen full collections, with 1.5 GiB for new objects. It started at 12 GiB, with 4 for those | 470 → 225 | 510 → 241 |
 | **In all** | **2,400 → 1,799** | **2,652 → 1,982** |
 
+The sampler misses more as more threads run, which flatters the new runs. By the rows alone the gains are 27% and 21%.
+
 The first four are the product's, and a real phone saves the same steps. That was not measured on real processes. With 4 GiB for new objects the heap of `summit` grew to 16 GiB, against 11, so the tests start at 10 and 3. The limits are as they were.
 A dictionary for compression is also built at its size now, and not by doubling, which was 1% of `summit-links`.
 
-The records of `crowd-links`, `rejoin` and `faults` have the same hashes before and after. Those of `summit` and `summit-links` are the same byte for byte as far as the old runs went, which was beyond 150 s.
+The records of `crowd-links`, `rejoin` and `faults` have the same hashes before and after. Those of `summit` and `summit-links` are the same byte for byte as far as both runs went, which was 119 and 189 s.
 
 ## What failed, and what is left
 
@@ -65,5 +69,5 @@ The records of `crowd-links`, `rejoin` and `faults` have the same hashes before 
 - **The serial collector** saves a further tenth. It was left out: under the same `-Xmx` it holds less, and some tests have small heaps on purpose.
 - **A second `--disable-features` replaces Playwright's**, so `Browsers` repeats that list.
 - **The short commands** that tests start take about a second each, and are a small part of most classes. Class-data sharing for them was not built.
-- **What remains of a turn is flat.** Deflate is 5% of `summit-links`, and mixes are 7% of `summit`'s steady talk. No other method has 3%.
+- **What remains of a turn is flat.** Deflate is 5% of `summit-links`, and mixes are 7% of `summit`'s steady talk. Late in `summit-links`, `FetchJob.review` takes 6%, since it looks up every order in each tick.
 - **The build is unchanged**, and leaves the machine mostly idle for 90 s. Half of it is the Android app, which gateways offer if it is there, so the tests cannot simply start before it.

@@ -16,7 +16,7 @@ class SummitIT {
   /** One room has had 88% of its talk in time, for a limit of 90. */
   @Test
   void keepsItsPromises() throws Exception {
-    SummitRun run = SummitRun.start("summit", "18g");
+    SummitRun run = SummitRun.start("summit", "18g", SummitRun.CORES);
     try {
       int exitCode = run.awaitBroken().isEmpty() ? 0 : 1;
       if (Files.exists(REFEREE)) {

@@ -20,8 +20,9 @@ class SummitRadiosIT {
 
   @BeforeAll
   void startBoth() throws IOException, InterruptedException {
-    floor = SummitRun.start("summit-floor", "12g");
-    links = SummitRun.start("summit-links", "16g");
+    // The second is six times the work, and the whole suite waits for it.
+    floor = SummitRun.start("summit-floor", "12g", (SummitRun.CORES + 1) / 2);
+    links = SummitRun.start("summit-links", "16g", SummitRun.CORES * 3 / 2);
   }
 
   @AfterAll

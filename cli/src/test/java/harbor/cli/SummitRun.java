@@ -26,9 +26,10 @@ record SummitRun(String name, Path scenario, Path folder, Process process) {
   /** What it grows to anyway, by a full collection for each step (journal/test-suite.md). */
   private static final String FIRST_HEAP = "-Xms10g -Xmn3g -XX:MetaspaceSize=256m";
 
-  private static final int CORES = Runtime.getRuntime().availableProcessors();
+  static final int CORES = Runtime.getRuntime().availableProcessors();
 
-  static SummitRun start(String name, String heap) throws IOException, InterruptedException {
+  static SummitRun start(String name, String heap, int threads)
+      throws IOException, InterruptedException {
     Path folder = Files.createDirectories(Path.of("target", name));
     Process maker = command(folder, "python3", "../scripts/make-scenarios", "" + folder).start();
     assertThat(maker.waitFor()).as("the exit code of make-scenarios").isZero();
@@ -42,7 +43,7 @@ record SummitRun(String name, Path scenario, Path folder, Process process) {
             "" + scenario,
             "--mode=simulated",
             "--out=" + folder);
-    String options = "%s -Xmx%s -XX:ActiveProcessorCount=%d".formatted(FIRST_HEAP, heap, CORES);
+    String options = "%s -Xmx%s -XX:ActiveProcessorCount=%d".formatted(FIRST_HEAP, heap, threads);
     run.environment().put("HARBOR_JAVA_OPTS", options);
     return new SummitRun(name, scenario, folder, run.start());
   }
