@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * announcements are heard, it trades the oldest for a new one on a sign of another group, and
  * rarely otherwise, so that two groups that formed apart do not stay apart. Where it hears of
  * nobody, it falls back on a {@link SubnetScan}. A peer that passes nothing on is kept, but counts
- * for none of this.
+ * for none of this. While a configured one fails its challenge, the others do not suffice.
  */
 final class AddressSelector {
   static final int CHOSEN_MAX = 4;
@@ -306,9 +306,15 @@ final class AddressSelector {
   }
 
   private int chosenWanted() {
-    for (Contact each : contacts.values())
-      if (each.configured && each.wasAccepted() && !peers.isFailing(each.address)) return 0;
-    return slow ? CHOSEN_WHEN_SLOW : CHOSEN_MAX;
+    int wanted = slow ? CHOSEN_WHEN_SLOW : CHOSEN_MAX;
+    boolean served = false;
+    for (Contact each : contacts.values()) {
+      if (!each.configured) continue;
+      // A false one may be all that joins this node's star to another.
+      if (peers.isSuspect(each.address)) return wanted;
+      served |= each.wasAccepted() && !peers.isFailing(each.address);
+    }
+    return served ? 0 : wanted;
   }
 
   /**

@@ -199,6 +199,12 @@ final class Peers {
     return peer != null && (!peer.working || peer.suspect);
   }
 
+  /** Whether it is a peer that has failed a challenge, or must pass one first. */
+  boolean isSuspect(InetSocketAddress address) {
+    Peer peer = byAddress.get(address);
+    return peer != null && peer.suspect;
+  }
+
   int size() {
     return byAddress.size();
   }

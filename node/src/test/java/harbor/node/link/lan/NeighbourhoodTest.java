@@ -432,6 +432,27 @@ class NeighbourhoodTest {
   }
 
   @Test
+  void twoStarsThatOnlyAFalsePeerJoinsFindEachOther() {
+    blockMulticast();
+    hall.broadcastWorks = false;
+    Phone liar = hall.start(0);
+    List<Phone> ends = List.of(hall.start(1, liar.address), hall.start(2, liar.address));
+    hall.pass(10);
+    List<Long> toLiar = ends.stream().map(end -> Collections.max(end.peers)).toList();
+    for (int i = 0; i < 2; i++) {
+      Phone end = ends.get(i);
+      List<InetSocketAddress> both = List.of(liar.address, hall.start(3 + i).address);
+      end.node.configure(both, List.of(), hall.nowMillis);
+    }
+    hall.pass(120);
+    assertThat(ends).allMatch(end -> end.peers.size() == 2);
+
+    for (int i = 0; i < 2; i++) ends.get(i).node.setProved(toLiar.get(i), false, hall.nowMillis);
+    hall.pass(60);
+    assertThat(ends).allMatch(end -> end.peers.size() > 2);
+  }
+
+  @Test
   void aGatewayThatIsAskedAtItsSecondAddressAndAnswersFromItsFirstIsAPeer() {
     blockMulticast();
     hall.broadcastWorks = false;
