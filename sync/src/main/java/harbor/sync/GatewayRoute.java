@@ -318,6 +318,12 @@ final class GatewayRoute implements Routes {
   }
 
   @Override
+  public boolean isOutsideServersTree(Neighbour other) {
+    Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
+    return connections != null && connections.mesh.tree.isAwayFromServers(other.lane);
+  }
+
+  @Override
   public void seekPeers() {
     Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
     if (connections != null && !connections.channel.wasLatelyJammed())

@@ -4,8 +4,6 @@ import static harbor.lab.mesh.Plan.all;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import harbor.lab.KnownMiss;
-import harbor.lab.check.Promise;
 import harbor.lab.record.Line;
 import java.util.List;
 import org.junit.jupiter.api.parallel.Execution;
@@ -81,10 +79,7 @@ class CarryingTest {
     plan.befall(60, "start", phones);
     plan.befall(61, "pocket", phones.subList(0, 16));
     plan.expectCaughtUp(62, 40);
-
-    // A peer that has yet to hear of the gateway can still pass for a keeper, once.
-    if (seed == 1) plan.assertHolds(new KnownMiss(Promise.CAUGHT_UP, "49.8 s, for 40"));
-    else plan.assertHolds();
+    plan.assertHolds();
   }
 
   private static Plan morningAfter(int othersPerSecond, boolean inPockets) {

@@ -62,6 +62,9 @@ abstract class Round {
   /** It asks for the newest page at once, and leaves a gap to a later round if it can. */
   boolean isForPage;
 
+  /** Its source knew of no server when it was asked, and so may have taken anyone's word. */
+  boolean isOfOutsider;
+
   /** It has ended early, since a holder is to give the room's earlier history. */
   boolean leftHistory;
 

@@ -76,6 +76,9 @@ public interface Routes {
   /** Whether one tree spans the crowd around this node, and leads to a server. */
   boolean isInServersTree();
 
+  /** Whether it is a peer on Bluetooth that has not said so of itself. */
+  boolean isOutsideServersTree(Neighbour other);
+
   /** Whether a tree of this node's hangs from a gateway, or it {@link #isInServersTree}. */
   default boolean leadsToServer() {
     return roots().stream().anyMatch(root -> root.rank() == Root.Rank.GATEWAY) || isInServersTree();
