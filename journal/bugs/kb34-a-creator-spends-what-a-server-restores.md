@@ -17,3 +17,8 @@ An account for each pair of creator and author would let a few badges spend the 
 **The clock that ran ahead has no fix, unless its node has learnt the time.** Such a node now [dates its acts by that](../dating-by-the-venue-time.md). The rest is a limit. A gateway that is cut off accepts a message at 10:05, and later gets a kick that is dated 10:10, from a moderator who is gone. Either her clock was right, or it was ten minutes fast. The gateway holds the same bytes and has seen the same, so it restores in both cases or in neither. Losing delivered talk is the worse error, and a moderator can delete what came back.
 
 The fuzzer's seeds 910087, 911059 and 911313 show it with bans. In each, the clocks had not yet agreed, and the ban is dated minutes or more ahead of the gateway's time. To go by the talk's own date as well would mend only a part of the first, since the rest is dated before its ban.
+
+**A slow home server does the same,** on the seeds 1101597, 1300712 and 1301527. The gateway has taken that server's time, and the moderator, who is out of its reach, has not. In the last two the server is 3,382 and 101 s slow, and the ban reaches the gateway 107 and 66 s after it was made, still dated ahead. With that one clock set right, no talk from after the ban is shown.
+
+The fuzzer now tells this limit from a fault. After such a failure it repeats the run, and notes when each node first held each event (`RestoredTalk`). It adds a line `LIMIT` only if every such message was listed by a `KEEP` of a server that held it before the ban came, and by its own time before the ban's date. The seed still counts as failed.
+A message's own date is no evidence there, since a banned author chooses it. The judge does not ask whether the moderator's node could have learnt the time. Five seeds have the line (`OpenSeedsTest`), and 911313 now holds by its draw.

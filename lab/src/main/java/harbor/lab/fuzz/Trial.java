@@ -4,20 +4,29 @@ import static java.util.stream.Collectors.toSet;
 
 import harbor.lab.air.Air;
 import harbor.lab.check.Checker;
+import harbor.lab.check.Promise;
 import harbor.lab.check.Verdict;
 import harbor.lab.record.Line;
 import harbor.lab.scenario.CellSpec;
+import harbor.lab.scenario.Deed;
 import harbor.lab.scenario.Scenario;
+import harbor.lab.scenario.Step;
 import harbor.lab.sim.Simulation;
 import harbor.sync.link.Link;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Simulates one scenario in memory, under both the checker and the simulator's own audit. */
 public final class Trial {
+  /** Explains a broken promise, and does not excuse it. */
+  static final String MISDATED_BAN =
+      "LIMIT: a server had all that talk before the ban, and by its clock before the ban's date";
+
   private Trial() {}
 
   /** All that went wrong, in words. A crash is one more finding. */
@@ -31,8 +40,20 @@ public final class Trial {
       crash.printStackTrace(new PrintWriter(trace));
       return List.of("CRASH: " + trace);
     }
-    findings.addAll(judge(scenario, record).brokenLines());
+    Verdict verdict = judge(scenario, record);
+    findings.addAll(verdict.brokenLines());
+    List<String> afterBans = verdict.broken().get(Promise.BANNED_REJECTED);
+    if (afterBans != null && areMisdated(afterBans, scenario)) findings.add(MISDATED_BAN);
     return findings;
+  }
+
+  private static boolean areMisdated(List<String> messages, Scenario scenario) {
+    Map<String, String> texts = new HashMap<>();
+    for (Step.Chat step : scenario.steps(Step.Chat.class))
+      if (step.deed() instanceof Deed.Send send) texts.put(send.id(), send.text());
+    // An attacker's message has its id for a text.
+    return Simulation.rightlyRestored(scenario)
+        .containsAll(messages.stream().map(id -> texts.getOrDefault(id, id)).toList());
   }
 
   /**

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
@@ -47,6 +48,7 @@ public final class Simulation {
   private final SimulatedMachine.World world;
   private final Air air;
   private final @Nullable Auditor auditor;
+  private Function<SlowDisk, Audit> watcher = disk -> Audit.NONE;
 
   private Simulation(Scenario scenario, boolean audited, Function<Agenda, Engine> engines) {
     engine = engines.apply(agenda);
@@ -105,6 +107,15 @@ public final class Simulation {
     return Objects.requireNonNull(simulation.auditor).close(scenario);
   }
 
+  /** Repeats the run of {@link #audit}, for the texts of its {@link RestoredTalk}. */
+  public static Set<String> rightlyRestored(Scenario scenario) {
+    Simulation simulation = new Simulation(scenario, false, SerialEngine::new);
+    RestoredTalk restored = new RestoredTalk();
+    simulation.watcher = restored::watch;
+    simulation.play(scenario, line -> {}, seconds -> {});
+    return restored.texts();
+  }
+
   private void play(Scenario scenario, Consumer<Line> lines, DoubleConsumer progress) {
     Director director = new Director(scenario, world.setup(), air, agenda, this::machine, lines);
     director.begin(Line.Mode.SIMULATED);
@@ -123,7 +134,7 @@ public final class Simulation {
     SlowDisk disk = new SlowDisk(startingDisks.of(node));
     disks.add(disk);
     long seed = random.nextLong();
-    Audit audit = auditor == null ? Audit.NONE : auditor.watch(node.id(), disk);
+    Audit audit = auditor == null ? watcher.apply(disk) : auditor.watch(node.id(), disk);
     return new SimulatedMachine(node, world, air.station(node.id()), disk, audit, seed);
   }
 
