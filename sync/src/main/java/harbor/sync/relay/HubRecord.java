@@ -121,7 +121,10 @@ final class HubRecord {
     if (sent > COUNTS - OVERTAKEN_MAX && millis < neighbour.lane.roundTripMillis() / 4) return;
     long gapMillis = presence.office() == Office.NEW_HUB ? Beacon.SOUNDING_MILLIS : 500;
     // A count that leaps was damaged or forged, or else the hub has started anew.
-    boolean plausible = sent <= SENT_PER_HEARD_MAX * heard + 4 + millis / gapMillis;
+    boolean plausible =
+        sent <= SENT_PER_HEARD_MAX * heard + 4 + millis / gapMillis || hasMissedBeacons(2, heard);
+    // A link that loses so many is a poor one, so a count that says otherwise has wrapped round.
+    if (hasMissedBeacons(4, heard) && 2 * heard > sent) skipSample();
     boolean leaps = !plausible && !deafened && millis < LEAP_MILLIS;
     if (leaps && sent < COUNTS / 2) return;
     // One that goes back may be the true one, after forged ones that crept ahead of it.
@@ -138,6 +141,12 @@ final class HubRecord {
     counted = frames;
     countedAt = timers.now();
     framesAtCount = neighbour.frameCount();
+  }
+
+  /** Whether a crowd's hub was heard now and then, while so many of its beacons were not. */
+  private boolean hasMissedBeacons(int count, int framesHeard) {
+    double due = (double) timers.since(presentAt) / Beacon.paceMillis(presence.brisk());
+    return due > count && framesHeard >= due && HubTable.isQuickCrowd(neighbour.lane);
   }
 
   /**

@@ -7,6 +7,7 @@ import harbor.sync.Bench;
 import harbor.sync.frame.Item.Office;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HubRecordTest {
@@ -33,6 +34,21 @@ class HubRecordTest {
     hubs.beacon(2);
 
     assertThat(far.isClear()).isFalse();
+  }
+
+  /** With 150 frames the count seems to have gone back, and with 290 it has wrapped round. */
+  @ParameterizedTest
+  @CsvSource({"16, 150, 10", "30, 290, 30"})
+  void norDoesOneInACrowdThatMissesBeaconsTakeTheLinkForAGoodOne(int seconds, int sent, int heard) {
+    hubs.hearLargeCrowd();
+    HubRecord far = hubs.rounds(10, 2, 8);
+    hubs.bench.pass(1_000L * seconds);
+    hubs.hearLargeCrowd();
+    hubs.sendUnheard(2, sent);
+    for (int frame = 0; frame < heard; frame++) hubs.bench.hear(hubs.lane, Bench.device(2));
+    hubs.beacon(2);
+
+    assertThat(far.deliveryRate()).isLessThan(0.35);
   }
 
   @Test
