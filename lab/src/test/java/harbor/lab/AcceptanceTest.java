@@ -1,7 +1,6 @@
 package harbor.lab;
 
 import static harbor.lab.check.Promise.AIRTIME;
-import static harbor.lab.check.Promise.LATENCY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -69,10 +68,6 @@ class AcceptanceTest {
   /** The limits that gates are known to miss, with the figures of the build's own seed. */
   private static final Map<String, List<KnownMiss>> MISSES =
       Map.of(
-          "changeover",
-          List.of(
-              new KnownMiss(LATENCY, "room first1:", "77% in time"),
-              new KnownMiss(LATENCY, "Bluetooth + internet 16.", "a p90 of 16.5 s, for 12")),
           "corridor",
           List.of(new KnownMiss(AIRTIME, "c1 7.", "up to 7.6 times on 3 seeds of 8, for 7")));
 
