@@ -1,10 +1,8 @@
 # Two stars that only a false peer joins
 
-**The fix is not in the product yet.** It is in [the patch](two-stars.patch), with its tests.
-
 ## The problem
 
-The fuzzer's seed 1301802 ends with [unequal views](bugs/kb11-seeds-that-still-fail.md): the desk lacks 53 events after ten quiet minutes. It has five phones and no server, on Wi-Fi without multicast.
+The fuzzer's seed 1301802 ended with [unequal views](bugs/kb11-seeds-that-still-fail.md): the desk lacks 53 events after ten quiet minutes. It has five phones and no server, on Wi-Fi without multicast.
 
 ## The cause
 
@@ -30,5 +28,5 @@ While a configured peer fails [its challenge](bugs/k24-gateway-that-passes-nothi
 
 ## What was run
 
-`NeighbourhoodTest.twoStarsThatOnlyAFalsePeerJoinsFindEachOther` and the seed fail without the fix, and pass with it. The patch keeps the seed's file for `FuzzTest.whatOnceFailed`.
-`NeighbourhoodTest`, `ManyGatewaysTest` and `FailingNeighbourTest` pass. No other seed, no scenario and no real process was run. The change may redraw any run with an attacker on such a Wi-Fi.
+`NeighbourhoodTest.twoStarsThatOnlyAFalsePeerJoinsFindEachOther` and the seed fail without the fix, and pass with it. The seed's file is kept for `FuzzTest.whatOnceFailed`.
+The other tests of `sync`, `node` and `lab` pass with it. No real process was run.

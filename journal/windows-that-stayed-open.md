@@ -17,7 +17,17 @@ The first guess was a fault too. A settled sweep that leaves a gap open is now r
 
 Twenty-four phones start together, and their tree needs some seconds to reach the gateway. Meanwhile one takes a stranger's word, and then answers as a keeper. That word passes round, and all stay keepers once the gateway is in reach.
 In `CarryingTest` they lacked 30 messages for 120 to 217 s, by the draw. In a server's tree a phone is now a keeper only on a word that it got with a server in reach. Two such runs then caught up in 16 s.
-**A remainder is open.** A second opinion can come from a peer that has not yet heard of the gateway, and counts all the same. On one seed of four, a phone then waited 33 s for its next sweep, and caught up after 50 s.
+That left a way round. A second opinion could come from a peer that had not yet heard of the gateway, and counted all the same, because the *asker* had. On seed 1 two such answers made keepers of most of the tree, and the last phone caught up after 50 s.
+Now a word counts as given near a server only if its source had said, before it was asked, that its own tree leads to one. After any other word, the phone asks its parent again within 3 s.
+
+| `CarryingTest`'s 24 phones, on seeds 1 to 40 | Caught up: median | Worst | Over 25 s | Air, mean |
+| --- | --- | --- | --- | --- |
+| Before | 17.8 s | 49.8 s | 8 | 476 kB |
+| **The source's tree must lead to a server** | 15.0 s | 29.6 s | 2 | 476 kB |
+| The first such word must come from the parent | 15.1 s | 29.7 s | 2 | 476 kB |
+| The chosen rule, and no phone in a server's tree is a keeper before its first sweep | 15.1 s | 29.6 s | 3 | 475 kB |
+
+The three do equally well. The chosen one asks no more than before in a crowd whose tree stands. The two seeds that take 28 and 30 s took as long before, and were not traced.
 
 ## A gap that closed too soon
 

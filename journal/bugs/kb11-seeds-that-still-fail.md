@@ -47,8 +47,8 @@ The 2,000 plain seeds from 1300001 were run while [mechanisms were being deleted
 
 | Seeds | What breaks | Cause |
 | --- | --- | --- |
-| 1301802 | The desk ends without 53 events that others hold | Not traced |
-| 1300712, 1301527 | Talk from after a ban is shown | Not traced. In both the home server's clock is slow, as in KB34 |
+| 1301802 | The desk ends without 53 events that others hold | [Two stars](../two-stars.md). It is mended |
+| 1300712, 1301527 | Talk from after a ban is shown | [KB34's limit](kb34-a-creator-spends-what-a-server-restores.md), under a slow home server |
 | 1300325, 1301205, 1301818 | A step is refused, or is unanswered | Not traced |
 | 1300649, 1300827, 1301436, 1301916, 1301920 | Idle air | Not traced |
 
