@@ -32,10 +32,16 @@ final class RoomSweep extends Sweep {
   /** No more are given, since each is read for its needs. */
   static final int LISTED_ON_A_NETWORK = 1_000;
 
+  private static final long REVISIT_MILLIS = 8_000;
+
+  /** A source that is catching up itself may yet get events so much older than the newest. */
+  private static final long RECENT_MILLIS = 300_000;
+
   private final Means means;
   private final @Nullable EventId room;
   private final boolean pressing;
   private final Set<Integer> named = new HashSet<>();
+  private long revisitedAt;
   private @Nullable SingleQueryRound page;
   private boolean paged;
   private @Nullable SingleQueryRound widening;
@@ -56,6 +62,7 @@ final class RoomSweep extends Sweep {
     this.means = means;
     this.room = room;
     this.pressing = pressing;
+    this.revisitedAt = context.timers.now();
   }
 
   @Override
@@ -97,6 +104,7 @@ final class RoomSweep extends Sweep {
     if (isOfHolder()) fetchJob.abandonIfTrickling(source);
     if (room != null && !isBackfilling()) turnToHolderOf(topic);
     widenWindow();
+    revisitRecent();
     boolean isOver = super.advance();
     if (isOver) checkWhatCame();
     return isOver;
@@ -163,6 +171,21 @@ final class RoomSweep extends Sweep {
       if (next != null)
         widening = new SingleQueryRound(means, source, reach, new Question.PageOf(next), urgent);
     }
+  }
+
+  /**
+   * A backfill may take many minutes, and until it ends no other sweep finds what has been lost.
+   */
+  private void revisitRecent() {
+    if (context.timers.since(revisitedAt) < REVISIT_MILLIS
+        || !source.lane.isHurried()
+        || !isBackfilling()
+        || isAsking()) return;
+    revisitedAt = context.timers.now();
+    RoomHints mine = context.rooms.of(topic);
+    if (mine == null) return;
+    long from = Range.clockOf(mine.tail(Range.ALL, 1).from()) - RECENT_MILLIS;
+    compareAgain(new Range(Range.positionOf(Math.max(0, from), 0), Range.ALL.to()));
   }
 
   @Override

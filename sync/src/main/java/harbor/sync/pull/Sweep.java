@@ -144,6 +144,12 @@ abstract class Sweep extends Round {
     stretches.add(new Stretch(Range.ALL, sourceCount() - mine.size(), sourceCount() - mine.size()));
   }
 
+  /** It does so only if it has passed the whole range, and has more to compare. */
+  final void compareAgain(Range range) {
+    if (!stretches.isEmpty() && stretches.stream().allMatch(it -> it.range.to() < range.from()))
+      stretches.add(new Stretch(range, 0, 0));
+  }
+
   private void compare(Stretch stretch, RoomHints mine) {
     int count = mine.count(stretch.range);
     long needed =

@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Nodes with one connection each to the next, which carries the pull of rooms and nothing else. */
 final class Row {
-  private static final long STEP_MILLIS = 100;
-
   /** It shows a store so large that a phone lets the difference go. */
   private static final Item FAR_APART =
       new Item.Summary(0, List.of(new Item.Digest(Range.ALL, 1_000_000, 1)));
@@ -30,6 +28,9 @@ final class Row {
 
   /** Whether the connections that are made from now on promise to lose nothing. */
   boolean isLossless = true;
+
+  Link.Medium medium = Link.Medium.BLUETOOTH;
+  long hopMillis = 100;
 
   /** What is carried in place of an item. */
   UnaryOperator<Item> lie = item -> item;
@@ -53,11 +54,7 @@ final class Row {
   }
 
   private void connect(Rig rig, Device device) {
-    ends.add(
-        new End(
-            rig,
-            device,
-            rig.attach(new Tap(Link.Medium.BLUETOOTH, Link.Mode.UNICAST, 244, isLossless))));
+    ends.add(new End(rig, device, rig.attach(new Tap(medium, Link.Mode.UNICAST, 244, isLossless))));
   }
 
   /** Has the first node find that it is partial, so that it begins to pull. */
@@ -73,9 +70,9 @@ final class Row {
   }
 
   void pass(long millis) {
-    for (long passed = 0; passed < millis; passed += STEP_MILLIS) {
+    for (long passed = 0; passed < millis; passed += hopMillis) {
       for (int i = 0; i < ends.size(); i++) carry(ends.get(i), ends.get(i ^ 1));
-      for (Rig rig : rigs) rig.pass(STEP_MILLIS);
+      for (Rig rig : rigs) rig.pass(hopMillis);
     }
   }
 
