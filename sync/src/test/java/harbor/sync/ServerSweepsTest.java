@@ -6,6 +6,7 @@ import harbor.room.event.Device;
 import harbor.room.identity.Role;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Range;
+import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Link;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -54,6 +55,22 @@ class ServerSweepsTest {
     assertThat(wifi.storeQueries()).isEmpty();
 
     hearTheHubFor(35);
+    assertThat(wifi.storeQueries()).isNotEmpty();
+  }
+
+  @Test
+  void sweepsItIfOneEventStaysMissingByTheCountOnAStreamThatStandsBy() {
+    Tap stream = gateway.attach(Link.Medium.INTERNET, Link.Mode.UNICAST, Link.STREAM_MTU);
+    Item.Digest nothing = new Item.Digest(Range.ALL, 0, 0);
+    gateway.hear(stream, Samples.HOME, new Item.Summary(0, List.of(nothing)));
+    for (Neighbour each : gateway.sync.sideChannel().neighbours())
+      gateway.sync.progress().setStandby(each, each.lane.isStream());
+    Item.Digest one = new Item.Digest(Range.ALL, 1, 1);
+    gateway.hear(stream, Samples.HOME, new Item.Summary(0, List.of(one)));
+    hearTheHubFor(9);
+    assertThat(wifi.storeQueries()).isEmpty();
+
+    hearTheHubFor(3);
     assertThat(wifi.storeQueries()).isNotEmpty();
   }
 

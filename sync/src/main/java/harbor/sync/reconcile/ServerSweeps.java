@@ -11,8 +11,8 @@ import java.util.Map;
 /**
  * When a server sweeps another on the local network without waiting for its digest, which under
  * steady talk may not come for minutes. It does so once its orders have drained, if it has had so
- * many that it may have dropped names, or if anyone has counted more than it holds. See
- * journal/one-core.md.
+ * many that it may have dropped names, or if anyone has counted more than it holds. A few may be on
+ * their way, and are first waited for. See journal/one-core.md.
  */
 final class ServerSweeps {
   private static final long GAP_MILLIS = 10_000;
@@ -23,6 +23,7 @@ final class ServerSweeps {
   private final KnownGaps knownGaps;
   private final Map<DeviceId, Long> lookedAt = new BoundedMap<>(256);
   private long overrunAt = Timers.LONG_AGO;
+  private long lackingSince = Timers.NEVER;
 
   ServerSweeps(SyncContext context, Pull pull, KnownGaps knownGaps) {
     this.context = context;
@@ -40,9 +41,16 @@ final class ServerSweeps {
         || source.lane.isStream()
         || source.lane.isBroadcast()) return false;
     long lastAt = lookedAt.getOrDefault(source.device, Timers.LONG_AGO);
-    if (context.timers.since(lastAt) < GAP_MILLIS
-        || (overrunAt <= lastAt && knownGaps.size() < Pull.BEHIND_FROM)) return false;
+    if (context.timers.since(lastAt) < GAP_MILLIS || (overrunAt <= lastAt && !isShort()))
+      return false;
     lookedAt.put(source.device, context.timers.now());
     return true;
+  }
+
+  private boolean isShort() {
+    int lacking = knownGaps.size();
+    long now = context.timers.now();
+    lackingSince = lacking == 0 ? Timers.NEVER : Math.min(lackingSince, now);
+    return lacking >= Pull.BEHIND_FROM || lackingSince <= now - GAP_MILLIS;
   }
 }
