@@ -29,7 +29,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Moving a backlog](parcels.md)
 - [Broadcasting a rush once](broadcasting-a-rush.md)
 - [One shared tree](shared-tree.md)
-- [One queue for each radio](one-queue.md)
+- [One queue for each radio](one-queue.md), with [`one-queue-no-shortcuts.patch`](one-queue-no-shortcuts.patch)
 - [Small frames, and a wire that can grow](small-frames.md)
 - [Why a rush collapsed](why-a-rush-collapsed.md), with [`backfill-yields.patch`](backfill-yields.patch)
 - [Windows in place of a rate, and talk before a crowd's joins](windows-for-connections.md)
@@ -81,7 +81,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Forty gateways without the internet](many-gateways.md)
 - [One line for the whole venue, and talk before any backlog](one-line.md)
 - [A line that drops large packets](small-packets.md)
-- [Two stars that only a false peer joins](two-stars.md), with [`two-stars.patch`](two-stars.patch)
+- [Two stars that only a false peer joins](two-stars.md)
 - [Why the line was slower on real processes than in the simulator](the-line-on-real-processes.md)
 
 ## The store

@@ -64,15 +64,41 @@ On seed 8501 six hubs in a row were so elected 15 to 20 m from that corner, whos
 
 **As processes,** 70 phones and a gateway stood in a room of 24 by 6 m, on five cores. They were level after 19.7 s, and nothing was lost. But they took **6.8×**, where the simulator has 6.6 s and 2.8×.
 The excess is mostly queries and replies in the 40 s after the rush. That was one run, and it was not traced. So real processes do not confirm the gain.
+Its record shows that the nodes used all five cores throughout, and that the two hubs were still answering queries 15 s after the last phone was level. Two guesses failed to bring that about in the simulator. With every sync of a disk taking 0.3, 1 or 2.5 s, it took 3.3, 3.3 and 4.3× (the last had not caught up by its end). With the phones starting over 2, 40 or 80 s, just before, it took 4.0, 3.2 and 4.0×. In neither did queries and replies pass 40 kB, where the processes had 119.
 
 ## What it costs
 
 - Without a server, a silent crowd has its first hub after 18 s, and not 12.
 - Hubs that die are replaced more slowly, and fewer are spare. Where 35 of 90 phones were killed twice, talk's p90 was 7.5 and 9.7 s on two seeds, and 16.4 s on an earlier build. Without any bids it was 4.1 and 3.2 s.
   So nobody bids under brisk talk, except after a rush, and it is now 8.9 and 7.1 s. That gave back some of the gain in `hall`: 1.87× with bids throughout, and now 2.14×, on seed 1. A hall that talks briskly from its start is therefore elected nearly as before.
-- **Slow radios bid too,** in a silent crowd that has just switched on, since a radio's speed is known only once it has sent long frames. `changeover` then starts with about 5 hubs, where it had 11.
-  With the server standing first in any crowd, its p90 while people walk was 10.2 to 10.8 s on three builds, and 6.3 s before. Where the server waits its turn it is 6.5 s. All that is of seed 1, and **it is not mended**.
-  [A patch](bidding-for-office-server-waits.patch) lets the server go first only among over 100. But that count is taken 4 s after the start, when `keynote`'s gateway has heard 55 of 500, so it would switch the rule off by chance. The mend is to know the radio's speed from the start.
+
+## The regression of `changeover`
+
+After the bids, seed 1 missed two limits: one room had 77% of its talk in time while people walked, and the p90 across the gateway was 16.5 s afterwards, for 12.
+
+**Two guesses were wrong.** Slow radios were thought to bid, for want of a measure of their speed. But that floor's radios are fast, and no hub in a trace took its own for slow.
+And the server's going first was blamed, since seed 1 held where it [waited its turn](bidding-for-office-server-waits.patch). But both ways began with five hubs, and seeds 2 and 3 held without that change. It had only changed the draw.
+
+A trace of each hub's term and links showed two causes.
+
+- **A feeder's second hub had been deleted** along with the bids, on the evidence of `pockets`, which has one room. Here half the phones are in pockets, so a hub lasts under a minute, and its successor takes about ten seconds. In a row of four rooms, each such change cut the floor in two.
+  Now, for two minutes after a node has heard of a sleeping hub, no way between two hubs may depend on one other. A hall without pockets, such as `keynote-hall`, never pays for that.
+- **A far hub was measured as a perfect one.** A busy hub sends some 20 frames a second, and its beacons count them in eight bits. At 19 m, most beacons are lost, and the count wraps round between two that are heard, or seems to have gone back. The gateway and a hub then rated such a link at 100% for a minute, and the hub between them resigned.
+  Now a count after two missed beacons is not taken for a forged one, and after four it is believed only if it shows a poor link. A count of 16 bits would be exact, but would lengthen every beacon, and was not tried.
+
+| The p90 on Bluetooth while people walk; and across the gateway afterwards, in seconds | Seed 1 | Seed 2 | Seed 3 | Air |
+| --- | --- | --- | --- | --- |
+| Before | **10.2; 16.5** | 8.1; 4.9 | 6.9; 5.4 | 1.49 to 1.63× |
+| The server waits its turn | 6.5; 5.3 | | | 1.50× |
+| The count alone | **10.5**; 8.9 | 6.8; 4.4 | **11.6**; 4.4 | 1.54 to 1.66× |
+| Hubs name no link below 60% of the leaves' rate, alone | **9.3**; 4.3 | | | 1.57× |
+| The spare way alone | 6.4; 4.3 | | | 1.53× |
+| The spare way, and two hubs for every leaf | 5.7; 6.7 | | | 1.51× |
+| The same, and no link below 60% | 5.7; 4.1 | 6.9; 4.1 | | 1.49 to 1.56× |
+| **The spare way and the count** | 7.2; 4.2 | 6.8; 4.0 | 6.8; 4.0 | 1.46 to 1.54× |
+
+Bold runs missed a limit. So the spare way mends the walk, and the count gains nothing there. Afterwards it is the count that matters, though one seed is little evidence. Two hubs for every leaf took three more rules for a gain that one seed cannot show.
+All of this is simulated. The last row's seeds 2 and 3 ran with [a change of dialling](one-queue-no-shortcuts.patch) that was then dropped.
 
 ## What failed
 
@@ -99,7 +125,7 @@ They were switched off in groups, and not on the fuzzer or the summits.
 | Off | Result | |
 | --- | --- | --- |
 | The test for weak links | Fewer hubs: a leaf that hears 55% costs less in top-ups than a hub of its own | Deleted |
-| A feeder's second hub | `pockets` holds. In `keynote-hall` it had elected hubs for orphans' feeders | Deleted |
+| A feeder's second hub | `pockets` holds. In `keynote-hall` it had elected hubs for orphans' feeders | Deleted, which was [a mistake](#the-regression-of-changeover) |
 | The stand-in for a rush, and the two guards against many new hubs | Four seeds of 350 phones hold. On one, 26.8 s without the stand-in, and 30.0 with it | Deleted |
 | `noteClaim`, `noteGone`, `LivenessProbe`, `hasOvertakenBacklog`, `isOnlyAnAuthor` | Each fails its own unit test | Kept |
 | `noteClaim`, `noteGone`, `dependsOnAWalker`, `noteStarving`, `spansCells`, `retract`, `uncarried` and `retold` together | `WalkingTest` fails on 11 cases, and `HallsTest` on 8. `WalkingTest` passes without `noteStarving` alone | Kept |

@@ -51,4 +51,6 @@ A second reader noted that the tests with lying peers modelled the sender. With 
 ## Mended on the way
 
 - In a crowd that relies on its tree, a newcomer listens to broadcasts for a few seconds, and everyone dialled it as a shortcut: 670 to 736 connections in `CrowdTest`'s turnover. Radios that cannot broadcast no longer do, which gives 641 to 681. With all radios it was 565 to 620, but that changes other venues, and there was no time to measure them.
+  That was tried later ([the patch](one-queue-no-shortcuts.patch)), when a seed of the crowd in which half broadcast had drifted to 704, for a limit of 700. Two seeds fell from 636 and 704 to 611 and 556. **But it broke two other tests, and was dropped.**
+  Two of `FerryTest`'s groups with a Wi-Fi of their own ended without 1 and 200 messages, and one of `BusyVenueTest`'s 400 seeds with a phone behind. All three hold without it. In that seed, a phone waited 14 s for two events from a neighbour that had ordered them from it. Whether a cut-off group needs those dials, or only had a lucky draw, was not traced.
 - A peer that had already proved its badge was sent an enrolment after two lost challenges. It now takes four. One idle hall went from 996 to 854 bytes a second.

@@ -28,6 +28,7 @@ Now a word counts as given near a server only if its source had said, before it 
 | The chosen rule, and no phone in a server's tree is a keeper before its first sweep | 15.1 s | 29.6 s | 3 | 475 kB |
 
 The three do equally well. The chosen one asks no more than before in a crowd whose tree stands. The two seeds that take 28 and 30 s took as long before, and were not traced.
+In the table the rule held for the venue's own topics too. It was narrowed to rooms on a wrong guess that it had broken `BusyVenueTest`, and was left so, since no query for the sanctions is passed on.
 
 ## A gap that closed too soon
 
