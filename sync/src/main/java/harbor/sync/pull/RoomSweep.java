@@ -182,6 +182,7 @@ final class RoomSweep extends Sweep {
         || !isBackfilling()
         || isAsking()) return;
     revisitedAt = context.timers.now();
+    if (missingCount() >= Pull.FAR_BEHIND_FROM) askForNeedsAgain();
     RoomHints mine = context.rooms.of(topic);
     if (mine == null) return;
     long from = Range.clockOf(mine.tail(Range.ALL, 1).from()) - RECENT_MILLIS;

@@ -150,6 +150,11 @@ abstract class Sweep extends Round {
       stretches.add(new Stretch(range, 0, 0));
   }
 
+  /** Older talk may be by others than those whom the listings have shown so far. */
+  final void askForNeedsAgain() {
+    lacksNeeds = true;
+  }
+
   private void compare(Stretch stretch, RoomHints mine) {
     int count = mine.count(stretch.range);
     long needed =
