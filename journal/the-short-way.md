@@ -46,6 +46,26 @@ The office, a revocation with its replacement, the archive and an option by `sys
 | For any user but root, the demo printed 17 warnings of Netty's before its address. The tests had run only as root | The option is set on the platform's socket |
 | **In the first walk, one gateway's JVM crashed twice,** each time at the entry of a compiled method of the JDK's own. `harbor install` reported that, and systemd's next try worked | The likely cause is code that is patched while two emulated processors run it. That is not proved. A second walk from fresh systems gave each guest one processor, and no step failed |
 
+## A newcomer's walk
+
+Another model, which had read the manual but no source, walked the short way on the same emulated servers, with a package built from `4629b74e`. Its export was made up in pretix's form, with semicolons, three tickets under one buyer's email, a cancelled, an expired and an unpaid ticket, and a T-shirt.
+
+**It took 13 commands, against a limit of 15.** They were `scripts/release`, `apt install`, `certbot`, an editor, `venue make`, the editor and `venue make` again after the first stumble below, three of `harbor install`, `scp`, the restart of dnsmasq, and `venue check-network`. Copying the package to the laptop stood in for going to its folder, and makes it 14. One `apt install` that stopped because the walk's script gave no answer to its question is not counted.
+
+The three installs took 12 minutes side by side, under emulation on a busy machine. An announcement that was typed at `gw1` was on a page at `gw2` 1.8 s later, both under HTTPS. From the build to that message took 15 minutes.
+
+These steps only worked the test bed, and are not counted: starting and stopping it, a look at whether the guests were up, installing dnsmasq on its DNS server, pointing the laptop at that server in place of joining a Wi-Fi, and a script that drove Chromium. The test bed had the address records already, and its CA did not look at the TXT records.
+
+| Stumble | What was done |
+| --- | --- |
+| The organiser's email was on two rows. `venue make` stopped with "several are called 'olga@example.org': give the email", although that was an email | The guide says to give the name then. The walk changed no code |
+| The T-shirt's row got a badge with a blank front, and no note said so | The guide says to have the shop leave extras out |
+| The guide sends a refunded ticket to `venue revoke --history`, which refuses a badge that was never used | The guide gives `--keep-nothing` and `--reason ended` |
+| `desks = Front` at the end of the venue file belongs to the last room, and is refused. Only the poster's page said where such lines go | The guide, the reference and the programme's page say it |
+| The guide did not say which gateway is `gw1`, what a name with a space makes of its folder, that a server needs the internet once, or whether the office needs an address | It says each |
+
+After the message, the status page, the office, three revocations, two replacements, the archive and an export of a room were run too. The desk, the poster, the programme, the drill and the event's end were only read.
+
 ## Files as people save them
 
 Two CSV files, a workbook and the venue file were each rewritten as spreadsheets and editors save them, in 201 ways. No export was misread, and nothing needed a change. Those that were refused were empty or lacked a needed column or line, but for a venue file with quoted values, and each message named the cause. A `#` after a value stays part of it, with a note.
