@@ -54,11 +54,11 @@ Another model, which had read the manual but no source, walked the short way on 
 
 The three installs took 12 minutes side by side, under emulation on a busy machine. An announcement that was typed at `gw1` was on a page at `gw2` 1.8 s later, both under HTTPS. From the build to that message took 15 minutes.
 
-These steps only worked the test bed, and are not counted: starting and stopping it, a look at whether the guests were up, installing dnsmasq on its DNS server, pointing the laptop at that server in place of joining a Wi-Fi, and a script that drove Chromium. The test bed had the address records already, and its CA did not look at the TXT records.
+These steps only worked the test bed, and are not counted: starting and stopping it, a look at whether the guests were up, installing dnsmasq on its DNS server, pointing the laptop at that server in place of joining a Wi-Fi, and a script that drove Chromium. The laptop had Java and certbot already, the test bed had the address records, and its CA did not look at the TXT records.
 
 | Stumble | What was done |
 | --- | --- |
-| The organiser's email was on two rows. `venue make` stopped with "several are called 'olga@example.org': give the email", although that was an email | The guide says to give the name then. The walk changed no code |
+| The organiser's email was on two rows. `venue make` stopped with "several are called 'olga@example.org': give the email", although that was an email | The message now asks for the name, and the guide says so too |
 | The T-shirt's row got a badge with a blank front, and no note said so | The guide says to have the shop leave extras out |
 | The guide sends a refunded ticket to `venue revoke --history`, which refuses a badge that was never used | The guide gives `--keep-nothing` and `--reason ended` |
 | `desks = Front` at the end of the venue file belongs to the last room, and is refused. Only the poster's page said where such lines go | The guide, the reference and the programme's page say it |
