@@ -22,7 +22,7 @@ All figures below are processor time, from one run each on a machine with a load
 The Summits now count for 18 cores, not 14, which lets fewer browser tests run at once than could before. `summit` has 8 threads, `summit-floor` 5 and `summit-links` 15, where each had 7. `AcceptanceTest` is patient, and fills the reserved cores from the start.
 These changes were not measured apart, since that takes a whole quiet machine for each. A rough model of the schedule ends 985 s after the build.
 
-`summit-links` is the critical path. Its whole run still took 5,511 s of processor time on ten threads, under the profiler, and `summit-floor` 925 s. It has one hall, whose air is 6% of the work and runs on one thread. So ten threads cannot make it more than 6.3 times quicker, and fifteen 8 times.
+`summit-links` is the critical path. Its whole run still took 5,511 s of processor time on ten threads, under the profiler. `summit` took 3,725 s, where the old one had used 3,573 s by 160 s of its 420, and `summit-floor` 925 s. `summit-links` has one hall, whose air is 6% of the work and runs on one thread. So ten threads cannot make it more than 6.3 times quicker, and fifteen 8 times.
 
 ## The compiler in the forks
 
@@ -61,7 +61,7 @@ The sampler misses more as more threads run, which flatters the new runs. By the
 The first four are the product's, and a real phone saves the same steps. That was not measured on real processes. With 4 GiB for new objects the heap of `summit` grew to 16 GiB, against 11, so the tests start at 10 and 3. The limits are as they were.
 A dictionary for compression is also built at its size now, and not by doubling, which was 1% of `summit-links`.
 
-The records of `crowd-links`, `rejoin` and `faults` have the same hashes before and after. Those of `summit` and `summit-links` are the same byte for byte as far as both runs went, which was 119 and 189 s.
+The records of `crowd-links`, `rejoin` and `faults` have the same hashes before and after. Those of `summit` and `summit-links` are the same byte for byte as far as both runs went, which was 160 and 189 s.
 
 ## What failed, and what is left
 
