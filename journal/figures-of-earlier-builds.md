@@ -111,7 +111,7 @@ No message was lost, and all servers ended equal. **The run failed its check:** 
 | Joins, the uplink, and the power of a home server and a hub, at once | 5.2 | 120 | **25** |
 | The 30 s after they return | 0.58 | 66 | **37** |
 
-The gateways' cores were full. [The journal](where-the-time-goes.md) shows where the time went, and has [earlier runs with 40 gateways](congress-machines.md).
+The gateways' cores were full. [The journal](venue-on-one-core.md) shows where the time went, and has [earlier runs with 40 gateways](congress-machines.md).
 
 On one machine, `./harbor bench venue` signed 30,000 in to two empty home servers in 38, 29 and 32 s (limit 60).
 In one run of `./harbor bench ingest`, a home server with 2 million events started in **6.0 s** (limit 5), and a new gateway copied 12,600 events a second (at least 10,000).

@@ -1,6 +1,6 @@
 # A gateway of one core in a full venue
 
-**The problem.** In [the full-size run](where-the-time-goes.md), gateways of one core collapsed. The compiler had a third of the core for the first three minutes, and a sixth after seven. A full collection of 0.6 to 1 s came every 50 s, and sign-ins passed at about 22 a second.
+**The problem.** In [the full-size run](venue-on-one-core.md), gateways of one core collapsed. The compiler had a third of the core for the first three minutes, and a sixth after seven. A full collection of 0.6 to 1 s came every 50 s, and sign-ins passed at about 22 a second.
 
 Unless it says otherwise, a figure is one run on rented machines, whose speeds differ by up to a factor of 1.5. The trials had the venue's home servers and seven gateways of one core with 2,000 browsers each, and no phones.
 
@@ -76,7 +76,7 @@ A hub stores and passes on every event of the venue, so its turns took 0.3 s. Th
 
 ## What is left
 
-- **The full collection of about a second** still starts [the crowd's moves](where-the-time-goes.md#what-stands-in-the-way). G1 has none, and took 44% of the core for 37% above. It needs room in the heap, so it is the next trial for a gateway of one core and 1 GiB or more.
+- **The full collection of about a second** still starts [the crowd's moves](venue-on-one-core.md#what-stands-in-the-way). G1 has none, and took 44% of the core for 37% above. It needs room in the heap, so it is the next trial for a gateway of one core and 1 GiB or more.
 - The check of the store's rows takes 6% of the core for good, and the pass that looks for files 4% for the first minutes.
 - A hub does about 1.5 times another gateway's work, and should have two cores.
 - Every server checks four curve operations for each enrolment, which is a quarter of the node's thread while a venue signs in.

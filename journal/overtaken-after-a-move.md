@@ -2,7 +2,7 @@
 
 ## The problem
 
-In [the venue's third run](where-the-time-goes.md#three-runs), nine deliveries came after a later message of the same sender. The record has only their count, so **their cause is likely, and not proved.**
+In [the venue's third run](venue-on-one-core.md#three-runs), nine deliveries came after a later message of the same sender. The record has only their count, so **their cause is likely, and not proved.**
 
 ## A false alarm in the reader
 
@@ -28,3 +28,5 @@ The last was logged. It had two pairs of messages, and in neither was the later 
 The order keys were right, so the earlier message is inserted where it belongs, as [the guarantees](../docs/guarantees.md) say. To hold the later one back would silence the sender until her old host returns.
 
 In the benchmarks whose senders move, a message now counts as overtaken only if the reader already has one that is linked to it. `bench clients` keeps the stricter check.
+
+No delivery was overtaken in [the later runs of the whole venue](where-the-time-goes.md#the-runs), which had only the first of these two changes.

@@ -1,6 +1,6 @@
 # An enrolment moved two million entries
 
-**The problem.** In the first [full-size run](where-the-time-goes.md) with two million events stored, the whole venue signed in 270 people a second, and four of its six shares gave up. In a profile, 89% of a home server's node thread was `arraycopy` in `HeldSet.insertListing`.
+**The problem.** In the first [full-size run](venue-on-one-core.md) with two million events stored, the whole venue signed in 270 people a second, and four of its six shares gave up. In a profile, 89% of a home server's node thread was `arraycopy` in `HeldSet.insertListing`.
 The set is sorted by position, and an enrolment has no clock, so each went in before all the talk: 42 MB moved, which took 2.5 ms. Every server stores every enrolment, so more servers did not help. A phone that fetches a long room from its newest end paid the same for each message.
 
 | Option | An entry at the front of two million | |
