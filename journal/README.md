@@ -184,6 +184,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [One holder, many badges](one-holder-many-badges.md)
 - [One audit on real processes](one-audit.md)
 - [The whole suite, side by side](test-suite.md)
+- [The whole suite in twenty minutes](the-suite-in-twenty-minutes.md)
 - [An honest lab](an-honest-lab.md)
 - [Judging the waits of real processes](pooled-waits.md)
 - [Nine deliveries that seemed to be overtaken](overtaken-after-a-move.md)
