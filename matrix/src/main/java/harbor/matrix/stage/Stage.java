@@ -1,5 +1,7 @@
 package harbor.matrix.stage;
 
+import static java.util.stream.Collectors.toList;
+
 import harbor.matrix.stage.Mark.Status;
 import harbor.matrix.stage.StageItem.Question;
 import harbor.matrix.stage.StageItem.TalliedPoll;
@@ -81,7 +83,7 @@ public final class Stage {
     return rivals.stream()
         .filter(each -> statusOf(each) == Status.APPROVED && wasLeftUp(each))
         .map(StageItem::id)
-        .toList();
+        .collect(toList());
   }
 
   private static boolean wasLeftUp(StageItem item) {
