@@ -26,14 +26,14 @@ A listing can name what its events rest on. That costs the server a read for eac
 | Always ask | A thousand more reads of the server for each listing. Not built |
 | **Ask again every 8 s, until a listing shows no new author** | Built, while 3,000 events or more are missing |
 
-Three minutes after the doors opened, phones that held over 40,000 of the room's events had lacked up to 1,804 members. Now they lacked 45 at most, and most lacked none. The run's check then passed.
+Three minutes after the doors opened, phones that held over 40,000 of the room's events had lacked up to 1,804 members. Now they lacked 45 at most, and most lacked none. That run's check passed. In the next, one phone that had come only a tenth of the way lacked two.
 
 ## A gateway that lacked six events
 
 Three of eight gateways stayed two to six events short after the arrival, and said that they were catching up for three to four and a half minutes. The home server's counts showed the lack, but their streams stood by, and such a stream is not swept. [`ServerSweeps`](one-core.md#a-gateway-that-never-caught-up) heeded only eight or more.
-It now also sweeps for fewer, once they have been missing for 10 s. In the next three runs, all gateways had every event within 30 s of the last arrival.
+It now also sweeps for fewer, once they have been missing for 10 s. In the next three runs, all gateways had every event within 30 s of the last arrival. In the last run, three took a minute.
 
 ## What is left
 
 - **Two events can share a hint.** A crowd's joins are only named to a phone, by four bytes. One that holds another event with those bytes takes the join for held, until its next sweep of the room. We traced one such pair, on phones that had overheard the other event in a neighbour's backfill. They had mobile data, and so swept seldom. The last took over five minutes, and meanwhile said that it was up to date. Among 10,000 joins and 45,000 held events, a phone meets that one time in ten.
-- **A few messages still take up to a minute** on a phone that is fetching a large room. They were six deliveries over 10 s in a whole run, and were not traced.
+- **A few messages still take up to a minute** on a phone that is fetching a large room. Six and eight deliveries took over 10 s in the last two runs, and were not traced.

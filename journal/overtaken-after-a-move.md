@@ -29,4 +29,4 @@ The order keys were right, so the earlier message is inserted where it belongs, 
 
 In the benchmarks whose senders move, a message now counts as overtaken only if the reader already has one that is linked to it. `bench clients` keeps the stricter check.
 
-No delivery was overtaken in [the later runs of the whole venue](where-the-time-goes.md#the-runs), which had only the first of these two changes.
+No delivery was overtaken in [the later runs of the whole venue](where-the-time-goes.md#the-runs), of which three had only the first of these two changes.
