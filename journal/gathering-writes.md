@@ -75,6 +75,19 @@ With all of the above, 5,000 readers and four shared cores, of which the server 
 That is 1.7 times NATS, where the aim was twice. Eight quiet cores with 15,000 readers have not been run.
 At 4,000 a second the waits are those of senders whose messages queue behind their own last, while each turn of the node stays too short for the `LoadShedder`.
 
+## A shorter hold
+
+15,000 readers on eight quiet cores miss their p99 of 100 ms at 2,000 messages a second. [A hold of 120 ms](gathering-writes-shorter-hold.patch) in place of 160 was run in turn with it, on three seeds.
+
+| | 160 ms | 120 ms |
+| --- | --- | --- |
+| p99 at 2,000 a second, ms | 210, 189, 260 | 202, 92, 105 |
+| Thousand deliveries a core-second | 166, 163, 162 | 148, 156, 153 |
+| p99 at 4,000 a second, ms | 465, 213, 175 | 999, 1,062, 224 |
+
+It costs 6% more, and was worse where the server is nearly full, so it is left out. The p99s near 200 ms at 2,000 a second come with worst waits of 0.4 to 0.6 s, which no hold explains. In a stage without those, 160 ms gave 94 to 106 ms. Their cause was not traced.
+On quiet cores, Harbor made 87,000 deliveries a core-second and NATS 55,000, on two seeds. That is 1.6 times.
+
 ## One core and 512 MiB
 
 Two million events, 22,000 people, 2,000 browsers. 220 MB of the heap's 256 were live, and 134 of those were the indexes of the store and of sync, at 70 bytes for each event.

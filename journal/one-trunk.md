@@ -63,8 +63,9 @@ Four phones have mobile data, and 20 messages a second are said by browsers on b
 | --- | --- | --- |
 | Before: seed 501, and seed 601 twice | 1,030, 615, 733 | 801, 861, 669 |
 | All three mends: seeds 601, 602, 603 | 598, 562, 490 | 560, 513, 611 |
+| The same on a quiet machine: seeds 1248, 1249 | 589, **738** | 476, 484 |
 
-That is 1.5 to 1.9 copies. The machine was busy, and the mends were not measured apart. No message waited over 16 s, before or after.
+That is 1.5 to 1.9 copies, and 2.3 in one stage of the ten. The machine was busy for the first two rows, and the mends were not measured apart. No message waited over 17 s, before or after.
 What is left is mostly the 6 s in which two trunks overlap, since a first turn lasts only 18 s at this rate, and the deposits of the seconds before there is a trunk.
 
 **Naming nothing to any new trunk failed.** It cost as little, but on one seed of two the outage's first messages took 41 s. The gateway's first sweep went into a stream that was dying, and the next came 30 s later, as it does on a channel that seems full.

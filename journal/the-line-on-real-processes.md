@@ -40,6 +40,15 @@ On 32 quiet cores, with four gateways, 20 Mbit/s and the outage's talk said at 2
 The talk of the outage's last seconds counts as new, and its authors' past is nearly the whole backlog. It now has a lower rank than new talk. With it, 30,000 events behind had a p99 of 1.6 and 1.5 s, at two gateways and 20 messages a second.
 It may not be enough: here every talker also talked in the outage, so new talk needs about 3,000 events a second each way, and a server took in about 3,600. The limit was set for a backlog by other people.
 
+With that rank, on 16 quiet cores each, both runs below ended with every message at every reader and equal servers. Each takes up to ten minutes, of which the stages are two.
+
+| New talk's p99, s | From home | To home | Announcements |
+| --- | --- | --- | --- |
+| The backlog is by others, seed 1250 | 1.99 | **2.03** | 0.92 |
+| Everyone talked in the outage, seed 1251 | **9.3** | **19.7** | **4.3** |
+
+The line carried 4 to 9 Mbit/s of its 20, so the servers' intake is most likely the limit. A profile of a smaller run was flat. In that run's log the two directions took turns, for about 10 s each, which was not traced.
+
 ## The storm
 
 Its misses were in talk from the home server to the home server's own browsers too. The load test's process stood still for 0.3 to 0.8 s at each collection, while the home server's longest pause was 0.1 s. It now runs under G1.
@@ -51,13 +60,14 @@ Its misses were in talk from the home server to the home server's own browsers t
 | G1, seed 811 | 0.26 | 0.28 | 0.25 | 2.83 |
 | G1, seed 812, on a starved machine | 0.72 | 0.77 | 0.48 | 2.92 |
 | G1, seed 1201, on 12 quiet cores | 0.32 | 0.45 | 0.23 | 3.46 |
+| G1, seeds 1241 to 1243, side by side on a quiet machine | 0.18, 0.18, 0.18 | 0.32, 0.37, 0.56 | 0.24, 0.22, 0.50 | **4.08**, 3.33, 3.01 |
 
 With 100 phones, 20 Mbit/s and 5% loss, and the serial collector, the p90s were 0.16, 0.30, **1.41 and 1.11 s**, for a limit of 1. All nodes agreed. With G1 on the starved machine they were 0.6, 3.1, 3.4 and 2.6 s, and on 20 quiet cores 0.08, 0.61, 0.28 and 0.72 s. The phones alone take 12 cores while they fetch the joins.
 
 ## The outage with browsers on both sides
 
 `bench split` has two gateways, 400 browsers, four phones on the Wi-Fi with streams of their own, and four more with mobile data, of which the busiest is killed. It has no Bluetooth. On seed 501 nothing was lost, and the longest wait was 10 s after the uplink failed and 15 s after the kill.
-Mobile data took 1,030 and then 801 bytes for each message, where one copy with its headers is about 320. All the phones with mobile data paid, and not only the bridge. [Three mends](one-trunk.md#mobile-data-on-real-processes) have brought that under two copies.
+Mobile data took 1,030 and then 801 bytes for each message, where one copy with its headers is about 320. All the phones with mobile data paid, and not only the bridge. [Three mends](one-trunk.md#mobile-data-on-real-processes) have brought that to 1.5 to 2.3 copies.
 
 ## What failed
 
