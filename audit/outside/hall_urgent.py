@@ -27,10 +27,13 @@ async def show(stage: Stage, event: str, pin: str, *readers: Client) -> None:
         await stage.do(reader, "POST", f"{EXT}/urgent/{pin}/shown", {})
 
 
-def reach(pin: str, field: str, summed: bool = False) -> Probe:
+def reach(venue: Scenes, pin: str, field: str, summed: bool = False) -> Probe:
+    """It leaves out the gateways that earlier stories have dismissed, which are rightly named as silent."""
     async def probe(reader: Client) -> object:
-        values = {each["name"]: each[field] for each in (await reader.call("GET", f"{EXT}/urgent/{pin}/reach"))[1].get("servers", [])}
+        servers = (await reader.call("GET", f"{EXT}/urgent/{pin}/reach"))[1].get("servers", [])
+        values = {each["name"]: each[field] for each in servers if each["name"] not in dismissed or each["state"] != "silent"}
         return sum(values.values()) if summed else values
+    dismissed = {node.name for node in venue.rig.nodes if node not in venue.servers}
     return probe
 
 
@@ -46,18 +49,18 @@ async def counts(venue: Scenes, stage: Stage) -> None:
         event, pin = await announce(venue, stage)
         await show(stage, event, pin, *pages, venue.phones[2], *venue.phones[-2:])
         others = {home.name: "holds" for home in venue.homes} | {near.name: "holds"}
-        await stage.comes("a server that is cut off is silent", reach(pin, "state"), others | {far.name: "silent"}, olga)
+        await stage.comes("a server that is cut off is silent", reach(venue, pin, "state"), others | {far.name: "silent"}, olga)
         venue.expect("an unknown pin is not counted", (await venue.persist(late[0], "POST", f"{EXT}/urgent/{pin}/shown", {}))[0], 404)
     await show(stage, event, pin, *late, *phones)
     venue.expect("only organisers read the count", (await pages[1].call("GET", f"{EXT}/urgent/{pin}/reach"))[0], 403)
     wanted = {home.name: 0 for home in venue.homes} | {venue.home.name: 1, near.name: 3, far.name: 2}
-    await stage.comes("each page is counted once", reach(pin, "pages"), wanted, olga, venue.organiser)
-    await stage.comes("each phone is counted once", reach(pin, "phones", summed=True), len(phones), olga, venue.organiser)
+    await stage.comes("each page is counted once", reach(venue, pin, "pages"), wanted, olga, venue.organiser)
+    await stage.comes("each phone is counted once", reach(venue, pin, "phones", summed=True), len(phones), olga, venue.organiser)
     for node in venue.servers + phones[:2]:
         await node.crash()
         await node.start()
-    await stage.comes("a count outlasts a power cut", reach(pin, "pages"), wanted, oscar)
-    await stage.comes("a count outlasts a power cut", reach(pin, "phones", summed=True), len(phones), oscar)
+    await stage.comes("a count outlasts a power cut", reach(venue, pin, "pages"), wanted, oscar)
+    await stage.comes("a count outlasts a power cut", reach(venue, pin, "phones", summed=True), len(phones), oscar)
     await write(stage, venue.organiser, event, "")
 
 
@@ -70,7 +73,7 @@ async def a_phone_that_restarts(venue: Scenes, stage: Stage) -> None:
         await show(stage, event, pin, phone)
         await phone.crash()
         await phone.start()
-    await Fact("a phone is counted after its restart", venue.organiser, reach(pin, "phones", summed=True), 1, stage.context).verify(venue, seconds=RETRY_S)
+    await Fact("a phone is counted after its restart", venue.organiser, reach(venue, pin, "phones", summed=True), 1, stage.context).verify(venue, seconds=RETRY_S)
     await write(stage, venue.organiser, event, "")
 
 
