@@ -218,6 +218,9 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [A venue of 30,000 on rented machines](congress-machines.md)
 - [The congress, and what a phone starts with](congress.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The whole venue on gateways of one core](venue-on-one-core.md)
+- [Phones that ended without members](long-backfill.md)
+- [The plots of the sweeps](sweep-plots.md)
 - [Figures of earlier builds](figures-of-earlier-builds.md)
 
 ## Earlier designs of sync
