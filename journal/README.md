@@ -109,7 +109,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Unloading the rooms that nobody has opened](unloading-rooms.md)
 - [Only a server that has had no break makes a loss good](who-can-make-a-loss-good.md)
 - [A compact stream that all readers share](compact-stream.md)
-- [Gathering writes, and the JVM's own share](gathering-writes.md)
+- [Gathering writes, and the JVM's own share](gathering-writes.md), with [`gathering-writes-shorter-hold.patch`](gathering-writes-shorter-hold.patch)
 - [Bulk work yields before talk is refused](bulk-before-talk.md)
 - [A gateway of one core in a full venue](one-core.md), with [`one-core-event-cost.patch`](one-core-event-cost.patch)
 
