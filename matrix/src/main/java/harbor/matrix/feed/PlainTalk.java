@@ -1,7 +1,6 @@
 package harbor.matrix.feed;
 
 import harbor.matrix.account.PushEvaluator;
-import harbor.matrix.feed.stock.LateLines;
 import harbor.matrix.session.Reader;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.ReadCache;

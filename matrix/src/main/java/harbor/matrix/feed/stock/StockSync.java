@@ -28,12 +28,6 @@ import java.util.function.Predicate;
 
 /** One sync of a stock client: where it stood, and the answer that the steps build up. */
 final class StockSync {
-  /**
-   * How many of a user's own events have their marks mended without a search, and what counts as a
-   * room's end.
-   */
-  static final int RECENT = 256;
-
   final Replica replica;
   final History history;
   final ArrivalOrder arrivals;

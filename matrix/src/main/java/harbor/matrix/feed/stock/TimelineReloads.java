@@ -2,6 +2,7 @@ package harbor.matrix.feed.stock;
 
 import harbor.matrix.feed.Batch;
 import harbor.matrix.feed.ClientKind;
+import harbor.matrix.feed.LateLines;
 import harbor.matrix.feed.ReloadSchedule;
 import harbor.matrix.feed.RoomBatch;
 import harbor.matrix.feed.RoomReader;
@@ -79,7 +80,7 @@ final class TimelineReloads {
    */
   private Batch reread(List<Room> rooms, ReloadSchedule stillOwed, Batch waiting) {
     TimelineBudget budget = new TimelineBudget(rooms.size());
-    SyncQuery ofTheEnd = sync.query.forTheLast(StockSync.RECENT);
+    SyncQuery ofTheEnd = sync.query.forTheLast(LateLines.RECENT);
     for (Room room : rooms) {
       if (sync.query.clientKind() == ClientKind.NHEKO)
         sync.given.add(new RoomReader(sync.view(room), ofTheEnd, budget).afresh());

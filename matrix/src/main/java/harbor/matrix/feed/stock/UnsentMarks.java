@@ -1,5 +1,6 @@
 package harbor.matrix.feed.stock;
 
+import harbor.matrix.feed.LateLines;
 import harbor.matrix.feed.RoomBatch;
 import harbor.matrix.feed.SyncToken;
 import harbor.matrix.feed.SyntheticEvent;
@@ -99,7 +100,7 @@ final class UnsentMarks {
     boolean mayHoldOldMark = mayHoldOldMark(room.id());
     if ((mayHoldOldMark || hasUnsent(room)) && hasOldEvents(room))
       sync.toSearch.put(room.id(), ArrivalOrder.START);
-    List<Entry> end = sync.view(room).page(true, null, StockSync.RECENT);
+    List<Entry> end = sync.view(room).page(true, null, LateLines.RECENT);
     OrderKey endBegins = end.get(end.size() - 1).placed().key();
     for (Placed message : recentOwnMessages(room)) {
       if (appended.contains(message.id())) continue;
@@ -195,13 +196,13 @@ final class UnsentMarks {
 
   /** Whether the user has more events there than the recent ones. */
   private boolean hasOldEvents(Room room) {
-    return sync.history.lastOfSender(room.id(), sync.query.user(), StockSync.RECENT + 1).size()
-        > StockSync.RECENT;
+    return sync.history.lastOfSender(room.id(), sync.query.user(), LateLines.RECENT + 1).size()
+        > LateLines.RECENT;
   }
 
   private List<Placed> recentOwnMessages(Room room) {
     List<Placed> own = new ArrayList<>();
-    for (Placed each : sync.history.lastOfSender(room.id(), sync.query.user(), StockSync.RECENT)) {
+    for (Placed each : sync.history.lastOfSender(room.id(), sync.query.user(), LateLines.RECENT)) {
       if (isOwnMessage(each) && mayBeShown(each)) own.add(each);
     }
     return own;

@@ -1,5 +1,6 @@
 package harbor.matrix.feed.stock;
 
+import harbor.matrix.feed.LateLines;
 import harbor.matrix.feed.RoomBatch;
 import harbor.matrix.feed.Sanctions;
 import harbor.matrix.feed.SyntheticEvent;
@@ -31,7 +32,7 @@ final class Withdrawals {
 
   /** The likeliest ones, without waiting for a search. They may be older than arrival numbers. */
   void addRecentWithdrawals(Room room) {
-    for (Entry entry : room.pageBefore(null, StockSync.RECENT))
+    for (Entry entry : room.pageBefore(null, LateLines.RECENT))
       addWithdrawal(entry.placed(), entry.verdict());
   }
 

@@ -1,6 +1,5 @@
-package harbor.matrix.feed.stock;
+package harbor.matrix.feed;
 
-import harbor.matrix.feed.RoomBatch;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.RoomView;
 import harbor.room.Entry;
@@ -13,6 +12,12 @@ import java.util.Set;
 
 /** Whether a client that appends a room's news to what it has would show a line out of place. */
 public final class LateLines {
+  /**
+   * How many of a user's own events have their marks mended without a search, and what counts as a
+   * room's end.
+   */
+  public static final int RECENT = 256;
+
   private LateLines() {}
 
   public static boolean areIn(RoomBatch news, RoomView view) {
@@ -30,15 +35,15 @@ public final class LateLines {
   }
 
   /** Whether the client already has a line that belongs after the first of those that are given. */
-  static boolean comesLate(Placed first, Set<EventId> given, RoomView view) {
-    int limit = given.size() + StockSync.RECENT;
+  public static boolean comesLate(Placed first, Set<EventId> given, RoomView view) {
+    int limit = given.size() + RECENT;
     List<Entry> later = view.page(false, first.key(), limit);
     return later.size() == limit
         || later.stream()
             .anyMatch(entry -> isShownLine(entry, view) && !given.contains(entry.placed().id()));
   }
 
-  static boolean isShownLine(Entry entry, RoomView view) {
+  public static boolean isShownLine(Entry entry, RoomView view) {
     return entry.isShown() && isLine(entry.placed()) && view.shows(entry.placed());
   }
 
