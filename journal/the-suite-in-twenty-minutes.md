@@ -21,6 +21,7 @@ All figures below are processor time, from one run each on a machine with a load
 
 The Summits now count for 18 cores, not 14, which lets fewer browser tests run at once than could before. `summit` has 8 threads, `summit-floor` 5 and `summit-links` 15, where each had 7. `AcceptanceTest` is patient, and fills the reserved cores from the start.
 These changes were not measured apart, since that takes a whole quiet machine for each. A rough model of the schedule ends 985 s after the build.
+**The model was too hopeful.** The first whole run, at `a68ccd2f`, took 1,342 s with its build of 86 s, where the suite had taken 1,796 s. The tests used 495 minutes of processor time, down from 559. All but `SummitRadiosIT` had ended 1,165 s after the build, and it took 1,256 s. So the twenty minutes are missed by over two, and a quicker Summit alone would not reach them.
 
 `summit-links` is the critical path. Its whole run still took 5,511 s of processor time on ten threads, under the profiler. `summit` took 3,725 s, where the old one had used 3,573 s by 160 s of its 420, and `summit-floor` 925 s. `summit-links` has one hall, whose air is 6% of the work and runs on one thread. So ten threads cannot make it more than 6.3 times quicker, and fifteen 8 times.
 
