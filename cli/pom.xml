@@ -229,7 +229,7 @@
           <systemPropertyVariables>
             <harbor.jar>${project.build.directory}/harbor.jar</harbor.jar>
           </systemPropertyVariables>
-          <!-- They take many cores for minutes. CI=true scripts/test runs them. -->
+          <!-- They take many cores for minutes. scripts/test --large runs them. -->
           <excludes>
             <exclude>**/Summit*IT.java</exclude>
           </excludes>

@@ -185,6 +185,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [One audit on real processes](one-audit.md)
 - [The whole suite, side by side](test-suite.md)
 - [The whole suite in twenty minutes](the-suite-in-twenty-minutes.md)
+- [The suite on eight cores](the-suite-on-eight-cores.md)
 - [An honest lab](an-honest-lab.md)
 - [Judging the waits of real processes](pooled-waits.md)
 - [Nine deliveries that seemed to be overtaken](overtaken-after-a-move.md)

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -36,11 +37,11 @@ final class Budget {
             .thenComparingInt(job -> -job.cost().seconds()));
   }
 
-  /** No job is passed over, or small ones would keep a large one waiting until the end. */
   synchronized List<Job> start() {
     List<Job> started = new ArrayList<>();
-    while (!waiting.isEmpty() && fits(waiting.get(0).cost())) {
-      Job job = waiting.remove(0);
+    for (Optional<Job> next = next(); next.isPresent(); next = next()) {
+      Job job = next.get();
+      waiting.remove(job);
       if (job.cost().hasDeadlines()) {
         List<Integer> own = List.copyOf(shared.subList(0, processorsFor(job.cost())));
         owned.put(job, own);
@@ -50,6 +51,17 @@ final class Budget {
       started.add(job);
     }
     return started;
+  }
+
+  /**
+   * No job is passed over, or small ones would keep a large one waiting until the end. But while
+   * those with deadlines own every processor, only patient ones can run at all.
+   */
+  private Optional<Job> next() {
+    return waiting.stream()
+        .filter(job -> !shared.isEmpty() || job.cost().isPatient())
+        .findFirst()
+        .filter(job -> fits(job.cost()));
   }
 
   synchronized void release(Job job) {

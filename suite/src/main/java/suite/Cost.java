@@ -50,7 +50,8 @@ record Cost(int seconds, double cores, double gibibytes, int shards, List<String
     return List.of("nice", "-n", "" + niceness);
   }
 
-  boolean isOnlyForCi() {
-    return marks.contains("ci");
+  /** Whether it needs a larger machine than continuous integration has. */
+  boolean isLarge() {
+    return marks.contains("large");
   }
 }

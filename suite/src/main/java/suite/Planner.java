@@ -66,7 +66,7 @@ final class Planner {
       if (targets.isEmpty()) continue;
       Cost cost = costs.getOrDefault(name, name.endsWith("IT") ? Cost.UNLISTED_IT : null);
       if (cost == null) quick.addAll(targets);
-      else if (selection.quick() || (all && cost.isOnlyForCi() && !selection.ci()))
+      else if (selection.quick() || (all && cost.isLarge() && !selection.large()))
         leftOut.add(name);
       else
         for (int shard = 0; shard < cost.shards(); shard++) {

@@ -10,9 +10,14 @@ import java.util.List;
  * @param names simple or full names of classes, with {@code *} and {@code #method}; none for all
  * @param properties each {@code -Dname=value} for the tests
  * @param quick leaves out the slow classes, and those that need the built program
+ * @param large adds the classes that need a large machine
  */
 record Selection(
-    List<String> modules, List<String> names, List<String> properties, boolean quick, boolean ci) {
+    List<String> modules,
+    List<String> names,
+    List<String> properties,
+    boolean quick,
+    boolean large) {
 
   /** The ways in which this class is named: itself, or with {@code #method}. */
   List<String> targetsIn(String className) {

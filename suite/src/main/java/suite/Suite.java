@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
 
 /**
  * Runs the built tests and the static checks side by side. scripts/test starts it at the root of
- * the sources: {@code Suite MODULE,... [--quick] [--cores=N] [-DNAME=VALUE]... [CLASS]...}.
+ * the sources: {@code Suite MODULE,... [--quick | --large] [--cores=N] [-DNAME=VALUE]...
+ * [CLASS]...}.
  */
 public final class Suite {
   private Suite() {}
@@ -31,7 +32,7 @@ public final class Suite {
             words.stream().filter(word -> !word.startsWith("-")).toList(),
             words.stream().filter(word -> word.startsWith("-D")).toList(),
             words.contains("--quick"),
-            "true".equals(System.getenv("CI")));
+            words.contains("--large"));
     int cores = Runtime.getRuntime().availableProcessors();
     for (String word : words)
       if (word.startsWith("--cores="))
@@ -90,7 +91,7 @@ public final class Suite {
     if (selection.quick())
       lines.add(plan.leftOut().size() + " slow classes, which scripts/test runs");
     else if (!plan.leftOut().isEmpty())
-      lines.add(String.join(", ", plan.leftOut()) + ", which CI=true adds");
+      lines.add(String.join(", ", plan.leftOut()) + ", which --large adds");
     if (!Files.exists(root.resolve("../shared/referee")))
       lines.add(
           "the comparisons with others' vectors and with the referee, since there is no ../shared");

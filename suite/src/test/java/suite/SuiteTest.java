@@ -176,6 +176,18 @@ class SuiteTest {
   }
 
   @Test
+  void onASmallMachinePatientJobsDoNotWaitBehindThoseThatHaveNoProcessor() {
+    Job timed = sleeper(20, 4, 1, "deadlines");
+    Job other = sleeper(90, 1, 1);
+    Job patient = sleeper(80, 1, 1, "patient");
+    Budget budget = new Budget(4, 8, FOUR, List.of(other, patient, timed));
+
+    assertThat(budget.start()).containsExactly(timed, patient);
+    budget.release(timed);
+    assertThat(budget.start()).containsExactly(other);
+  }
+
+  @Test
   void aJobRunsOnlyOnTheProcessorsThatItIsGiven() throws Exception {
     List<String> command = List.of("grep", "Cpus_allowed_list", "/proc/self/status");
     Job job =

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * The whole venue. It takes many cores for minutes, so scripts/test runs it only with {@code
- * CI=true} or by name.
+ * --large} or by name.
  */
 class SummitIT {
   private static final Path REFEREE = Path.of("../../shared/referee");

@@ -11,7 +11,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The whole venue on a real phone's radio, and on connections alone. Both are simulated at once.
- * Like {@link SummitIT}, it runs only with {@code CI=true} or by name.
+ * Like {@link SummitIT}, it runs only with {@code --large} or by name.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class SummitRadiosIT {

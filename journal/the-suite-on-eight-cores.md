@@ -1,0 +1,19 @@
+# The suite on eight cores
+
+## The problem
+
+Continuous integration has moved from 32 cores to 8, with 32 GiB, and keeps its limit of 90 minutes. The suite took [495 minutes of processor time](the-suite-in-twenty-minutes.md), and Chromium about 40 more. That is 67 minutes on 8 cores with a perfect schedule.
+
+The schedule is far from perfect there. `ProcessWaitsIT` owns all eight processors for 11 minutes. `SummitIT` needs 18 GiB and `SummitRadiosIT` 26, so each runs nearly alone, for at least 13 and 21 minutes. By the lines of `scripts/test.costs` the whole would take over 90 minutes. That was counted, and not run.
+
+## The options
+
+| Option | Why, or why not |
+| --- | --- |
+| Smaller Summits, or fewer seeds | It makes the tests weaker |
+| Keep everything, and run fewer at once | The processor time stays the same |
+| **Run the three largest classes on a machine of 32 cores** | Chosen. They are unchanged, and no other class is left out |
+
+`SummitIT`, `SummitRadiosIT` and `AcceptanceTest` are marked `large`, and `scripts/test --large` adds them. The cost is that continuous integration no longer gates on them, so whoever changes sync must run them.
+
+While classes with deadlines own every processor, the queue now lets patient simulations pass those that could not run anyway. They run under `SCHED_IDLE`, as they did beside those classes on 32 cores.
