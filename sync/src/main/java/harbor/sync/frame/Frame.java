@@ -28,8 +28,8 @@ public record Frame(int venueTag, DeviceId sender, boolean backlogged, List<Item
    */
   public static final DeviceId AS_BEFORE = new DeviceId(new UserId(0), 0);
 
-  /** Release 7a7a5428 has version 2, and its servers compare their histories in another way. */
-  private static final int VERSION = 3;
+  /** Release 7b257e14 has version 3, in which a receipt proves less. */
+  private static final int VERSION = 4;
 
   private static final int UNNAMED = 0x80;
 
