@@ -155,7 +155,7 @@ public final class DataFolder implements Closeable {
   }
 
   public OrderMarks orderMarks() throws IOException {
-    return new OrderFile(path.resolve(ORDER));
+    return new OrderFile(path.resolve(ORDER), !Files.exists(path.resolve(DATABASE_URL)));
   }
 
   /** Drawn at first use, unless the file was put there. */

@@ -8,7 +8,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -20,6 +20,9 @@ import java.util.zip.CRC32;
  * Order marks in a file of records: a key, a value and a checksum. A record lies within one sector
  * and is overwritten in place, so a change takes one sync, and a power cut leaves the old value or
  * the new. A damaged record is skipped, since the store still knows what it holds.
+ *
+ * <p>The file records its own inode and time of birth, by which a copy is known. Neither changes
+ * with a write, a power cut or a change of owner, as its other times do.
  */
 public final class OrderFile extends OrderMarks {
   private static final int RECORD_BYTES = EventId.BYTES + Long.BYTES + Integer.BYTES;
@@ -28,11 +31,20 @@ public final class OrderFile extends OrderMarks {
   private final Map<EventId, Integer> positions = new HashMap<>();
   private final Set<EventId> unsynced = new LinkedHashSet<>();
   private final Set<EventId> unwritten = new LinkedHashSet<>();
-  private final long changedLaterByMillis;
+  private final boolean isCopy;
+  private boolean isIdentified;
+  private boolean hasWritten;
   private int end;
 
   /** It writes nothing yet, so a node can start on a full disk. */
   public OrderFile(Path path) throws IOException {
+    this(path, true);
+  }
+
+  /**
+   * @param isBesideStore whether the store is in the same folder, and would be copied with it
+   */
+  OrderFile(Path path, boolean isBesideStore) throws IOException {
     this.path = path;
     byte[] content = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
     for (; end + RECORD_BYTES <= content.length; end += RECORD_BYTES) {
@@ -43,14 +55,29 @@ public final class OrderFile extends OrderMarks {
       super.put(key, value);
       positions.put(key, end);
     }
-    changedLaterByMillis =
-        get(WRITTEN_AT) == 0
-            ? 0
-            : identity() == get(FILE_IDENTITY) ? changedAt() - get(WRITTEN_AT) : Long.MAX_VALUE;
+    isCopy = isBesideStore && has(FILE_IDENTITY) && !isOriginal();
   }
 
-  /** From the inode's number. The device's may change at a reboot. */
-  private long identity() throws IOException {
+  /** A file system may give a deleted file's inode to its copy, but not its time of birth. */
+  private boolean isOriginal() throws IOException {
+    return inode() == get(FILE_IDENTITY)
+        && (get(FILE_BIRTH) == 0 || attributes().creationTime().toMillis() == get(FILE_BIRTH));
+  }
+
+  /** Where the system keeps no time of birth, it gives that of the last write. */
+  private void identify() throws IOException {
+    BasicFileAttributes times = attributes();
+    isIdentified = !times.creationTime().equals(times.lastModifiedTime());
+    change(FILE_IDENTITY, inode());
+    change(FILE_BIRTH, isIdentified ? times.creationTime().toMillis() : 0);
+  }
+
+  private void change(EventId key, long value) {
+    if (get(key) != value) put(key, value);
+  }
+
+  /** The device's number may change at a reboot, so it is left out. */
+  private long inode() throws IOException {
     try {
       return (Long) Files.getAttribute(path, "unix:ino");
     } catch (UnsupportedOperationException | IllegalArgumentException notUnix) {
@@ -58,18 +85,13 @@ public final class OrderFile extends OrderMarks {
     }
   }
 
-  /** A copy can keep the time of modification, but not this one. */
-  private long changedAt() throws IOException {
-    try {
-      return ((FileTime) Files.getAttribute(path, "unix:ctime")).toMillis();
-    } catch (UnsupportedOperationException | IllegalArgumentException notUnix) {
-      return Files.getLastModifiedTime(path).toMillis();
-    }
+  private BasicFileAttributes attributes() throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class);
   }
 
   @Override
-  public long changedLaterByMillis() {
-    return changedLaterByMillis;
+  public boolean isCopy() {
+    return isCopy;
   }
 
   @Override
@@ -87,17 +109,14 @@ public final class OrderFile extends OrderMarks {
 
   @Override
   public void flush() {
-    if (!unwritten.isEmpty()) write(false);
+    // A copy's new identity must not outlast a power cut without the doubt that it has raised.
+    if (!unwritten.isEmpty()) write(isCopy && !hasWritten);
   }
 
   private void write(boolean syncs) {
     try {
       if (!Files.exists(path)) PrivateFiles.write(path, new byte[0]);
-      if (has(HELD_COUNT)) {
-        // The count cannot show an old store if this file is a copy too.
-        put(FILE_IDENTITY, identity());
-        put(WRITTEN_AT, System.currentTimeMillis());
-      }
+      if (has(HELD_COUNT) && !isIdentified) identify();
       try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
         // A sync that failed may have cost the system what was written before it.
         for (EventId key : syncs ? unsynced : unwritten) {
@@ -107,6 +126,7 @@ public final class OrderFile extends OrderMarks {
         if (syncs) file.getFD().sync();
       }
       unwritten.clear();
+      hasWritten = true;
       if (syncs) unsynced.clear();
     } catch (IOException e) {
       throw new StorageException(

@@ -146,7 +146,7 @@ public final class CatchUpState {
     this.storeAge =
         recovery.isRestored()
             ? StoreAge.OLD
-            : StoreAge.of(marks, sync.everHeldCount(), time.ranOn());
+            : StoreAge.of(marks, sync.everHeldCount());
     this.startedOld = storeAge != StoreAge.UNKNOWN && !startedEmpty;
     storeAge.mark(marks, sync.everHeldCount());
   }

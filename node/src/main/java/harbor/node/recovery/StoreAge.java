@@ -6,8 +6,8 @@ import harbor.node.time.OrderMarks;
  * Whether the store that a node starts with lacks something that the node has shown. The order
  * marks count its events, evicted ones included, and stay behind when it is put back from a copy.
  *
- * <p>Nothing can show that a store is current: a snapshot or an image of the disk takes the marks
- * back with it.
+ * <p>The count is written after the commit and is not synced, so a power cut can only leave it too
+ * low. Nothing can show that a store is current: an image of the disk takes the marks back too.
  */
 public enum StoreAge {
   /** Nothing speaks against the store. */
@@ -21,16 +21,9 @@ public enum StoreAge {
 
   private static final long NEW_MARK = -1;
 
-  /** A file's time of change and the write that set it are no further apart. */
-  private static final long WRITE_MILLIS = 1_000;
-
-  /** A power cut can keep that time, and lose the write. */
-  private static final long UNSYNCED_MILLIS = 60_000;
-
-  static StoreAge of(OrderMarks marks, long heldCount, boolean machineRanOn) {
+  static StoreAge of(OrderMarks marks, long heldCount) {
     long marked = marks.get(OrderMarks.HELD_COUNT);
-    boolean copied = marks.changedLaterByMillis() > (machineRanOn ? WRITE_MILLIS : UNSYNCED_MILLIS);
-    if (copied || heldCount < marked) return OLD;
+    if (marks.isCopy() || heldCount < marked) return OLD;
     return heldCount == 0 || marked == NEW_MARK ? NEW : UNKNOWN;
   }
 

@@ -21,8 +21,10 @@ public class OrderMarks {
   static final EventId LEADS_UNCONFIRMED = key(6);
   public static final EventId HELD_COUNT = key(7);
   protected static final EventId FILE_IDENTITY = key(8);
-  protected static final EventId WRITTEN_AT = key(9);
+  // Earlier releases have left a time under number 9.
   static final EventId LOST_TIME = key(10);
+  protected static final EventId FILE_BIRTH = key(11);
+  public static final EventId LOG_END = key(12);
 
   private static final int FIRST_LEFT_KEY = 256;
 
@@ -38,6 +40,18 @@ public class OrderMarks {
   /** See {@link LeftMarks}. */
   public static EventId leftKey(int index) {
     return key(FIRST_LEFT_KEY + index);
+  }
+
+  /** For what is known of another server's badge. */
+  public static EventId serverKey(int badge) {
+    return new EventId(0, 1, badge);
+  }
+
+  /** The badges that have a {@link #serverKey}. */
+  public final List<Integer> serverBadges() {
+    List<Integer> badges = new ArrayList<>();
+    for (EventId key : marks.keySet()) if (key.equals(serverKey(key.low()))) badges.add(key.low());
+    return badges;
   }
 
   /** Zero if nothing was ever put there. */
@@ -72,8 +86,8 @@ public class OrderMarks {
   /** As {@link #sync}, but only so that all would survive the end of the process. */
   public void flush() {}
 
-  /** How long after their last write something else changed the marks, such as by copying them. */
-  public long changedLaterByMillis() {
-    return 0;
+  /** Whether they were copied, so that the store beside them may have been put back with them. */
+  public boolean isCopy() {
+    return false;
   }
 }

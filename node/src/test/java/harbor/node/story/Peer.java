@@ -44,8 +44,8 @@ final class Peer implements Clock {
     boolean isCopy;
 
     @Override
-    public long changedLaterByMillis() {
-      return isCopy ? Long.MAX_VALUE : 0;
+    public boolean isCopy() {
+      return isCopy;
     }
 
     @Override
