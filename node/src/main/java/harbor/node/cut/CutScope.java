@@ -18,10 +18,9 @@ import harbor.room.identity.UserId;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -118,21 +117,24 @@ record CutScope(Extent extent, EventId room, List<UserId> subjects, @Nullable De
             .anyMatch(right -> open.levels().of(user) >= open.levels().neededFor(right));
   }
 
-  /** Whoever has placed these has all that this store has in the scope. */
-  List<EventId> tipsIn(StoredHistory storage) {
+  /**
+   * Whoever has placed these has all that this store has in the scope. The latest come first, since
+   * they are the likeliest to be missing.
+   */
+  List<Placed> tipsIn(StoredHistory storage) {
     History history = storage.history();
     EventStore store = storage.store.events();
-    List<EventId> tips =
-        switch (extent) {
-          case CHAINS -> ids(chainEnds(history, store));
-          case ACTS -> acts(history, store);
-          case STATE -> ids(history.stateEvents(room));
-          case ROOM -> ids(store.pageBefore(room, null, LATEST_EVENTS));
-        };
-    // If not all fit an answer, the latest are the likeliest to be missing.
-    if (extent == Extent.STATE) Collections.reverse(tips);
+    List<Placed> tips =
+        new ArrayList<>(
+            switch (extent) {
+              case CHAINS -> chainEnds(history, store);
+              case ACTS -> acts(history, store);
+              case STATE -> history.stateEvents(room);
+              case ROOM -> store.pageBefore(room, null, LATEST_EVENTS);
+            });
     // Nodes hold different events of an overdrawn badge, for good.
-    tips.removeIf(history::isOverdrawn);
+    tips.removeIf(each -> history.isOverdrawn(each.id()));
+    tips.sort(Comparator.comparingLong(Placed::time).reversed());
     return tips;
   }
 
@@ -155,15 +157,14 @@ record CutScope(Extent extent, EventId room, List<UserId> subjects, @Nullable De
     return ends;
   }
 
-  private List<EventId> acts(History history, EventStore store) {
+  private List<Placed> acts(History history, EventStore store) {
     CutBuilder chains =
         new CutBuilder(store, subjects, CutBuilder.everyRoom(store), history::isVoid);
-    List<EventId> acts = new ArrayList<>(chains.forVenueBan(Cut.TIPS_MAX).all());
-    acts.removeIf(id -> !subjects.contains(id.author()));
+    List<Placed> acts = new ArrayList<>();
+    for (EventId id : chains.forVenueBan(Cut.TIPS_MAX).all()) {
+      Placed act = store.placed(id);
+      if (act != null && subjects.contains(id.author())) acts.add(act);
+    }
     return acts;
-  }
-
-  private static List<EventId> ids(List<Placed> events) {
-    return events.stream().map(Placed::id).collect(Collectors.toCollection(ArrayList::new));
   }
 }

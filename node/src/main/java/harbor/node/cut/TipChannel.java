@@ -27,7 +27,7 @@ public final class TipChannel {
   private static final String PURPOSE = "tips";
 
   /** More than an answer has besides its hints. */
-  private static final int OVERHEAD_BYTES = 32;
+  private static final int OVERHEAD_BYTES = 48;
 
   private static final long QUIET_MILLIS = 10_000;
   private static final long PROBE_GAP_MILLIS = 4_000;
@@ -94,7 +94,7 @@ public final class TipChannel {
               && !onlineServers().isEmpty()
               && side.timers.since(vouchedAt) > 2 * QUIET_MILLIS;
       boolean isLevel = !mayLackEvents.getAsBoolean() && !followsADoubter;
-      send(new TipMessage.Tips(PROBE.round(), isLevel, false, List.of()), from);
+      send(new TipMessage.Tips(PROBE.round(), isLevel, null, List.of()), from);
     } else if (message instanceof TipMessage.Tips tips
         && tips.isVouchedFor()
         && isServer(from.device)) {

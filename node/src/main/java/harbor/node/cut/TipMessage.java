@@ -33,13 +33,14 @@ sealed interface TipMessage {
    * The tips of the sender, and of the servers that it has asked.
    *
    * @param isVouchedFor one of them knows of nothing that it lacks
-   * @param isCutShort there were more than fit
+   * @param rest null if all of them fit
    */
-  record Tips(long round, boolean isVouchedFor, boolean isCutShort, List<Integer> hints)
+  record Tips(long round, boolean isVouchedFor, @Nullable Remainder rest, List<Integer> hints)
       implements TipMessage {
     @Override
     public void write(WireWriter out) {
-      out.u8(2).fixed(Long.BYTES, round).bool(isVouchedFor).bool(isCutShort);
+      out.u8(2).fixed(Long.BYTES, round).bool(isVouchedFor).bool(rest != null);
+      if (rest != null) rest.write(out);
       out.list(hints, (hint, to) -> to.fixed(Integer.BYTES, Integer.toUnsignedLong(hint)));
     }
   }
@@ -59,7 +60,7 @@ sealed interface TipMessage {
           new Tips(
               round,
               in.bool(),
-              in.bool(),
+              in.bool() ? Remainder.read(in) : null,
               in.list(HINTS_MAX, each -> (int) each.fixed(Integer.BYTES)));
       default -> null;
     };

@@ -2,7 +2,7 @@ package harbor.node.cut;
 
 import harbor.node.commit.StoredHistory;
 import harbor.node.recovery.Standing;
-import harbor.room.event.EventId;
+import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.time.BoundedMap;
@@ -65,7 +65,13 @@ public final class TipPoll {
     private final Map<DeviceId, Witness> awaited = new LinkedHashMap<>();
     private final Set<DeviceId> asked = new LinkedHashSet<>();
     private final Set<Integer> lacking = new LinkedHashSet<>();
+
+    /** Of the answers that were cut short, those that this node's own tips have yet to match. */
+    private final Set<Remainder> unmatched = new LinkedHashSet<>();
+
     private final @Nullable Neighbour asker;
+    private long matchedAsOf = -1;
+    private boolean hadUnmatched;
     private long id;
     private long millisMax = ROUND_MILLIS_MAX;
     private long endedAt = Timers.NEVER;
@@ -87,15 +93,33 @@ public final class TipPoll {
       return endedAt;
     }
 
-    /** Whether every answer has come, and all that they name is placed here. */
+    /** Whether every answer has come, and all that they stand for is placed here. */
     boolean isMet() {
       for (var hints = lacking.iterator(); hints.hasNext(); hints.remove())
         if (!scope.hasPlaced(hints.next(), storage)) return false;
-      return hasEnded();
+      // Servers restore what any other act leaves out, so its latest tips are enough.
+      return hasEnded() && (!scope.isFinal() || matchesAll());
+    }
+
+    private boolean matchesAll() {
+      long latest = storage.store.events().latestArrival();
+      if (!unmatched.isEmpty() && latest != matchedAsOf) {
+        matchedAsOf = latest;
+        List<Placed> own = scope.tipsIn(storage);
+        unmatched.removeIf(each -> each.matches(own));
+      }
+      return unmatched.isEmpty();
+    }
+
+    private void noteCutShort(Remainder rest) {
+      isCutShort = true;
+      if (rest.matches(scope.tipsIn(storage))) return;
+      unmatched.add(rest);
+      hadUnmatched = scope.isFinal();
     }
 
     boolean hasShownLack() {
-      return !shownLacking.isEmpty();
+      return !shownLacking.isEmpty() || hadUnmatched;
     }
 
     /**
@@ -209,18 +233,24 @@ public final class TipPoll {
     round.endedAt = timers.now();
     round.awaited.clear();
     if (round.asker == null) return;
-    // Behind those that this node lacks, which its asker is the likeliest to lack too.
-    for (EventId tip : round.scope.tipsIn(storage)) round.lacking.add(tip.hint());
     round.isVouchedFor |= !standing.mayLackEvents();
     answer(round, round.asker);
   }
 
   private void answer(Round round, Neighbour to) {
-    List<Integer> hints = new ArrayList<>(round.lacking);
-    int fit = Math.min(hints.size(), TipChannel.hintsMaxFor(to));
-    boolean isCutShort = round.isCutShort || fit < hints.size();
+    int fit = TipChannel.hintsMaxFor(to);
+    // First those that this node lacks, which its asker is the likeliest to lack too.
+    Set<Integer> hints = new LinkedHashSet<>();
+    for (int hint : round.lacking) if (hints.size() < fit) hints.add(hint);
+    boolean isKnown = hints.size() == round.lacking.size() && round.matchesAll();
+    List<Placed> tips = round.scope.tipsIn(storage);
+    int named = 0;
+    while (named < tips.size() && hints.size() < fit) hints.add(tips.get(named++).id().hint());
+    Remainder rest = named == tips.size() ? null : Remainder.of(tips, tips.get(named).time());
     channel.send(
-        new TipMessage.Tips(round.id, round.isVouchedFor, isCutShort, hints.subList(0, fit)), to);
+        new TipMessage.Tips(
+            round.id, round.isVouchedFor, isKnown ? rest : Remainder.UNKNOWN, List.copyOf(hints)),
+        to);
   }
 
   private void heard(TipMessage message, Neighbour from) {
@@ -239,12 +269,12 @@ public final class TipPoll {
       if (!round.scope.hasPlaced(hint, storage)) round.lacking.add(hint);
     round.shownLacking.addAll(round.lacking);
     round.isVouchedFor |= tips.isVouchedFor();
-    round.isCutShort |= tips.isCutShort();
+    if (tips.rest() != null) round.noteCutShort(tips.rest());
     endIfAnswered(round);
   }
 
   private void asked(TipMessage.Question question, @Nullable Round known, Neighbour from) {
-    TipMessage nothing = new TipMessage.Tips(question.round(), false, false, List.of());
+    TipMessage nothing = new TipMessage.Tips(question.round(), false, null, List.of());
     boolean isOfServer = channel.isServer(from.device);
     if (known != null) {
       // Its tips go back only the way that the question first came.

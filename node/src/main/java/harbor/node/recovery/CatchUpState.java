@@ -143,10 +143,7 @@ public final class CatchUpState {
     this.time = time;
     this.homeCount = homeCount;
     this.logs = logs;
-    this.storeAge =
-        recovery.isRestored()
-            ? StoreAge.OLD
-            : StoreAge.of(marks, sync.everHeldCount());
+    this.storeAge = recovery.isRestored() ? StoreAge.OLD : StoreAge.of(marks, sync.everHeldCount());
     this.startedOld = storeAge != StoreAge.UNKNOWN && !startedEmpty;
     storeAge.mark(marks, sync.everHeldCount());
   }

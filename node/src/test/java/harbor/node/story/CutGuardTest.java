@@ -23,6 +23,7 @@ import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
+import harbor.sync.frame.Item;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,6 +132,38 @@ class CutGuardTest {
     assertThat(story.ask(story.north, story.olgaAt(story.north), story.room, post).refusals)
         .isEmpty();
     assertThat(story.insist(story.north, Act.BAN).refusals).isEmpty();
+  }
+
+  /** The hall's answer has room only for the latest changes, which came from the asker. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClosingWaitsForAJoinThatDidNotFitAnAnswer(boolean isAskedInAnotherHall) {
+    Conference venue = new Conference(1);
+    Peer home = venue.home();
+    Peer east = venue.gateway("east");
+    Peer west = venue.gateway("west");
+    List.of(east, west).forEach(venue.internet::connect);
+    Peer ana = venue.bystander("ana");
+    RoomEvent join = ana.act(new Action.Join());
+    Peer olga = new Peer(venue, venue.organiser);
+    venue.pass(MINUTE);
+    venue.internet.jam(item -> item instanceof Item.Slice || item instanceof Item.Share);
+    List.of(ana.device.enrolment(), join).forEach(east::publish);
+    for (int i = 0; i < 1_100; i++) {
+      RoomEvent topic = olga.act(new Action.Configure("topic", "number " + i));
+      for (Peer each : List.of(home, east, west)) each.publish(topic);
+    }
+    Peer signer = isAskedInAnotherHall ? west : home;
+    signer.tell(each -> each.host(venue.organiser.enrolment(), refusal -> {}));
+    Action closing = new Action.SetJoinRule(JoinRule.INVITE);
+
+    for (int tries = 0; tries < 10; tries++, venue.pass(10_000))
+      assertThat(signer.askAs(venue.organiser, closing).refusal())
+          .isEqualTo(Refused.Reason.CATCHING_UP);
+    venue.internet.jam(item -> false);
+
+    venue.within(3 * MINUTE, () -> signer.askAs(venue.organiser, closing).refusals.isEmpty());
+    assertThat(TwoHalls.accepts(signer, join)).isTrue();
   }
 
   @Test
