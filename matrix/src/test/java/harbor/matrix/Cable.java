@@ -1,24 +1,43 @@
 package harbor.matrix;
 
 import harbor.node.Node;
+import harbor.node.Replica;
 import harbor.sync.link.Link;
 
 /** A perfect link between two nodes. */
 final class Cable implements Link {
+  private static final long PEER = 1;
+
   private final Node farNode;
+  private final boolean isShared;
   private Cable farEnd = this;
 
-  private Cable(Node farNode) {
+  private Cable(Node farNode, boolean isShared) {
     this.farNode = farNode;
+    this.isShared = isShared;
   }
 
   static void connect(Node one, Node other) {
-    Cable there = new Cable(other);
-    Cable back = new Cable(one);
+    connect(one, other, true);
+  }
+
+  /** As by a stream, which carries much more in a second than multicast may. */
+  static void connectDirectly(Node one, Node other) {
+    connect(one, other, false);
+  }
+
+  private static void connect(Node one, Node other, boolean isShared) {
+    Cable there = new Cable(other, isShared);
+    Cable back = new Cable(one, isShared);
     there.farEnd = back;
     back.farEnd = there;
-    one.tell(replica -> replica.attach(there));
-    other.tell(replica -> replica.attach(back));
+    one.tell(there::plugInto);
+    other.tell(back::plugInto);
+  }
+
+  private void plugInto(Replica replica) {
+    replica.attach(this);
+    if (!isShared) replica.peerCame(this, PEER);
   }
 
   @Override
@@ -28,16 +47,16 @@ final class Cable implements Link {
 
   @Override
   public Mode mode() {
-    return Mode.BROADCAST;
+    return isShared ? Mode.BROADCAST : Mode.UNICAST;
   }
 
   @Override
   public int mtu() {
-    return 1_200;
+    return isShared ? 1_200 : 16_000;
   }
 
   @Override
   public void send(long peer, byte[] frame) {
-    farNode.heard(farEnd, EVERYONE, frame);
+    farNode.heard(farEnd, isShared ? EVERYONE : PEER, frame);
   }
 }

@@ -48,8 +48,17 @@ public final class Node implements AutoCloseable {
     thread.start();
   }
 
-  /** Gives the replica an input. */
+  /**
+   * Gives the replica an input, a fault in which costs only that input: see {@link Readers}. But
+   * what is told before the start sets a service up, and the node does not run without that.
+   */
   public void tell(Consumer<Replica> input) {
+    if (!thread.isAlive()) tellUnguarded(input);
+    else tellUnguarded(each -> each.readers().run(() -> input.accept(each)));
+  }
+
+  /** For an input without which the node cannot go on, such as a link's. A fault stops the node. */
+  public void tellUnguarded(Consumer<Replica> input) {
     onInput.run();
     tasks.add(new Task(false, input));
   }
@@ -75,7 +84,7 @@ public final class Node implements AutoCloseable {
 
   private LinkQueue queueOf(Link link) {
     return linkQueues.computeIfAbsent(
-        link, same -> new LinkQueue(this::workNanos, () -> tell(each -> serve(link))));
+        link, same -> new LinkQueue(this::workNanos, () -> tellUnguarded(each -> serve(link))));
   }
 
   private void serve(Link link) {

@@ -15,9 +15,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the code that only reads a node: its listeners and watchers, and whoever waits for an
- * answer. Such code sees whatever any badge has signed, and cannot damage the history. So its
- * faults are logged and counted, and the node goes on. A failure of the store is passed on.
+ * Runs the code that only reads a node: its listeners and watchers, the tasks and timers of its
+ * services, and whoever waits for an answer. Such code sees whatever any badge has signed, and
+ * cannot damage the history. So its faults are logged and counted, and the node goes on. A failure
+ * of the store is passed on.
  */
 public final class Readers {
   private static final Logger LOG = LoggerFactory.getLogger(Readers.class);

@@ -472,9 +472,17 @@ public final class Replica implements Note.Source {
   /** Sets a note from its last value, with no other write in between. */
   public <T> void reviseNote(
       Note<T> note, Function<@Nullable T, T> change, Consumer<@Nullable Refused> whenDurable) {
-    chores.add(
-        new UnsignedWrite(
-            () -> note.write(storage.store, change.apply(note.read(this))), whenDurable));
+    writeNote(() -> note.write(storage.store, change.apply(note.read(this))), whenDurable);
+  }
+
+  /** A note's codec and its change are the caller's code, whose fault refuses only this write. */
+  private void writeNote(Runnable write, Consumer<@Nullable Refused> whenDurable) {
+    UnsignedWrite.Work guarded =
+        () -> {
+          if (!readers.run(write))
+            throw new Refused(Refused.Reason.STORAGE_FAILED, "the note could not be made");
+        };
+    chores.add(new UnsignedWrite(guarded, whenDurable));
   }
 
   /** Begins or ends a user's following of a public room, which need not be held yet. */
@@ -487,7 +495,7 @@ public final class Replica implements Note.Source {
   /** Sets or removes a note. */
   public <T> void putNote(
       Note<T> note, @Nullable T value, Consumer<@Nullable Refused> whenDurable) {
-    chores.add(new UnsignedWrite(() -> note.write(storage.store, value), whenDurable));
+    writeNote(() -> note.write(storage.store, value), whenDurable);
   }
 
   /** Does what is due. Returns the {@link Clock#steadyMillis} by which it must be called again. */

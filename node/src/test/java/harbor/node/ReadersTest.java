@@ -1,12 +1,16 @@
 package harbor.node;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import harbor.node.store.Codec;
 import harbor.node.store.MemoryStore;
+import harbor.node.store.Note;
 import harbor.node.store.StorageException;
 import harbor.node.time.Clock;
+import harbor.room.Refused;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.Notary;
@@ -18,7 +22,9 @@ import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class ReadersTest {
@@ -90,6 +96,24 @@ class ReadersTest {
       assertThatThrownBy(() -> overflowed.get(1, MINUTES))
           .hasCauseInstanceOf(StackOverflowError.class);
       assertThat(node.ask(each -> each.readers().faultCount()).get(1, MINUTES)).isPositive();
+    }
+  }
+
+  @Test
+  void aNodeOutlivesATaskThatThrowsAndRefusesANoteThatCannotBeMade() throws Exception {
+    try (Node node = new Node(replica)) {
+      node.start();
+      CompletableFuture<@Nullable Refused> answer = new CompletableFuture<>();
+      Note<Integer> note = new Note<>("number", Codec.INT);
+
+      node.tell(
+          each -> {
+            throw new IllegalStateException();
+          });
+      node.tell(each -> each.reviseNote(note, last -> requireNonNull(last) + 1, answer::complete));
+
+      assertThat(answer.get(1, MINUTES)).isNotNull();
+      assertThat(node.ask(each -> each.readers().faultCount()).get(1, MINUTES)).isEqualTo(2);
     }
   }
 

@@ -176,22 +176,25 @@ final class Notifier implements Listener {
     Placed placed = replica.history().placed(news.event());
     Room room = replica.room(news.room());
     if (placed == null || room == null) return;
-    UserId sender = placed.roomEvent().sender();
     Entry entry = room.entry(placed);
     int count = Math.min(users.size(), USERS_PER_TURN);
-    for (UserId user : users.subList(0, count)) {
-      if (user.equals(sender) || !(news.isUrgent() || isFor(user, entry, room))) continue;
-      if (news.edit() != null && !isFirstMentionedBy(news.edit(), user, entry, room)) continue;
-      for (Subscription to : subscriptions.of(user)) {
-        if (news.isUrgent() || to.wants(room.id(), sender, AccountData.choicesOf(replica, user)))
-          queue.add(
-              to,
-              news,
-              () -> node.ask(same -> Optional.ofNullable(wording.payloadOf(news, to.phrases()))));
-      }
-    }
+    for (UserId user : users.subList(0, count))
+      replica.readers().run(() -> tell(user, news, entry, room));
     if (count < users.size())
       node.tell(same -> tellInTurns(news, users.subList(count, users.size())));
+  }
+
+  private void tell(UserId user, News news, Entry entry, Room room) {
+    UserId sender = entry.placed().roomEvent().sender();
+    if (user.equals(sender) || !(news.isUrgent() || isFor(user, entry, room))) return;
+    if (news.edit() != null && !isFirstMentionedBy(news.edit(), user, entry, room)) return;
+    for (Subscription to : subscriptions.of(user)) {
+      if (news.isUrgent() || to.wants(room.id(), sender, AccountData.choicesOf(replica, user)))
+        queue.add(
+            to,
+            news,
+            () -> node.ask(same -> Optional.ofNullable(wording.payloadOf(news, to.phrases()))));
+    }
   }
 
   /**

@@ -1,9 +1,11 @@
 package harbor.cli.push;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.zerodeplibs.webpush.UserAgentMessageEncryptionKeyInfo;
 import harbor.cli.words.Phrases;
 import harbor.matrix.http.Fields;
+import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.own.Choices;
 import harbor.matrix.view.Ids;
@@ -11,57 +13,83 @@ import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import java.net.URI;
+import java.util.List;
 
-/** Where one browser is reached, and what its user wants to be told. */
-record Subscription(DeviceId device, Fields settings) {
+/**
+ * Where one browser is reached, and what its user wants to be told.
+ *
+ * @param origin the venue's page, which is whom a push service would contact
+ */
+record Subscription(
+    DeviceId device,
+    String endpoint,
+    String p256dh,
+    String auth,
+    String origin,
+    String language,
+    boolean isUrgentOnly,
+    List<String> muted,
+    List<String> blocked) {
+
+  /** Keeps only the settings that it knows, and throws if one has the wrong type. */
+  Subscription(DeviceId device, Fields settings) {
+    this(
+        device,
+        settings.text("endpoint"),
+        settings.object("keys").text("p256dh"),
+        settings.object("keys").text("auth"),
+        settings.text("origin"),
+        settings.text("language", ""),
+        settings.flag("urgent_only"),
+        settings.texts("muted"),
+        settings.texts("blocked"));
+  }
+
   /** Throws unless all of it can be used. */
   void check() {
-    settings.flag("urgent_only");
-    settings.texts("muted");
-    settings.texts("blocked");
-    settings.text("language", "");
-    if (!origin().matches("https://[\\w.:-]{1,260}") || endpoint().isEmpty())
+    if (!origin.matches("https://[\\w.:-]{1,260}") || endpoint.isEmpty())
       throw MatrixError.invalid("Only a page with HTTPS can subscribe.");
+    if (!isUsable()) throw MatrixError.invalid("That is not a subscription to Web Push.");
+  }
+
+  private boolean isUsable() {
     try {
-      var unused = URI.create(endpoint());
+      var unused = URI.create(endpoint);
       var unusedKeys = keys();
+      return !auth.isEmpty();
     } catch (RuntimeException nonsense) {
-      throw MatrixError.invalid("That is not a subscription to Web Push.");
+      return false;
     }
   }
 
-  String endpoint() {
-    return settings.text("endpoint");
-  }
-
-  /** The venue's page, which is whom a push service would contact. */
-  String origin() {
-    return settings.text("origin");
-  }
-
   Phrases phrases() {
-    return new Phrases(settings.text("language", ""));
+    return new Phrases(language);
   }
 
   UserAgentMessageEncryptionKeyInfo keys() {
-    Fields keys = settings.object("keys");
-    return UserAgentMessageEncryptionKeyInfo.of(keys.text("p256dh"), keys.text("auth"));
+    return UserAgentMessageEncryptionKeyInfo.of(p256dh, auth);
   }
 
   /** Her choices on any device count before what this browser said when it was last open. */
   boolean wants(EventId room, UserId sender, JsonNode choices) {
     String interest = Choices.interestIn(choices);
-    return !(interest == null ? settings.flag("urgent_only") : interest.equals("nothing"))
-        && !isChosen(choices, Choices.MUTE, "muted", Ids.room(room))
-        && !isChosen(choices, Choices.BLOCK, "blocked", Ids.user(sender));
+    return !(interest == null ? isUrgentOnly : interest.equals("nothing"))
+        && !isChosen(choices, Choices.MUTE, muted, Ids.room(room))
+        && !isChosen(choices, Choices.BLOCK, blocked, Ids.user(sender));
   }
 
-  private boolean isChosen(JsonNode choices, String kind, String list, String id) {
+  private static boolean isChosen(JsonNode choices, String kind, List<String> own, String id) {
     Boolean chosen = Choices.valueOf(choices, kind + id);
-    return chosen != null ? chosen : settings.texts(list).contains(id);
+    return chosen != null ? chosen : own.contains(id);
   }
 
+  /** The settings, as the constructor reads them. */
   JsonNode json() {
-    return settings.copy();
+    ObjectNode json = Json.object().put("endpoint", endpoint).put("origin", origin);
+    json.put("language", language).put("urgent_only", isUrgentOnly);
+    json.putObject("keys").put("p256dh", p256dh).put("auth", auth);
+    muted.forEach(json.putArray("muted")::add);
+    blocked.forEach(json.putArray("blocked")::add);
+    return json;
   }
 }

@@ -5,20 +5,27 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
+import harbor.matrix.http.MatrixError;
 import harbor.node.Replica;
 import harbor.node.store.Codec;
 import harbor.node.store.Note;
 import harbor.room.Refused;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
+import harbor.room.state.Verdict;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The subscriptions, as one note in the store for each user. Only for the node's thread. */
 final class Subscriptions {
+  private static final Logger LOG = LoggerFactory.getLogger(Subscriptions.class);
+
   /** A bit for each user who has ever had a note. */
   private static final Note<BitSet> USERS =
       new Note<>(
@@ -27,11 +34,8 @@ final class Subscriptions {
               text -> BitSet.valueOf(Base64.getDecoder().decode(text)),
               bits -> Base64.getEncoder().encodeToString(bits.toByteArray())));
 
-  /** By the tags of the user's devices. */
-  private static final Note<Fields> SUBSCRIPTIONS =
-      new Note<>(
-          "push ",
-          new Codec<>(text -> Json.parse(text.getBytes(UTF_8)), all -> all.copy().toString()));
+  /** JSON, by the tags of the user's devices. */
+  private static final Note<String> SUBSCRIPTIONS = new Note<>("push ", Codec.TEXT);
 
   private static final int DEVICES_MAX = 4;
 
@@ -56,49 +60,60 @@ final class Subscriptions {
   }
 
   List<Subscription> of(UserId user) {
-    Fields all = SUBSCRIPTIONS.of(user).readOr(replica, Fields.none());
-    return all.names().stream()
-        .map(tag -> new Subscription(new DeviceId(user, Integer.parseInt(tag)), all.object(tag)))
-        .filter(each -> !replica.history().isRevoked(each.device()))
-        .toList();
+    List<Subscription> all = read(user, SUBSCRIPTIONS.of(user).read(replica));
+    all.removeIf(each -> replica.history().isRevoked(each.device()));
+    return all;
   }
 
   /** Replaces that device's last. A device too many takes the place of the user's oldest. */
   void put(Subscription subscription, Consumer<@Nullable Refused> whenDurable) {
     DeviceId device = subscription.device();
+    if (replica.history().isRevoked(device)) {
+      whenDurable.accept(new Refused(Verdict.REVOKED));
+      return;
+    }
     users.set(device.user().number());
     if (!users.equals(USERS.read(replica)))
       replica.putNote(USERS, (BitSet) users.clone(), refusal -> {});
-    Consumer<ObjectNode> add =
+    Consumer<List<Subscription>> add =
         all -> {
-          all.remove(tagOf(subscription));
-          all.set(tagOf(subscription), subscription.json());
-          if (all.size() > DEVICES_MAX) all.remove(all.fieldNames().next());
+          all.removeIf(each -> each.device().equals(device));
+          all.add(subscription);
+          if (all.size() > DEVICES_MAX) all.remove(0);
         };
     revise(device.user(), add, whenDurable);
   }
 
   /** Unless the device has subscribed anew meanwhile. */
   void remove(Subscription gone) {
-    Consumer<ObjectNode> drop =
-        all -> {
-          if (gone.json().equals(all.get(tagOf(gone)))) all.remove(tagOf(gone));
-        };
-    revise(gone.device().user(), drop, refusal -> {});
+    revise(gone.device().user(), all -> all.remove(gone), refusal -> {});
   }
 
-  private void revise(UserId user, Consumer<ObjectNode> change, Consumer<@Nullable Refused> then) {
+  private void revise(
+      UserId user, Consumer<List<Subscription>> change, Consumer<@Nullable Refused> then) {
     replica.reviseNote(
         SUBSCRIPTIONS.of(user),
         note -> {
-          ObjectNode all = (note == null ? Fields.none() : note).copy();
+          List<Subscription> all = read(user, note);
           change.accept(all);
-          return Fields.of(all, "subscriptions");
+          ObjectNode json = Json.object();
+          for (Subscription each : all)
+            json.set(Integer.toString(each.device().tag()), each.json());
+          return new String(Json.bytes(json), UTF_8);
         },
         then);
   }
 
-  private static String tagOf(Subscription subscription) {
-    return Integer.toString(subscription.device().tag());
+  /** The oldest first. A browser whose subscription is skipped renews it when it is next open. */
+  private static List<Subscription> read(UserId user, @Nullable String note) {
+    List<Subscription> all = new ArrayList<>();
+    try {
+      Fields byTag = note == null ? Fields.none() : Json.parse(note.getBytes(UTF_8));
+      for (String tag : byTag.names())
+        all.add(new Subscription(new DeviceId(user, Integer.parseInt(tag)), byTag.object(tag)));
+    } catch (MatrixError unreadable) {
+      LOG.warn("The note {} cannot be read, and is skipped", SUBSCRIPTIONS.of(user));
+    }
+    return all;
   }
 }

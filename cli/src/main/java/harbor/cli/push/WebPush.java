@@ -9,6 +9,7 @@ import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.http.Routes;
+import harbor.matrix.session.Durably;
 import harbor.node.Node;
 import harbor.room.Refused;
 import harbor.room.event.Device;
@@ -20,8 +21,6 @@ import java.net.URI;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Tells locked phones of what reaches a home server: see docs/client-api.md. */
 public final class WebPush implements AutoCloseable {
@@ -43,7 +42,7 @@ public final class WebPush implements AutoCloseable {
     services = new PushServices(device.key(), otherServices);
     queue =
         new PushQueue(services, gone -> node.tell(replica -> subscriptions.join().remove(gone)));
-    node.tell(
+    node.tellUnguarded(
         replica -> {
           subscriptions.complete(new Subscriptions(replica));
           replica.listen(new Notifier(node, replica, subscriptions.join(), queue));
@@ -66,14 +65,14 @@ public final class WebPush implements AutoCloseable {
     subscription.check();
     if (!services.isService(subscription.endpoint()))
       throw MatrixError.forbidden("Harbor does not know this browser's push service.");
-    CompletableFuture<JsonNode> stored = new CompletableFuture<>();
-    Consumer<@Nullable Refused> answer =
-        refusal -> {
-          if (refusal == null) stored.complete(Json.object());
-          else stored.completeExceptionally(MatrixError.overloaded());
-        };
-    node.tell(replica -> subscriptions.join().put(subscription, answer));
-    return stored;
+    return Durably.write(node, (replica, then) -> subscriptions.join().put(subscription, then))
+        .handle(
+            (stored, failure) -> {
+              if (failure == null) return Json.object();
+              throw failure instanceof Refused it && it.reason() == Refused.Reason.FORBIDDEN
+                  ? MatrixError.forbidden("This device is revoked.")
+                  : MatrixError.overloaded();
+            });
   }
 
   private Enrolment signerOf(byte[] settings, Fields body) {

@@ -2,18 +2,22 @@ package harbor.cli.push;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.cli.Organiser;
 import harbor.cli.role.Shell;
 import harbor.matrix.http.Json;
+import harbor.matrix.http.MatrixError;
 import harbor.node.Listener;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.folder.Bundle;
 import harbor.node.store.AccountNotes;
+import harbor.node.store.Codec;
 import harbor.node.store.MemoryStore;
+import harbor.node.store.Note;
 import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.Change;
@@ -384,6 +388,52 @@ class NotifierTest {
     act(olga, lobby, new Action.Post("@Ben, from Olga", null));
 
     assertThat(List.of(nextBody(), nextBody())).containsOnly("Lunch", "@Ben, from Olga");
+  }
+
+  /** Olga's badge comes before Ben's, so her note is read first. */
+  @Test
+  void noSettingsThatAreTakenKeepAnAlarmFromSomeoneElse() throws Exception {
+    String own = service.subscription().replace(service.origin(), silentOrigin());
+    List<String> fields = List.of("x", "language", "muted", "blocked", "urgent_only", "keys");
+    int taken = 0;
+    for (int i = 0; i < 300; i++) {
+      int depth = List.of(0, 1, 29, 30, 31, 32).get(random.nextInt(6));
+      String leaf = List.of("1", "true", "null", "\"\\ud800\"", "\"fr\"").get(random.nextInt(5));
+      String field =
+          "\"%s\": %s, "
+              .formatted(
+                  fields.get(random.nextInt(fields.size())),
+                  "[".repeat(depth) + leaf + "]".repeat(depth));
+      int at = own.indexOf('{', random.nextBoolean() ? 0 : 1) + 1;
+      try {
+        subscribe(olga.id(), own.substring(0, at) + field + own.substring(at));
+      } catch (MatrixError refused) {
+        continue;
+      }
+      taken++;
+      assertThat(node.ask(replica -> subscriptions.of(olga.user())).get(1, MINUTES)).hasSize(1);
+    }
+
+    raiseAlarm("North door");
+
+    assertThat(taken).isGreaterThan(100);
+    assertThat(nextBody()).isEqualTo("North door");
+  }
+
+  @Test
+  void aStoredSubscriptionThatCannotBeReadIsSkippedAndCanBeRenewed() throws Exception {
+    Note<String> note = new Note<>("push " + olga.user(), Codec.TEXT);
+    String own = service.subscription().replace(service.origin(), silentOrigin());
+    subscribe(olga.id(), own);
+    String deep = "{\"1\": {\"x\": " + "[".repeat(31) + "]".repeat(31) + "}}";
+    node.tell(replica -> replica.putNote(note, deep, none -> {}));
+
+    raiseAlarm("North door");
+
+    assertThat(nextBody()).isEqualTo("North door");
+    subscribe(olga.id(), own);
+    assertThat(node.ask(replica -> subscriptions.of(olga.user())).join()).hasSize(1);
+    assertThat(node.ask(replica -> replica.readers().faultCount()).join()).isZero();
   }
 
   @Test

@@ -47,7 +47,7 @@ final class AccountApi {
     api.add(
         "PUT",
         "/user/:user/rooms/:room/tags/:tag",
-        exchange -> tag(exchange, exchange.call().body().copy()));
+        exchange -> tag(exchange, tagIn(exchange.call().body())));
     api.add("DELETE", "/user/:user/rooms/:room/tags/:tag", exchange -> tag(exchange, null));
     api.add("POST", "/rooms/:room/receipt/:type/:event", this::receipt);
     api.add("POST", "/rooms/:room/read_markers", this::markers);
@@ -87,7 +87,14 @@ final class AccountApi {
     }
     Fields body = exchange.call().body();
     if (type.equals(IgnoreList.TYPE)) body.object("ignored_users");
-    Item item = new Item(scope(exchange), type, body.copy());
+    String room = scope(exchange);
+    ObjectNode content = body.copy();
+    if (type.equals(TAGS) && !room.equals(AccountData.GLOBAL)) {
+      Fields tags = body.object("tags");
+      ObjectNode checked = content.removeAll().putObject("tags");
+      for (String name : tags.names()) checked.set(name, tagIn(tags.object(name)));
+    }
+    Item item = new Item(room, type, content);
     return update(exchange, items -> List.of(item));
   }
 
@@ -99,8 +106,6 @@ final class AccountApi {
   private CompletableFuture<JsonNode> tag(Exchange exchange, @Nullable ObjectNode value) {
     String room = scope(exchange);
     String name = exchange.call().path("tag");
-    if (value != null && value.has("order") && !value.path("order").isNumber())
-      throw MatrixError.badJson("order must be a number.");
     return update(
         exchange,
         items -> {
@@ -109,6 +114,13 @@ final class AccountApi {
           else tags.set(name, value);
           return List.of(new Item(room, TAGS, Json.object().set("tags", tags)));
         });
+  }
+
+  private static ObjectNode tagIn(Fields body) {
+    ObjectNode tag = body.copy();
+    if (tag.has("order") && !tag.path("order").isNumber())
+      throw MatrixError.badJson("order must be a number.");
+    return tag;
   }
 
   private static ObjectNode tagsOf(List<Item> items, String room) {

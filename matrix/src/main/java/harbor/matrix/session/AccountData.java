@@ -26,12 +26,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a user's clients keep for themselves: settings, and how far they have read. It is one note
  * for each user, which follows her from node to node. See docs/own-state.md.
  */
 public final class AccountData {
+  private static final Logger LOG = LoggerFactory.getLogger(AccountData.class);
+
   /** For all but read markers and choices. More is refused. */
   public static final int BYTES_MAX = 32 * 1024;
 
@@ -39,6 +43,8 @@ public final class AccountData {
   private static final int MERGED_BYTES_MAX = 2 * BYTES_MAX;
 
   private static final Pattern ROOM = Pattern.compile("![0-9a-f]{40}:harbor");
+
+  private static final Pattern USER = Pattern.compile("@[!-9;-~]{1,120}:[!-~]{1,120}");
 
   /** Stands for a room, in what belongs to none. */
   public static final String GLOBAL = "";
@@ -64,7 +70,7 @@ public final class AccountData {
   public AccountData(Node node, Clock clock) {
     this.node = node;
     this.clock = clock;
-    node.tell(
+    node.tellUnguarded(
         replica ->
             replicator.complete(
                 new Replicator(
@@ -76,7 +82,8 @@ public final class AccountData {
 
   /** Asking for the channel sets its timers to the present. */
   private void onNodesThread(Runnable task) {
-    node.tell(replica -> replica.sideChannel().timers.alarm(task).after(0));
+    node.tell(
+        replica -> replica.sideChannel().timers.alarm(() -> replica.readers().run(task)).after(0));
   }
 
   /** The user has a client here, so what she keeps at other nodes is to be fetched. */
@@ -144,9 +151,13 @@ public final class AccountData {
       Set<String> users = Choices.ignoredIn(item.content());
       shared =
           new Item(GLOBAL, Choices.TYPE, Choices.toChoose(choices, Choices.BLOCK, users, millis));
-      note.put(item, millis);
-      changed.add(item);
+      for (String each : users)
+        if (shared.content().has(Choices.BLOCK + each) && !USER.matcher(each).matches())
+          throw MatrixError.badJson("Only users can be ignored.");
+      changed.add(AccountNote.ignoreListOf(users));
+      note.put(changed.get(0), millis);
     }
+    shared = AccountNote.checked(shared);
     changed.addAll(note.merge(shared, millis));
     fragment.put(shared, millis);
     return changed;
@@ -160,6 +171,7 @@ public final class AccountData {
               try {
                 return merge(replica, new AccountNote(fragment), note);
               } catch (MatrixError malformed) {
+                LOG.warn("A change of {}'s own state cannot be read, and is skipped", user);
                 return List.of();
               }
             })
@@ -272,7 +284,12 @@ public final class AccountData {
   }
 
   static AccountNote stored(Replica replica, UserId user) {
-    return AccountNote.stored(noteOf(user).read(replica));
+    try {
+      return AccountNote.stored(noteOf(user).read(replica));
+    } catch (MatrixError unreadable) {
+      LOG.warn("The note {} cannot be read, and is skipped", noteOf(user));
+      return new AccountNote(null);
+    }
   }
 
   public static Note<String> noteOf(UserId user) {

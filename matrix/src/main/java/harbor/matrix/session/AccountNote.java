@@ -81,6 +81,12 @@ final class AccountNote {
     all.set(item.room(), room);
   }
 
+  /** With only the fields that its type has, if the node knows that. Throws if it is ill formed. */
+  static Item checked(Item item) {
+    if (!mergesByItself(item) || isChoices(item)) return item;
+    return new Item(item.room(), item.type(), ReadMarks.merged(Json.object(), item.content()));
+  }
+
   /** Returns the items that have changed. Throws if it is not well formed, and changes nothing. */
   List<Item> merge(Item item, long millis) {
     JsonNode before = content(item.room(), item.type());

@@ -16,14 +16,16 @@ public final class Durably {
   public static CompletableFuture<@Nullable Void> write(
       Node node, BiConsumer<Replica, Consumer<@Nullable Refused>> write) {
     CompletableFuture<@Nullable Void> durable = new CompletableFuture<>();
+    Consumer<@Nullable Refused> answer =
+        refusal -> {
+          if (refusal == null) durable.complete(null);
+          else durable.completeExceptionally(refusal);
+        };
     node.tell(
-        replica ->
-            write.accept(
-                replica,
-                refusal -> {
-                  if (refusal == null) durable.complete(null);
-                  else durable.completeExceptionally(refusal);
-                }));
+        replica -> {
+          if (!replica.readers().run(() -> write.accept(replica, answer)))
+            answer.accept(new Refused(Refused.Reason.STORAGE_FAILED, "the write has failed"));
+        });
     return durable;
   }
 }

@@ -1,5 +1,6 @@
 package harbor.node.accounts;
 
+import harbor.node.Readers;
 import harbor.node.media.Keepers;
 import harbor.room.event.Enrolment;
 import harbor.room.identity.Role;
@@ -68,6 +69,7 @@ final class Partner {
   private boolean isGathering;
   private Lane lane;
   private boolean isChosen;
+  private boolean isClosed;
   private boolean takesAll;
   private boolean owesAnswer;
   private long keptOpenAt;
@@ -85,14 +87,19 @@ final class Partner {
       boolean isOfServers,
       Owner owner,
       Envelopes envelopes,
-      Timers timers) {
+      Timers timers,
+      Readers guard) {
     this.key = key;
     this.lane = lane;
     this.connection = connection;
     this.owner = owner;
     this.envelopes = envelopes;
     this.timers = timers;
-    this.alarm = timers.alarm(this::sendWhatIsDue);
+    this.alarm =
+        timers.alarm(
+            () -> {
+              if (!guard.run(this::sendWhatIsDue)) close();
+            });
     this.keepAliveMillis = isOfServers ? SERVERS_KEEP_ALIVE_MILLIS : PHONES_KEEP_ALIVE_MILLIS;
     this.isOfServers = isOfServers;
     this.backlog = new Backlog(isOfServers);
@@ -139,11 +146,13 @@ final class Partner {
 
   /** Whether neither end wants the connection any more, or its lane has become too small. */
   boolean isSpent() {
-    return timers.since(keptOpenAt) > 3 * keepAliveMillis || !connection.fits(payloadBytesMax());
+    return isClosed
+        || timers.since(keptOpenAt) > 3 * keepAliveMillis
+        || !connection.fits(payloadBytesMax());
   }
 
   void close() {
-    keptOpenAt = Timers.LONG_AGO;
+    isClosed = true;
     alarm.cancel();
   }
 
@@ -151,6 +160,9 @@ final class Partner {
     alarm.within(0);
   }
 
+  /**
+   * @throws harbor.room.wire.Malformed if a batch cannot be read. The connection is then of no use
+   */
   void heard(Segment segment, Lane on) {
     if (!isChosen) lane = on;
     if (!connection.isAddressedBy(segment)) {

@@ -21,12 +21,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Chooses the nodes with which to exchange records, and takes the calls of those that choose this
  * one. Each is a server or a phone of the same badge, and none is on Bluetooth.
  */
 final class Partners {
+  private static final Logger LOG = LoggerFactory.getLogger(Partners.class);
   private static final long SERVERS_REVIEW_MILLIS = 1_000;
   private static final long PHONES_REVIEW_MILLIS = 5_000;
 
@@ -51,10 +54,12 @@ final class Partners {
     this.owner = owner;
     this.random = random;
     this.timers = channel.timers;
-    this.review = timers.alarm(this::review);
+    this.review = timers.alarm(() -> replica.readers().run(this::review));
     this.near = new Keepers(channel, replica::history);
     this.envelopes = new Envelopes(replica.device());
-    channel.receiveWith(SideChannel.Topic.ACCOUNTS, this::heard);
+    channel.receiveWith(
+        SideChannel.Topic.ACCOUNTS,
+        (datagram, from) -> replica.readers().run(() -> heard(datagram, from)));
     review.after(0);
   }
 
@@ -146,13 +151,22 @@ final class Partners {
       if (partner != null) drop(partner);
       partner = add(key, lane);
     }
-    partner.heard(segment, lane);
+    try {
+      partner.heard(segment, lane);
+    } catch (Malformed spoiled) {
+      // The next connection has another number, by which its sender knows to begin anew.
+      LOG.warn(
+          "A batch of own state from {} cannot be read: {}", key.device(), spoiled.getMessage());
+      drop(partner);
+    }
   }
 
   private Partner add(Enrolment key, Lane lane) {
     Connection connection = new Connection(1L + random.nextInt(Integer.MAX_VALUE));
     boolean isOfServers = isServer() && Keepers.isServer(key.badge().role());
-    Partner partner = new Partner(key, lane, connection, isOfServers, owner, envelopes, timers);
+    Partner partner =
+        new Partner(
+            key, lane, connection, isOfServers, owner, envelopes, timers, replica.readers());
     all.put(key.device(), partner);
     return partner;
   }

@@ -1,5 +1,7 @@
 package harbor.node.accounts;
 
+import static java.util.stream.Collectors.toSet;
+
 import harbor.node.Listener;
 import harbor.node.Replica;
 import harbor.node.accounts.Message.Fragment;
@@ -61,9 +63,9 @@ public final class Replicator implements Listener {
     Role role = replica.device().enrolment().badge().role();
     this.replica = replica;
     this.records = records;
-    this.node = node;
+    this.node = task -> node.execute(() -> replica.readers().run(task));
     this.timers = replica.sideChannel().timers;
-    this.deferredAlarm = timers.alarm(this::offerDeferred);
+    this.deferredAlarm = timers.alarm(() -> replica.readers().run(this::offerDeferred));
     this.isServer = Keepers.isServer(role);
     this.isHome = role == Role.HOME;
     this.partners = new Partners(replica, new Exchange(), random);
@@ -117,7 +119,10 @@ public final class Replicator implements Listener {
     digests.remove(user);
     for (Partner each : partners.all()) {
       if (each.equals(source) || !isTold(user, each)) continue;
-      if (isAwaited(user, each)) {
+      if (change.bytes().length > Records.FRAGMENT_BYTES_MAX) {
+        each.backlog.toOffer.add(user);
+        each.wake();
+      } else if (isAwaited(user, each)) {
         each.backlog.addChange(change, records.hasOnlyMarks(change.bytes()));
         each.wake();
       } else {
@@ -244,6 +249,10 @@ public final class Replicator implements Listener {
 
     @Override
     public void take(Message message, Partner from) {
+      replica.readers().run(() -> heed(message, from));
+    }
+
+    private void heed(Message message, Partner from) {
       UserId user = message.user();
       if (message instanceof Message.Ping || !isShared(user, from)) return;
       if (message instanceof Want want) {
@@ -277,27 +286,37 @@ public final class Replicator implements Listener {
         if (backlog.toAnswer.isEmpty() && backlog.toAsk.isEmpty()) next = backlog.takeMarks();
         if (next != null) return next;
         if (!mayRead()) return null;
-        if (!backlog.toAnswer.isEmpty())
-          answer(Backlog.takeFirst(backlog.toAnswer.values()), backlog);
-        else if (!backlog.toAsk.isEmpty()) next = ask(Backlog.takeFirst(backlog.toAsk), partner);
-        else next = offer(Backlog.takeFirst(backlog.toOffer), partner);
-        if (next != null) return next;
+        replica.readers().run(() -> readNext(partner));
       }
       return null;
+    }
+
+    /** It takes one user off the backlog first, so that a fault in her record costs only that. */
+    private void readNext(Partner partner) {
+      Backlog backlog = partner.backlog;
+      Message next = null;
+      if (!backlog.toAnswer.isEmpty())
+        answer(Backlog.takeFirst(backlog.toAnswer.values()), backlog);
+      else if (!backlog.toAsk.isEmpty()) next = ask(Backlog.takeFirst(backlog.toAsk), partner);
+      else next = offer(Backlog.takeFirst(backlog.toOffer), partner);
+      if (next != null) backlog.addReady(next);
     }
 
     private void answer(Want want, Backlog backlog) {
       readsInSlot++;
       backlog.deferred.remove(want.user());
       for (byte[] each : records.fragmentsBesides(want.user(), want.digests()))
-        backlog.addReady(new Fragment(want.user(), each));
+        if (each.length <= Records.FRAGMENT_BYTES_MAX)
+          backlog.addReady(new Fragment(want.user(), each));
     }
 
     private @Nullable Want ask(UserId user, Partner partner) {
       if (!isShared(user, partner)) return null;
       boolean subscribes = partner.isServer() ? !isHome && isWanted(user) : hasSeveralDevices(user);
       if (subscribes) partner.ownSubscriptions.add(user);
-      return new Want(user, subscribes, read(user));
+      // An item that is left out is only sent again.
+      Set<Integer> held = read(user).stream().limit(Records.ITEMS_MAX).collect(toSet());
+      return new Want(user, subscribes, held);
     }
 
     private @Nullable Have offer(UserId user, Partner partner) {

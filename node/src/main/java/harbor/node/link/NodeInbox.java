@@ -27,7 +27,7 @@ final class NodeInbox implements Inbox {
 
   NodeInbox(Node node) {
     this.node = node;
-    node.tell(this::watchForRevocations);
+    node.tellUnguarded(this::watchForRevocations);
   }
 
   @Override
@@ -51,7 +51,7 @@ final class NodeInbox implements Inbox {
 
   @Override
   public void sightedOtherPartition(Link link) {
-    node.tell(replica -> replica.sightedOtherPartition(link));
+    node.tellUnguarded(replica -> replica.sightedOtherPartition(link));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package harbor.node.accounts;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +26,15 @@ class BatchCodecTest {
       assertThat(receiver.decode(sender.encode(batch, random.nextBoolean()), BYTES_MAX))
           .isEqualTo(batch);
     }
+  }
+
+  @Test
+  void oneThatFollowsABatchWhichWasNotReadIsRefused() {
+    receiver.decode(sender.encode("aaaaaaaaaaaaaaaaaaaa".getBytes(UTF_8), true), BYTES_MAX);
+    sender.encode("block @u7:harbor".getBytes(UTF_8), true);
+    byte[] next = sender.encode("block @u7:harbor".getBytes(UTF_8), true);
+
+    assertThatThrownBy(() -> receiver.decode(next, BYTES_MAX)).isInstanceOf(Malformed.class);
   }
 
   @Test

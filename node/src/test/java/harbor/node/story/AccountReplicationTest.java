@@ -303,6 +303,26 @@ class AccountReplicationTest {
   }
 
   @Test
+  void aChangeThatIsTooLargeToSendHoldsUpNobodyElses() {
+    Host home = new Host(Role.HOME);
+    Host east = dialling(home);
+    UserId eve = userWith(2, home);
+    UserId ana = userWith(2, home);
+    conference.pass(30_000);
+    east.write(ana, "block one and all");
+    conference.pass(5_000);
+
+    east.write(eve, "x".repeat(2 * Records.FRAGMENT_BYTES_MAX) + "block the others too");
+    conference.pass(5_000);
+    east.write(ana, "block the others too");
+    east.write(eve, "small");
+
+    conference.pass(5_000);
+    assertThat(home.wordsOf(ana)).isEqualTo(east.wordsOf(ana));
+    assertThat(home.wordsOf(eve)).containsExactly("small");
+  }
+
+  @Test
   void aGatewayCeasesToBeSentWhatItTookForANeighbourThatHasItsOwnLineAgain() {
     Host home = new Host(Role.HOME);
     Host east = dialling(home);

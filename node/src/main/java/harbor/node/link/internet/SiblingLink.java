@@ -109,7 +109,7 @@ public final class SiblingLink extends InternetLink {
   @Override
   void opened(long peer, DeviceId device) {
     super.opened(peer, device);
-    node.tell(
+    node.tellUnguarded(
         replica -> {
           if (!replica.history().isRevoked(device))
             replica.siblings().opened(peer, device.user(), body -> send(peer, FOR_SIBLINGS, body));
@@ -127,7 +127,7 @@ public final class SiblingLink extends InternetLink {
       super.streamed(peer, body, whenTaken);
       return;
     }
-    node.tell(
+    node.tellUnguarded(
         replica -> {
           try {
             if (frame[0] == FOR_SIBLINGS) replica.siblings().heard(peer, body);
@@ -141,6 +141,6 @@ public final class SiblingLink extends InternetLink {
   @Override
   void closed(long peer) {
     super.closed(peer);
-    node.tell(replica -> replica.siblings().closed(peer));
+    node.tellUnguarded(replica -> replica.siblings().closed(peer));
   }
 }
