@@ -3,6 +3,7 @@ package harbor.assembly.monitor;
 import harbor.assembly.monitor.Finding.Severity;
 import harbor.matrix.http.Https;
 import harbor.node.Status;
+import harbor.node.monitor.Chore;
 import harbor.node.monitor.Reading;
 import harbor.node.monitor.Waits;
 import harbor.room.identity.Role;
@@ -49,6 +50,14 @@ final class Diagnosis {
     diagnosis.checkCertificate();
     diagnosis.findings.sort(Comparator.comparing(Finding::severity));
     return diagnosis.findings;
+  }
+
+  /** With the operator's chores, which come last. */
+  static List<Finding> of(Reading before, Reading now, List<Chore> chores) {
+    List<Finding> findings = of(before, now);
+    for (Chore each : chores)
+      findings.add(new Finding(Finding.Severity.WARNING, each.what(), each.remedy()));
+    return findings;
   }
 
   private void checkStorage() {

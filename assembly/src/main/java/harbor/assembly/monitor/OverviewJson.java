@@ -44,7 +44,8 @@ final class OverviewJson {
             .put("people_active", now.people().active())
             .put("span_ms", span.millis())
             .put("step_ms", span.stepMillis);
-    describeVenue(json, badge.user(), Diagnosis.of(before, now), now, monitor.reports().read());
+    List<Finding> findings = Diagnosis.of(before, now, monitor.chores());
+    describeVenue(json, badge.user(), findings, now, monitor.reports().read());
     json.set("links", links(before, now));
     json.set("points", points(monitor.trail().over(span), now));
     return json;

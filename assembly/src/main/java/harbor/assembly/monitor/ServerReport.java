@@ -46,7 +46,7 @@ public record ServerReport(
             .put("phones", Math.max(0, now.status().neighbours() - servers))
             .put("events_missing", now.status().eventsMissing())
             .put("wait_p90", wait == null ? -1 : Math.min(wait, Integer.MAX_VALUE));
-    List<Finding> findings = Diagnosis.of(before, now);
+    List<Finding> findings = Diagnosis.of(before, now, monitor.chores());
     json.set(
         "findings", Finding.json(findings.subList(0, Math.min(FINDINGS_MAX, findings.size()))));
     return new String(Json.bytes(json), UTF_8);

@@ -8,9 +8,9 @@ import harbor.node.folder.DataFolder;
 import harbor.node.postgres.DatabaseUrl;
 import harbor.node.postgres.Keys;
 import harbor.node.postgres.Postgres;
+import harbor.node.postgres.PostgresStoreLease;
 import harbor.node.store.Sqlite;
 import harbor.node.store.StorageException;
-import harbor.node.store.StoreLease;
 import harbor.node.time.Clock;
 import harbor.room.identity.Role;
 import java.io.IOException;
@@ -100,8 +100,7 @@ public final class HomeCommand extends ServerCommand {
 
   @Override
   void run(Launch launch) throws Exception {
-    if (database != null) launch.folder().keepHistoryIn(database);
-    DatabaseUrl url = DataFolder.databaseUrl(data);
+    DatabaseUrl url = database != null ? database : DataFolder.databaseUrl(data);
     if (url == null) super.run(launch);
     else takeTurns(launch, url);
   }
@@ -111,12 +110,13 @@ public final class HomeCommand extends ServerCommand {
     if (quotaBytes != Sqlite.NO_QUOTA) {
       throw new ParameterException(spec.commandLine(), "--quota is for SQLite only");
     }
+    StoreMove.requireNoLiveStore(data);
     try (Postgres postgres =
         new Postgres(url, Keys.of(launch.device(), launch.folder().password()))) {
       Standby standby =
           new Standby(postgres, new InetSocketAddress(apiHost(), apiPort), launch.https());
       while (true) {
-        try (StoreLease storeLease = awaitTurn(standby, launch, url)) {
+        try (PostgresStoreLease storeLease = awaitTurn(standby, launch, url)) {
           if (storeLease == null) return;
           takeTurn(launch, storeLease);
         }
@@ -124,16 +124,17 @@ public final class HomeCommand extends ServerCommand {
     }
   }
 
-  private @Nullable StoreLease awaitTurn(Standby standby, Launch launch, DatabaseUrl url)
+  private @Nullable PostgresStoreLease awaitTurn(Standby standby, Launch launch, DatabaseUrl url)
       throws Exception {
     try (StandbyFiles unused = new StandbyFiles(data.resolve(DataFolder.FILES), url)) {
-      return standby.awaitTurn(launch.stop());
+      return standby.awaitTurn(launch.stop(), () -> launch.folder().keepHistoryIn(url));
     }
   }
 
-  private void takeTurn(Launch launch, StoreLease storeLease) throws Exception {
+  private void takeTurn(Launch launch, PostgresStoreLease storeLease) throws Exception {
     String why = null;
     try {
+      StoreMove.intoEmpty(storeLease.store(), data, launch.device());
       serve(launch, storeLease);
     } catch (StorageException e) {
       if (e.reason() != StorageException.Reason.LOST && storeLease.holds()) throw e;

@@ -4,6 +4,7 @@ import harbor.assembly.Assembly;
 import harbor.node.Replica;
 import harbor.node.folder.Bundle;
 import harbor.node.folder.Scratch;
+import harbor.node.monitor.Chore;
 import harbor.node.store.Codec;
 import harbor.node.store.Note;
 import harbor.node.store.Salvage;
@@ -14,20 +15,23 @@ import harbor.room.event.Device;
 import harbor.room.event.EventId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sees to it that a data folder holds one store of its venue, so that an erasure has only one to
- * reach. The node takes in any other as a restore would, and deletes it once it holds every event
- * of it. One that cannot be read whole stays until the event's end.
+ * Takes in the other stores of its venue in a data folder, as a restore would. They are the
+ * operator's, so they stay until the event's end, and the status page names them. Only the store
+ * that {@link StoreMove} has copied whole is deleted.
  */
 final class OtherStores {
   private static final Logger LOG = LoggerFactory.getLogger(OtherStores.class);
@@ -36,6 +40,9 @@ final class OtherStores {
 
   /** By its folder, the version of a store that stays, and need not be read again. */
   private static final Note<String> NOTE = new Note<>("other-store/", Codec.TEXT);
+
+  /** Before the version, if every row of that store is in this one. */
+  private static final String MOVED = "moved ";
 
   /** A copy, the files that hand it over, and its events in the node's own store. */
   private static final int DISK_PER_BYTE = 3;
@@ -76,22 +83,33 @@ final class OtherStores {
         data,
         store -> {
           if (store.isOfTheVenueOf(device)) store.delete();
-        });
+        },
+        (folder, why) -> LOG.warn("The store in {} is yours to delete: {}", folder, why));
+  }
+
+  /** Writes into the store that is about to be moved, so the note comes with the move's commit. */
+  static void noteMove(Store source, Path data, StoreAside store) throws IOException {
+    noteOn(store, data).write(source, MOVED + store.version());
+  }
+
+  private static Note<String> noteOn(StoreAside store, Path data) throws IOException {
+    return NOTE.of(data.toRealPath().relativize(store.folder()));
   }
 
   private interface Task {
     void run(StoreAside store) throws IOException;
   }
 
-  private static void forEach(Path data, Task task) {
+  private static void forEach(Path data, Task task, BiConsumer<Path, String> passOver) {
     synchronized (TURN) {
       try {
         Scratch.deleteIfLeft(data.resolve(SCRATCH));
-        for (StoreAside store : StoreAside.allIn(data)) {
+        for (StoreAside store :
+            StoreAside.allIn(data, each -> passOver.accept(each, "the node may not read it"))) {
           try {
             if (!store.isInUse()) task.run(store);
           } catch (IOException | UncheckedIOException | StorageException e) {
-            LOG.warn("The store in {} stays for now: {}", store.folder(), e.getMessage());
+            passOver.accept(store.folder(), String.valueOf(e.getMessage()));
           }
         }
       } catch (IOException e) {
@@ -103,29 +121,55 @@ final class OtherStores {
   private void run() {
     try {
       if (ask(replica -> replica.history().end() != null)) deleteAll(data, assembly.device());
-      else forEach(data, this::review);
+      else forEach(data, this::review, this::passOver);
     } catch (CancellationException stopped) {
       LOG.debug("The node has stopped, so its next start goes on with the other stores");
     }
   }
 
+  private void passOver(Path folder, String why) {
+    LOG.warn("The store in {} stays for now: {}", folder, why);
+    remind(
+        folder,
+        "The node has not taken in " + folder + ", since " + why + ".",
+        "Mend that and restart the node, or move the folder elsewhere. No erasure reaches it.");
+  }
+
   private void review(StoreAside store) throws IOException {
-    Note<String> note = NOTE.of(data.toRealPath().relativize(store.folder()));
+    Note<String> note = noteOn(store, data);
     String version = store.version();
-    if (ask(replica -> version.equals(note.read(replica)))) return;
-    boolean isOurs = store.isOfTheVenueOf(assembly.device());
-    if (isOurs && takeInWhole(store) && version.equals(store.version())) {
+    String noted = ask(replica -> String.valueOf(note.read(replica)));
+    if (noted.equals(MOVED + version)) {
       store.leaveReceipt();
       store.delete();
-      LOG.info("Took in all of the store in {}, and deleted it", store.folder());
+      LOG.info("Moved all of the store in {}, and deleted it", store.folder());
       return;
     }
-    if (isOurs)
+    if (!store.isOfTheVenueOf(assembly.device())) return;
+    if (!noted.equals(version)) {
+      boolean isWhole = takeInWhole(store);
+      assembly.node().tell(replica -> replica.putNote(note, version, refusal -> {}));
       LOG.warn(
-          "Took in what could be read of the store in {}. No erasure reaches it before the event's"
-              + " end, so delete it once this node has caught up",
+          "Took in {} of the store in {}. No erasure reaches it before the event's end, so delete"
+              + " it once you no longer need it",
+          isWhole ? "all" : "what could be read",
           store.folder());
-    assembly.node().tell(replica -> replica.putNote(note, version, refusal -> {}));
+      if (isWhole && Files.isWritable(store.folder())) store.leaveReceipt();
+    }
+    remind(
+        store.folder(),
+        "There is a copy of the store in " + store.folder() + ", which no erasure reaches.",
+        "Delete it once you no longer need it. The node does so at the event's end.");
+  }
+
+  private void remind(Path folder, String what, String remedy) {
+    Chore chore = new Chore(what, remedy);
+    assembly
+        .monitor()
+        .watch(
+            () ->
+                Optional.of(chore)
+                    .filter(unused -> !Files.notExists(new StoreAside(folder).database())));
   }
 
   /** Returns whether it is undamaged, and the node's commits hold all of it. */

@@ -11,8 +11,8 @@ import harbor.matrix.http.Routes;
 import harbor.matrix.http.ServedCertificate;
 import harbor.node.link.Network;
 import harbor.node.postgres.Postgres;
+import harbor.node.postgres.PostgresStoreLease;
 import harbor.node.store.StorageException;
-import harbor.node.store.StoreLease;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +31,11 @@ final class Standby {
   private static final long POLL_MILLIS = 200;
   private static final long RETRY_MILLIS = 1_000;
 
+  /** Runs whenever the database has answered, and is this server's to use. */
+  interface Reached {
+    void run() throws IOException;
+  }
+
   private final Postgres postgres;
   private final InetSocketAddress api;
   private final @Nullable ServedCertificate https;
@@ -43,13 +48,13 @@ final class Standby {
   }
 
   /** Null if it was told to stop first. */
-  @Nullable StoreLease awaitTurn(CompletableFuture<?> stop)
+  @Nullable PostgresStoreLease awaitTurn(CompletableFuture<?> stop, Reached reached)
       throws IOException, InterruptedException, ExecutionException {
     lastSaid = "";
     try (Network network = new Network();
         HttpServer unused = serve(network)) {
       while (!stop.isDone()) {
-        StoreLease storeLease = claim();
+        PostgresStoreLease storeLease = claim(reached);
         if (storeLease != null) return storeLease;
         try {
           stop.get(POLL_MILLIS, MILLISECONDS);
@@ -61,9 +66,11 @@ final class Standby {
     }
   }
 
-  private @Nullable StoreLease claim() {
+  private @Nullable PostgresStoreLease claim(Reached reached) throws IOException {
     try {
-      StoreLease storeLease = postgres.claim();
+      PostgresStoreLease storeLease = postgres.claim();
+      // If this fails the process ends, and the lease runs out.
+      reached.run();
       if (storeLease == null) say("another home server holds the lease");
       return storeLease;
     } catch (StorageException e) {

@@ -2,7 +2,7 @@ package harbor.cli.role;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.READ;
 
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.PrivateFiles;
@@ -11,6 +11,7 @@ import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A folder with the files of a store that no node runs on. They are only ever read, or deleted. */
 public record StoreAside(Path folder) {
@@ -34,8 +36,10 @@ public record StoreAside(Path folder) {
   /**
    * Those at any depth of a data folder. It follows no link, and enters no other disk, no other
    * node's folder and no command's scratch folder.
+   *
+   * @param unreadable is told of each folder that this process may not enter
    */
-  static List<StoreAside> allIn(Path data) throws IOException {
+  static List<StoreAside> allIn(Path data, Consumer<Path> unreadable) throws IOException {
     Path root = data.toRealPath();
     List<Path> folders = new ArrayList<>();
     Files.walkFileTree(
@@ -50,7 +54,10 @@ public record StoreAside(Path folder) {
           }
 
           @Override
-          public FileVisitResult visitFileFailed(Path file, IOException unreadable) {
+          public FileVisitResult visitFileFailed(Path file, IOException failure) {
+            // Every ext4 disk has that one, and only root may enter it.
+            if (failure instanceof AccessDeniedException && !file.endsWith("lost+found"))
+              unreadable.accept(file);
             return FileVisitResult.CONTINUE;
           }
         });
@@ -94,8 +101,8 @@ public record StoreAside(Path folder) {
   /** Whether another process has it open, as a node would whose store is a link to it. */
   boolean isInUse() throws IOException {
     if (!has(DATABASE)) return false;
-    try (FileChannel file = FileChannel.open(database(), WRITE)) {
-      return file.tryLock() == null;
+    try (FileChannel file = FileChannel.open(database(), READ)) {
+      return file.tryLock(0, Long.MAX_VALUE, true) == null;
     }
   }
 
@@ -105,6 +112,13 @@ public record StoreAside(Path folder) {
     return enrolments.isEmpty()
         ? device.id().toString().equals(DataFolder.ownerOf(folder))
         : enrolments.stream().allMatch(each -> each.isGenuine(device.venue()));
+  }
+
+  /** A release before the file {@code owner} leaves only the device's enrolment to go by. */
+  boolean isOwnedBy(Device device) throws IOException {
+    String owner = DataFolder.ownerOf(folder);
+    if (owner != null) return owner.equals(device.id().toString());
+    return Salvage.enrolmentsIn(database()).contains(device.enrolment());
   }
 
   long bytes() {
@@ -131,11 +145,15 @@ public record StoreAside(Path folder) {
 
   /** Whether its node has taken in all of it, and deleted it. */
   public boolean wasTakenIn() {
-    return has(RECEIPT) && !exists();
+    return hasReceipt() && !exists();
+  }
+
+  boolean hasReceipt() {
+    return has(RECEIPT);
   }
 
   void leaveReceipt() throws IOException {
-    String text = "The node has taken in all that the store in this folder held, and deleted it.\n";
+    String text = "The node has taken in all that the store in this folder held.\n";
     PrivateFiles.write(folder.resolve(RECEIPT), text.getBytes(UTF_8));
   }
 

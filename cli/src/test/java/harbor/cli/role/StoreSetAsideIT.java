@@ -36,16 +36,19 @@ class StoreSetAsideIT {
   }
 
   @Test
-  void itIsTakenInAndDeletedButNoErasureReachesACopyOutsideTheDataFolder() throws Exception {
+  void itIsTakenInAndNamedAndStaysUntilTheEndWhichReachesNoCopyOutsideTheDataFolder()
+      throws Exception {
     venue.shell.run("cp", "-a", "home/monday/old", "copy");
     Files.createSymbolicLink(folder.resolve("home/link"), folder.resolve("copy"));
     Path notes = Files.writeString(folder.resolve("home/monday/old/notes.txt"), "Moved on Monday");
+    Path database = folder.resolve("home/monday/old/harbor.db");
+    byte[] before = Files.readAllBytes(database);
 
-    RunningNode again = startUntilItSays("and deleted it");
+    RunningNode again = startUntilItSays("Took in all");
 
     again.awaitTexts(venue.room, "before", TEXT);
-    assertThat(holdsTheText("home/monday")).isFalse();
-    assertThat(venue.shell.runHarbor("restore home/monday/old home")).contains("already");
+    Shell.await("the status page names it", () -> findingsOf(again).contains("monday/old"));
+    assertThat(database).hasBinaryContent(before);
     end(again);
     // Its own store keeps its user's messages that never left, to show her after the end.
     assertThat(venue.shell.run("grep", "-rl", TEXT, "home").lines())
@@ -86,7 +89,7 @@ class StoreSetAsideIT {
     Path theirs = folder.resolve("home/last-year/harbor.db");
     byte[] before = Files.readAllBytes(theirs);
 
-    end(startUntilItSays("and deleted it"));
+    end(startUntilItSays("Took in all"));
 
     assertThat(theirs).hasBinaryContent(before);
     assertThat(holdsTheText("home/another-node")).isTrue();
@@ -99,11 +102,11 @@ class StoreSetAsideIT {
     assertThat(holdsTheText("home/monday")).isTrue();
 
     Files.delete(quota);
-    startUntilItSays("and deleted it").awaitTexts(venue.room, "before", TEXT);
+    startUntilItSays("Took in all").awaitTexts(venue.room, "before", TEXT);
   }
 
   @Test
-  void killsInTheMiddleLoseNothingAndLeaveNoCopy() throws Exception {
+  void killsInTheMiddleLoseNothingAndLeaveNoFurtherCopy() throws Exception {
     Path scratch = folder.resolve("home/.harbor-taking-in");
     Path receipt = folder.resolve("home/monday/old/taken-in.txt");
     for (Path sign :
@@ -118,7 +121,21 @@ class StoreSetAsideIT {
 
     venue.startHome().awaitTexts(venue.room, "before", TEXT);
 
-    Shell.await("it is gone", () -> !holdsTheText("home/monday") && !Files.exists(scratch));
+    Shell.await("it is done", () -> Files.exists(receipt) && !Files.exists(scratch));
+  }
+
+  @Test
+  void theStatusPageNamesItOnlyUntilTheOperatorHasDeletedIt() throws Exception {
+    RunningNode home = startUntilItSays("Took in all");
+    Shell.await("it is named", () -> findingsOf(home).contains("monday/old"));
+
+    venue.shell.run("rm", "-r", "home/monday");
+
+    assertThat(findingsOf(home)).doesNotContain("monday");
+  }
+
+  private static String findingsOf(RunningNode home) throws Exception {
+    return home.call("GET", "unstable/chat.harbor/overview", "").path("findings").toString();
   }
 
   private RunningNode startUntilItSays(String words) throws Exception {

@@ -21,8 +21,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -48,6 +50,7 @@ public final class Monitor {
   private final Reports reports;
   private final MeteredInbox inbox;
   private final TimeSeries timeSeries = new TimeSeries();
+  private final List<Supplier<Optional<Chore>>> checks = new CopyOnWriteArrayList<>();
   private final long startedAt;
   private volatile Supplier<Reading.Clients> clients = () -> new Reading.Clients(0, 0, 0, Map.of());
 
@@ -108,6 +111,17 @@ public final class Monitor {
         () -> {
           var unused = read();
         });
+  }
+
+  /** Each check is made whenever the findings are asked for, so it must be quick. */
+  public void watch(Supplier<Optional<Chore>> check) {
+    checks.add(check);
+  }
+
+  public List<Chore> chores() {
+    List<Chore> chores = new ArrayList<>();
+    for (Supplier<Optional<Chore>> check : checks) check.get().ifPresent(chores::add);
+    return chores;
   }
 
   public Reports reports() {

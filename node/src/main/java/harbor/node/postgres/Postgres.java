@@ -4,7 +4,6 @@ import harbor.node.store.SqlStore;
 import harbor.node.store.StorageException;
 import harbor.node.store.StorageException.Reason;
 import harbor.node.store.Store;
-import harbor.node.store.StoreLease;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +37,7 @@ public final class Postgres implements AutoCloseable {
         };
     try {
       reader.update("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY");
-      return new SqlStore(reader);
+      return SqlStore.forReading(reader);
     } catch (StorageException e) {
       reader.abort();
       throw e;
@@ -48,7 +47,7 @@ public final class Postgres implements AutoCloseable {
   /**
    * Tries once to become the writer. Null while another is. After a failure it may be called again.
    */
-  public @Nullable StoreLease claim() {
+  public @Nullable PostgresStoreLease claim() {
     PostgresDatabase database = control != null ? control : connect();
     control = null;
     try {

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import harbor.node.store.Space;
 import harbor.node.store.SqlStore;
 import harbor.node.store.StorageException;
-import harbor.node.store.Store;
 import harbor.node.store.StoreLease;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -16,7 +15,7 @@ import java.util.function.BooleanSupplier;
  * One home server's time as the writer, under one epoch. A thread of its own renews the lease, over
  * a connection of its own, so that neither a long start nor a slow commit loses it.
  */
-final class PostgresStoreLease implements StoreLease {
+public final class PostgresStoreLease implements StoreLease {
   private static final long RENEWAL_MILLIS = 500;
 
   /** We count from before we asked, and stop this much early, in case our clock runs slow. */
@@ -28,7 +27,7 @@ final class PostgresStoreLease implements StoreLease {
   private final Lease lease;
   private final Lease.Grant grant;
   private final PostgresDatabase writer;
-  private final Store store;
+  private final SqlStore store;
   private final CompletableFuture<String> lost = new CompletableFuture<>();
   private final Semaphore news = new Semaphore(0);
   private final CountDownLatch settlementSaved = new CountDownLatch(1);
@@ -105,7 +104,7 @@ final class PostgresStoreLease implements StoreLease {
   }
 
   @Override
-  public Store store() {
+  public SqlStore store() {
     return store;
   }
 

@@ -34,9 +34,7 @@ final class DerivedRows {
 
   private void recomputeSummaries() {
     group.update("DELETE FROM summaries");
-    for (RowFormat<?> format :
-        List.of(new EventRows(), WaitingTable.FORMAT, OwnTable.FORMAT, NoteTable.FORMAT))
-      IndexedTable.summarise(group, format);
+    for (RowFormat<?> format : Schema.FORMATS) IndexedTable.summarise(group, format);
   }
 
   /** Few places change, so each is checked and only those are written. */

@@ -30,14 +30,19 @@ final class Migrations {
           Migrations::dropIndexOfArrivals,
           Migrations::changeNoTable,
           Migrations::changeNoTable,
-          PositionalTables::migrate);
+          PositionalTables::migrate,
+          Migrations::changeNoTable);
+
+  /** No later step changes a table, so a database from this schema on can be read as it is. */
+  static final int PRESENT_TABLES = 11;
 
   private Migrations() {}
 
   /**
    * For a change of the rules alone. In schema 5, reactions and threads came to weigh more. In
    * schema 9, a post came to retain the levels that it names in {@code after}. Schema 10 may hold
-   * events of version 3, which an older build would take for damage.
+   * events of version 3, which an older build would take for damage. Schema 12 may hold notes that
+   * an older build would overlook.
    */
   private static void changeNoTable(Database database) {}
 

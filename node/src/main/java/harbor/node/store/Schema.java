@@ -26,6 +26,9 @@ final class Schema {
   /** Those that can have a text or a name in them. */
   static final List<String> TABLES_WITH_TEXT = List.of("events", "waiting", "notes");
 
+  static final List<RowFormat<?>> FORMATS =
+      List.of(new EventRows(), WaitingTable.FORMAT, OwnTable.FORMAT, NoteTable.FORMAT);
+
   private static final List<String> DEFINITIONS =
       List.of(
           """
@@ -118,8 +121,8 @@ final class Schema {
     }
   }
 
-  static void checkCurrent(Database database) {
-    if (checkSupported(database, Migrations.OLDEST) == VERSION) return;
+  static void checkAtLeast(int version, Database database) {
+    if (checkSupported(database, Migrations.OLDEST) >= version) return;
     throw new StorageException(
         Reason.TOO_OLD,
         "an older Harbor wrote this database: start its node once, which migrates it",

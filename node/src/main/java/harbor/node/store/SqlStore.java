@@ -22,13 +22,22 @@ public final class SqlStore implements Store {
    * @throws StorageException if it is not Harbor's, or its tables are not the current ones
    */
   public SqlStore(Database database) {
-    Schema.checkCurrent(database);
+    this(database, Schema.VERSION);
+  }
+
+  private SqlStore(Database database, int oldestSchema) {
+    Schema.checkAtLeast(oldestSchema, database);
     this.database = database;
     this.group = new CommitGroup(database);
     this.events = new SqlEventStore(group);
     this.own = new Loaded<>(group, OwnTable::new);
     this.notes = new Loaded<>(group, NoteTable::new);
     this.parts = List.of(events.log, events.waiting, own, notes);
+  }
+
+  /** For a database that refuses writes, and whose writer may be an earlier release. */
+  public static SqlStore forReading(Database database) {
+    return new SqlStore(database, Migrations.PRESENT_TABLES);
   }
 
   /** Apart from opening, so that a database that lost its content is never taken for a new one. */
@@ -44,6 +53,26 @@ public final class SqlStore implements Store {
   /** Makes an older Harbor's tables current. Only the database's one writer may call it. */
   public static void migrate(Database database) {
     Schema.migrate(database, () -> {});
+  }
+
+  /** Whether no row was ever written. */
+  public boolean isEmpty() {
+    return Schema.INDEXED_TABLES.stream()
+        .allMatch(table -> new Summaries(group, table).readLength().rows() == 0);
+  }
+
+  /**
+   * Makes this store equal to another, row by row, in one commit. It must be {@linkplain #isEmpty
+   * empty}, and nothing of it may have been read yet.
+   */
+  public void copyFrom(SqlStore other) {
+    if (!isEmpty()) throw new IllegalStateException("the store has rows of its own");
+    try {
+      for (RowFormat<?> format : Schema.FORMATS) TableCopy.copy(format, other.group, group);
+      group.commit();
+    } finally {
+      group.rollback();
+    }
   }
 
   @Override

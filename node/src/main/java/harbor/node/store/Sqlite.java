@@ -30,23 +30,23 @@ public final class Sqlite {
    * @param quotaBytes for the file and its log together. The log may overshoot by one commit
    * @throws StorageException if it is in use, damaged, too old or too new. It is never replaced
    */
-  public static Store open(Path file, long quotaBytes) {
+  public static SqlStore open(Path file, long quotaBytes) {
     return open(file, quotaBytes, () -> true);
   }
 
   /**
    * @param hasRoom asked before each group of writes, for a limit that changes while a node runs
    */
-  public static Store open(Path file, long quotaBytes, BooleanSupplier hasRoom) {
+  public static SqlStore open(Path file, long quotaBytes, BooleanSupplier hasRoom) {
     return open(new JdbcSqlite.Driver(), file, quotaBytes, hasRoom);
   }
 
   /** For a platform that brings its own SQLite. */
-  public static Store open(SqliteDriver driver, Path file, long quotaBytes) {
+  public static SqlStore open(SqliteDriver driver, Path file, long quotaBytes) {
     return open(driver, file, quotaBytes, () -> true);
   }
 
-  private static Store open(
+  private static SqlStore open(
       SqliteDriver driver, Path file, long quotaBytes, BooleanSupplier hasRoom) {
     Path absolute = file.toAbsolutePath();
     if (!Files.exists(absolute)) create(driver, absolute);
@@ -74,6 +74,11 @@ public final class Sqlite {
       else database.closeUnchanged();
       throw e;
     }
+  }
+
+  /** How many commits a closed store has made, as far as its files say without being opened. */
+  public static int commitsOf(Path file) {
+    return new CommitMarker(witnessOf(file)).read().orElse(0);
   }
 
   static Path logOf(Path file) {

@@ -128,6 +128,21 @@ class SavedStoresTest {
     }
   }
 
+  /** An upgraded standby reads the database while the earlier release still holds it. */
+  @Test
+  void inPostgresASnapshotReadsTheLastReleasesTablesAsTheyAre() throws Exception {
+    ScratchPostgres database = new ScratchPostgres();
+    SavedFolder saved = SavedFolder.ofSchema(11);
+    try (Postgres old = new Postgres(database.url(), KEYS);
+        StoreLease unused = requireNonNull(old.claim())) {
+      load(saved.unpackInto(folder), saved.schema(), database);
+
+      try (Store snapshot = Postgres.snapshot(database.url())) {
+        assertThat(Ledger.audit(snapshot)).isEqualTo(SavedFolder.GROUPS);
+      }
+    }
+  }
+
   @Nested
   class AnOldHistoryInSqlite extends OldHistoryContract {
     @Override
