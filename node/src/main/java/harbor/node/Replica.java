@@ -35,14 +35,15 @@ import harbor.node.partial.Departures;
 import harbor.node.partial.Followers;
 import harbor.node.partial.Searches;
 import harbor.node.partial.UnfetchedRooms;
+import harbor.node.partial.WaitingEvents;
 import harbor.node.recovery.CatchUpState;
 import harbor.node.recovery.ClockInquiry;
 import harbor.node.recovery.Completeness;
 import harbor.node.recovery.ContactTracker;
+import harbor.node.recovery.DebtLedger;
 import harbor.node.recovery.ForkGuard;
 import harbor.node.recovery.HomeCount;
 import harbor.node.recovery.HomeStanding;
-import harbor.node.recovery.LossNote;
 import harbor.node.recovery.Recovery;
 import harbor.node.recovery.SiblingsHost;
 import harbor.node.recovery.Standing;
@@ -168,7 +169,8 @@ public final class Replica implements Note.Source {
     LinkGaps linkGaps = new LinkGaps(clock);
     storage = new StoredHistory(device, store, marks, notary, clock, linkGaps::placed);
     followers = new Followers(storage);
-    backfill = new Backfill(storage, followers, clock);
+    WaitingEvents waiting = new WaitingEvents(storage, followers, clock, this::sync);
+    backfill = new Backfill(storage, followers, waiting, clock);
     searches = new Searches(storage, followers, backfill, clock);
     MissingTexts missingTexts = new MissingTexts(storage, followers, clock, this::sync);
     Departures departures = new Departures(storage, clock, () -> sync().ownRoomsChanged());
@@ -182,7 +184,7 @@ public final class Replica implements Note.Source {
     imports = new Imports(storage);
     contactTracker = new ContactTracker(sync, clock);
 
-    recovery = new Recovery(store, clock);
+    recovery = new Recovery(store, clock, waiting::provingAGap);
     homeCount = new HomeCount(store, sync);
     cargoNote = new CargoNote(store, sync);
     carrying =
@@ -198,12 +200,12 @@ public final class Replica implements Note.Source {
         new CatchUpState(sync, device, clock, recovery, marks, storage.time, homeCount, logs);
     HomeStanding home =
         new HomeStanding(sync.sideChannel(), sync.progress().homeLag(), storage.isHome);
-    LossNote loss = new LossNote(storage, state, sync.progress().homeLag(), home, log, logs);
+    DebtLedger ledger = new DebtLedger(storage, marks, state, sync, home, log, logs);
     siblings =
         new Siblings(
-            new SiblingsHost(storage, log, sync, state, loss, disk, chores::add),
+            new SiblingsHost(storage, log, sync, state, ledger, disk, chores::add),
             clock::steadyMillis);
-    standing = new Standing(storage, state, siblings, home, loss, disk, clock);
+    standing = new Standing(storage, state, siblings, home, ledger, disk, clock);
     lineSharing =
         new LineSharing(storage, device, sync.sideChannel(), sync.progress(), logs, standing, disk);
     talkNeeds = new TalkNeeds(storage, holdings, device, sync.sideChannel(), standing, lineSharing);
@@ -221,6 +223,7 @@ public final class Replica implements Note.Source {
     storeWiper = new StoreWiper(storage, device, clock);
     owedDeletions = new OwedDeletions(storage);
     addDuties();
+    if (!storage.isHost) duties.add(waiting);
     duties.addAll(List.of(eraser, missingTexts, storeWiper, departures));
     for (OwnEvent own : deliveries.load()) track(own);
   }
@@ -285,6 +288,11 @@ public final class Replica implements Note.Source {
     return standing.completeness();
   }
 
+  public DebtLedger debts() {
+    standing.expire();
+    return standing.ledger;
+  }
+
   /** When it last heard its company, by {@link Clock#steadyMillis}. */
   public OptionalLong lastHeardAt() {
     OptionalLong silent = companysSilentMillis();
@@ -327,7 +335,7 @@ public final class Replica implements Note.Source {
 
   public void attach(Link link) {
     sync().attach(link);
-    if (link.medium() == Link.Medium.INTERNET) standing.loss.noteLineToHome();
+    if (link.medium() == Link.Medium.INTERNET) standing.ledger.noteLineToHome();
   }
 
   /** What a node is taken to run on, until it is told otherwise. */

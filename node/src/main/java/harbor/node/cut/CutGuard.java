@@ -8,11 +8,9 @@ import harbor.node.partial.Backfill;
 import harbor.node.partial.WholeVenueNote;
 import harbor.node.recovery.CatchUpState;
 import harbor.node.recovery.Completeness;
-import harbor.node.recovery.LossNote;
 import harbor.node.recovery.Recovery;
 import harbor.node.recovery.Standing;
 import harbor.node.recovery.StoreAge;
-import harbor.node.replication.Siblings;
 import harbor.node.time.Clock;
 import harbor.node.time.Stopwatch;
 import harbor.room.Action;
@@ -46,7 +44,6 @@ public final class CutGuard {
   private final Backfill backfill;
   private final Standing standing;
   private final CatchUpState state;
-  private final LossNote loss;
   private final Sync sync;
   private final Progress progress;
   private final Clock clock;
@@ -54,7 +51,6 @@ public final class CutGuard {
   private final TipPoll poll;
   private final BlindCuts blindCuts;
   private final WholeVenueNote wholeVenue;
-  private final Siblings siblings;
   private final Stopwatch cutsWait;
   private final Map<CutScope, CutProof> proofs = new HashMap<>();
 
@@ -70,14 +66,12 @@ public final class CutGuard {
     this.backfill = backfill;
     this.standing = standing;
     this.state = standing.state;
-    this.loss = standing.loss;
     this.sync = sync;
     this.progress = sync.progress();
     this.clock = clock;
     this.recovery = recovery;
     this.poll = poll;
     this.wholeVenue = new WholeVenueNote(storage, progress);
-    this.siblings = standing.siblings;
     this.cutsWait = new Stopwatch(clock);
     this.blindCuts = new BlindCuts(clock, backfill::want);
     backfill.tellProofsTo(blindCuts);
@@ -103,6 +97,7 @@ public final class CutGuard {
     CutScope scope = scopeOf(request);
     if (scope == null && !mayUndoWhatWasLost(request)) return null;
     Completeness own = standing.completeness();
+    if (own.isTakingIn()) return Doubt.CATCHING_UP;
     boolean isCutOff =
         scope != null && !scope.isFinal() && own.awaitsHome() && state.isHomeBeyondASplit();
     if (awaitsBacklog(scope) || (own.awaitsHome() && !isCutOff)) return Doubt.CATCHING_UP;
@@ -184,7 +179,6 @@ public final class CutGuard {
 
   public void write() {
     wholeVenue.write();
-    loss.write(siblings, sync.sideChannel(), clock.steadyMillis());
     if (!storage.isHost) blindCuts.write(storage);
   }
 
@@ -231,9 +225,10 @@ public final class CutGuard {
   }
 
   /**
-   * What a disk has lost may be with phones alone. After a known loss, any neighbour's word that it
-   * lacks something makes it wait. If the store only may be an old copy, a liar must not hold up a
-   * moderator: it waits only while events from before its start keep coming.
+   * What a disk has lost may be with phones alone. With a lost or plainly old store, any
+   * neighbour's word that it lacks something makes it wait. If the store only may be an old copy, a
+   * liar must not hold up a moderator: it waits only while events from before its start keep
+   * coming.
    */
   private boolean mayWithdrawWhatItShowed() {
     if (state.hasWaitedAloneLongEnough()) return false;
@@ -242,7 +237,7 @@ public final class CutGuard {
     return switch (state.storeAge()) {
       case UNKNOWN -> state.getsEarlierEvents() && cutsWait.millis() < FRUITFUL_REFUSAL_MILLIS_MAX;
       case NEW -> state.getsEarlierEvents();
-      case OLD -> state.getsEarlierEvents() || state.awaitsCompany();
+      case OLD -> state.isUnsure() || state.awaitsCompany();
     };
   }
 

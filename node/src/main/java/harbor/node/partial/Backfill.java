@@ -72,6 +72,7 @@ public final class Backfill implements Paging, BackgroundWriter {
 
   private final StoredHistory storage;
   private final Followers followers;
+  private final WaitingEvents waiting;
   private final Clock clock;
   private final WindowNotes notes;
   private final List<Proofs> proofs = new ArrayList<>();
@@ -85,12 +86,10 @@ public final class Backfill implements Paging, BackgroundWriter {
   private final Map<PageQuery, Long> wantedAt = new LinkedHashMap<>();
   private final Map<EventId, Long> openAt = new HashMap<>();
 
-  /** The hints of the rooms in which an event waits. Null if it may have changed. */
-  private @Nullable Set<Integer> awaiting;
-
-  public Backfill(StoredHistory storage, Followers followers, Clock clock) {
+  public Backfill(StoredHistory storage, Followers followers, WaitingEvents waiting, Clock clock) {
     this.storage = storage;
     this.followers = followers;
+    this.waiting = waiting;
     this.notes = storage.windowNotes;
     this.clock = clock;
   }
@@ -107,27 +106,9 @@ public final class Backfill implements Paging, BackgroundWriter {
     return new Gap(start, known.missing(), known.missingAtFirst());
   }
 
-  /**
-   * Whether this is a phone, and holds an event of the room that it cannot place. A server may show
-   * that event, since it has what the event rests on in whatever room.
-   */
+  /** See {@link WaitingEvents}. */
   public boolean hasWaitingEvent(EventId room) {
-    if (storage.isHost) return false;
-    if (awaiting == null) awaiting = roomsOfWaitingEvents();
-    return awaiting.contains(room.hint());
-  }
-
-  private Set<Integer> roomsOfWaitingEvents() {
-    Set<Integer> hints = new HashSet<>();
-    storage
-        .store
-        .events()
-        .forEachWaiting(
-            event -> {
-              if (event instanceof RoomEvent signed && !storage.history().isVoid(event.id()))
-                hints.add(signed.roomHint());
-            });
-    return hints;
+    return waiting.areAnyIn(room);
   }
 
   /** A user has the room on the screen. */
@@ -350,7 +331,6 @@ public final class Backfill implements Paging, BackgroundWriter {
 
   @Override
   public void write(boolean maySign) {
-    awaiting = null;
     if (reports.isEmpty() && notes.isEmpty()) return;
     List<Runnable> due = List.copyOf(reports);
     reports.clear();
@@ -377,7 +357,6 @@ public final class Backfill implements Paging, BackgroundWriter {
 
   @Override
   public void reload() {
-    awaiting = null;
     fillings.clear();
     reports.clear();
   }

@@ -216,7 +216,7 @@ public final class CatchUpState {
   }
 
   /** After {@link #note(Group)}, and before anyone is shown the group. */
-  public void settle() {
+  void settle() {
     if (!lostDisk || clock.steadyMillis() - startedAt >= DOUBT_MILLIS)
       caughtUpOnce = caughtUpOnce || (!isHolding() && progress.hasCompared() && !isBehind());
     if (caughtUpOnce) storeAge = StoreAge.UNKNOWN;

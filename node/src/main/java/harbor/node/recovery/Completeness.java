@@ -10,8 +10,9 @@ import java.util.List;
  * @param isBehind it knows that it lacks events, or that its home server does, or is still asking
  * @param missing how many of those it knows of
  * @param awaitsHome the home server holds more, or a new stream has yet to show whether it does
- * @param isRecovering it has lost events, and has not heard all who may hold them
- * @param unheardGateways those, at a home server
+ * @param isRecovering it has {@link Debts}
+ * @param isTakingIn one of them is a store or a backup, whose events no server will vouch for
+ * @param unheardGateways those that may hold what it has lost, unless it follows a home server
  * @param isInDoubt it or another server is in no state to learn of a gap, or is still gathering
  * @param isStarting it has only just started and may yet refuse messages for what it could lack, or
  *     is one of several home servers and has yet to be filled by another server
@@ -23,6 +24,7 @@ public record Completeness(
     int missing,
     boolean awaitsHome,
     boolean isRecovering,
+    boolean isTakingIn,
     List<UserId> unheardGateways,
     boolean isInDoubt,
     boolean isStarting,

@@ -6,6 +6,8 @@ import harbor.node.store.Codec;
 import harbor.node.store.Note;
 import harbor.node.store.Store;
 import harbor.node.time.Clock;
+import harbor.room.event.RoomEvent;
+import harbor.room.identity.UserId;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
@@ -16,6 +18,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 
 /**
  * Remembers that the disk was lost, until the node has caught up with someone. What sync knows of
@@ -53,10 +57,13 @@ public final class Recovery {
             stage -> stage == SAW_GAPS ? "gaps" : "yes");
   }
 
-  private final Clock clock;
+  private record Waiting(UserId author, int roomHint, long sinceMillis) {}
 
-  /** An event that cannot be shown yet proves a gap, whatever neighbours have said. */
-  private final Map<EventId, Long> waitingSince = new BoundedMap<>(4_096);
+  private final Clock clock;
+  private final Supplier<BiPredicate<UserId, Integer>> provingAGap;
+
+  /** An event that cannot be shown yet may prove a gap, whatever neighbours have said. */
+  private final Map<EventId, Waiting> waiting = new BoundedMap<>(4_096);
 
   /** Where the device has signed in this run, or in an earlier run of the same recovery. */
   private final Set<EventId> signedRooms = new LinkedHashSet<>();
@@ -71,8 +78,12 @@ public final class Recovery {
   private long doubtedAt;
   private long unprovedAt;
 
-  public Recovery(Store store, Clock clock) {
+  /**
+   * @param provingAGap tells the waiting events whose needs this node is to fetch
+   */
+  public Recovery(Store store, Clock clock, Supplier<BiPredicate<UserId, Integer>> provingAGap) {
     this.clock = clock;
+    this.provingAGap = provingAGap;
     this.noted = NOTE.readOr(store, Stage.OVER);
     this.stage = noted;
     this.restoreNoted = RESTORED_NOTE.isIn(store);
@@ -135,18 +146,27 @@ public final class Recovery {
   void note(Group group, boolean isLevel, boolean hasGaps, boolean isAlone) {
     long now = clock.steadyMillis();
     for (Arrival arrival : group.stored) {
-      waitingSince.put(arrival.event().id(), now);
+      EventId id = arrival.event().id();
+      int room =
+          arrival.event() instanceof RoomEvent event ? event.roomHint() : EventId.VENUE.hint();
+      waiting.put(id, new Waiting(id.author(), room, now));
       if (arrival.from() != null) fedAt = now;
     }
-    for (Placed placed : group.placed) waitingSince.remove(placed.id());
+    for (Placed placed : group.placed) waiting.remove(placed.id());
     if (!isLevel) unprovedAt = now;
     if (!isUnderway()) return;
-    waitingSince.values().removeIf(since -> now - since > WAIT_MILLIS);
+    waiting.values().removeIf(each -> now - each.sinceMillis() > WAIT_MILLIS);
     if (hasGaps || isAlone) doubtedAt = now;
     boolean unexplained = now - fedAt > QUIET_MILLIS && now - doubtedAt < COMPANY_MILLIS;
     unfilled = hasGaps || (unfilled && unexplained);
-    if (unfilled || !waitingSince.isEmpty()) stage = Stage.SAW_GAPS;
+    if (unfilled || waitsForAnEvent()) stage = Stage.SAW_GAPS;
     else if (now - unprovedAt >= PROBATION_MILLIS) stage = Stage.OVER;
+  }
+
+  private boolean waitsForAnEvent() {
+    if (waiting.isEmpty()) return false;
+    BiPredicate<UserId, Integer> provesAGap = provingAGap.get();
+    return waiting.values().stream().anyMatch(each -> provesAGap.test(each.author, each.roomHint));
   }
 
   public void write(StoredHistory storage, DeviceId self) {

@@ -20,7 +20,7 @@ public record SiblingsHost(
     Log log,
     Sync sync,
     CatchUpState state,
-    LossNote loss,
+    DebtLedger ledger,
     DiskProbe disk,
     Consumer<Write> chores)
     implements Siblings.Host {
@@ -67,17 +67,19 @@ public record SiblingsHost(
   @Override
   public boolean knowsOfLoss() {
     // After the end a store is empty by design, and clients must be told why.
-    return archive.history().end() == null && (state.knowsOfLoss() || LossNote.isCertain(archive));
+    Debts debts = ledger.debts(true);
+    return archive.history().end() == null
+        && (state.knowsOfLoss() || (debts.loss().isCertain() && debts.awaitFirstServer()));
   }
 
   @Override
   public Continuity continuity() {
-    return loss.continuity();
+    return ledger.debts(true).continuity();
   }
 
   @Override
-  public Set<UserId> gatewaysMet() {
-    return loss.gatewaysMet();
+  public Set<UserId> gatewaysMet(long sinceMillis) {
+    return ledger.gatewaysReadSince(sinceMillis);
   }
 
   @Override
@@ -87,6 +89,6 @@ public record SiblingsHost(
 
   @Override
   public boolean isGathering() {
-    return state.isGathering(disk);
+    return state.isGathering(disk) || ledger.debts(true).isTakingIn();
   }
 }

@@ -3,6 +3,7 @@ package harbor.node.recovery;
 import harbor.node.commit.DiskProbe;
 import harbor.node.commit.StoredHistory;
 import harbor.node.recovery.HomeStanding.Word;
+import harbor.node.replication.Continuity;
 import harbor.node.replication.Siblings;
 import harbor.node.time.Clock;
 import harbor.room.identity.DeviceId;
@@ -18,7 +19,7 @@ public final class Standing {
   public final CatchUpState state;
   public final Siblings siblings;
   public final HomeStanding home;
-  public final LossNote loss;
+  public final DebtLedger ledger;
 
   private final StoredHistory storage;
   private final DiskProbe disk;
@@ -31,14 +32,14 @@ public final class Standing {
       CatchUpState state,
       Siblings siblings,
       HomeStanding home,
-      LossNote loss,
+      DebtLedger ledger,
       DiskProbe disk,
       Clock clock) {
     this.storage = storage;
     this.state = state;
     this.siblings = siblings;
     this.home = home;
-    this.loss = loss;
+    this.ledger = ledger;
     this.disk = disk;
     this.clock = clock;
   }
@@ -57,25 +58,46 @@ public final class Standing {
   }
 
   private Completeness compute() {
-    boolean isStarting =
-        state.isStarting() || (siblings.areExpected() && loss.awaitsItsFirstServer());
+    Debts debts = debts();
+    boolean isStarting = state.isStarting() || (siblings.areExpected() && debts.awaitFirstServer());
     // After the end a store is empty by design.
     if (storage.history().end() != null)
-      return new Completeness(false, 0, false, false, List.of(), false, isStarting, false);
+      return new Completeness(false, 0, false, false, false, List.of(), false, isStarting, false);
     Word word = home.heard();
     boolean isBehind =
-        state.isCatchingUp() || siblings.isBehind() || word == Word.BEHIND || word == Word.FULL;
+        state.isCatchingUp()
+            || debts.isTakingIn()
+            || siblings.isBehind()
+            || word == Word.BEHIND
+            || word == Word.FULL;
     boolean isGateway = storage.isHost && !storage.isHome;
     return new Completeness(
         isBehind,
         isBehind ? state.missingCount() : 0,
         state.awaitsHome(),
-        loss.awaitsAServer(),
-        loss.unheardGateways(),
+        debts.areAny(),
+        debts.isTakingIn(),
+        debts.unheardGateways(),
         // A full node asks for nothing, and so learns of no gap.
         !disk.canStore() || siblings.areGathering() || word == Word.GATHERING,
         isStarting,
-        isGateway && (state.isFilling() || loss.lacksWhatItLost()));
+        isGateway && (state.isFilling() || debts.awaitFirstServer()));
+  }
+
+  private Debts debts() {
+    return ledger.debts(siblings.areExpected());
+  }
+
+  /** Adds what must outlast this run to the group. */
+  public void write() {
+    ledger.write(siblings, clock.steadyMillis());
+  }
+
+  /** After {@link CatchUpState#note}, and before anyone is shown the group. */
+  public void settle() {
+    ledger.markLogEnd();
+    state.settle();
+    expire();
   }
 
   public boolean mayLackEvents() {
@@ -94,14 +116,21 @@ public final class Standing {
 
   /** At a home server. */
   public HomeStanding.Notice notice() {
-    return new HomeStanding.Notice(word(), loss.continuity());
+    Debts debts = debts();
+    // What a gateway has lost may be with any of the home servers.
+    boolean isApart = !siblings.hasReadAll() || siblings.continuities().contains(Continuity.LOST);
+    return new HomeStanding.Notice(
+        word(debts), isApart && !debts.loss().isOpen() ? Continuity.APART : debts.continuity());
   }
 
-  private Word word() {
+  private Word word(Debts debts) {
     if (!disk.canStore() && siblings.areServing()) return Word.FULL;
     if (siblings.isBehind()) return Word.BEHIND;
     boolean isGathering =
-        state.isGathering(disk) || siblings.areGathering() || loss.awaitsMoreGateways();
+        state.isGathering(disk)
+            || siblings.areGathering()
+            || debts.awaitMoreServers()
+            || debts.isTakingIn();
     return isGathering ? Word.GATHERING : Word.LEVEL;
   }
 }

@@ -1,13 +1,13 @@
 package harbor.node.replication;
 
 /**
- * Whether a server's store has followed the venue without a break. Only one that has can make
- * another's loss good. The ordinal is sent.
+ * Whether a server's store has followed the venue without a break. Only one that has can make a
+ * gateway's loss good. The ordinal is sent.
  */
 public enum Continuity {
   UNBROKEN,
-  /** One of several home servers has lost nothing, but the others may have gone on without it. */
-  RESTARTED,
+  /** A home server has lost nothing, but another is out of its reach, or has lost events. */
+  APART,
   /** It cannot tell its first start from the loss of its whole folder. */
   NEW,
   /** It knows that it has lost events, and has yet to hear those who may hold them. */

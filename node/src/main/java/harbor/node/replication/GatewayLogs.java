@@ -41,7 +41,7 @@ public final class GatewayLogs {
   private static final long STALL_MILLIS = 60_000;
 
   /** A broadcast lane never closes. The other's reader asks twice in this time. */
-  private static final long GONE_MILLIS = 65_000;
+  static final long GONE_MILLIS = 65_000;
 
   /** Talk that has found no room on some hop comes as catch-up, and is new all the same. */
   private static final long NEWS_MILLIS = 15_000;
@@ -59,6 +59,8 @@ public final class GatewayLogs {
       return logs.reader;
     }
   }
+
+  public final NeighbourLogs neighbours;
 
   private final StoredHistory storage;
   private final StoredLog log;
@@ -95,10 +97,15 @@ public final class GatewayLogs {
     this.progress = progress;
     this.homeLag = progress.homeLag();
     this.clock = clock;
+    this.neighbours = new NeighbourLogs(log, channel, this::isLevelWithHomeAsOf);
     if (storage.isHost) channel.receiveWith(this::heard);
   }
 
   private void heard(byte[] datagram, Neighbour from) {
+    if (!storage.isHome && channel.hasRole(from.device, Role.GATEWAY)) {
+      neighbours.heard(datagram, from, clock.steadyMillis());
+      return;
+    }
     Peer peer = peers.get(from.device);
     boolean isOnItsLane = peer != null && peer.neighbour().lane == from.lane;
     if (!isOnItsLane) {
@@ -140,7 +147,7 @@ public final class GatewayLogs {
 
   /** For each group, once it is committed. */
   public void note(Group group) {
-    if (peers.isEmpty()) return;
+    if (peers.isEmpty() && !neighbours.areAny()) return;
     for (Arrival each : group.stored) {
       if (each.bulk() && !isNew(each.event(), storage)) fedAt = clock.steadyMillis();
       Neighbour from = each.from();
@@ -153,6 +160,7 @@ public final class GatewayLogs {
     }
     for (Placed each : group.placed) {
       long arrival = log.arrivals().arrivalOf(each.id());
+      neighbours.notePlaced(ShortId.of(each.id()), arrival, clock.steadyMillis());
       for (Peer peer : peers.values())
         peer.logs().source.notePlaced(ShortId.of(each.id()), arrival, clock.steadyMillis());
     }
@@ -163,7 +171,7 @@ public final class GatewayLogs {
     if (!storage.isHost) return Timers.NEVER;
     long now = clock.steadyMillis();
     peers.values().removeIf(each -> isGone(each.neighbour()));
-    long dueAt = searchIfDue(now);
+    long dueAt = Math.min(searchIfDue(now), neighbours.advance(now));
     boolean isFed = now - fedAt < BACKLOG_GAP_MILLIS;
     for (Peer each : peers.values()) {
       each.logs().setStandby(standbyOf(each.neighbour(), isFed));
@@ -292,6 +300,20 @@ public final class GatewayLogs {
   public boolean isLevelWith(DeviceId other) {
     Peer peer = peers.get(other);
     return peer != null && peer.reader().isLevel();
+  }
+
+  /** Whether this server holds all that the other did at that time. */
+  public boolean isLevelAsOf(Peer peer, long millis) {
+    if (!peer.reader().wasLevel()) return false;
+    Neighbour other = peer.neighbour();
+    long heardAt = clock.steadyMillis() - other.silentMillis();
+    return peer.openedAt() >= millis
+        || (other.lane.isStream()
+            && peer.reader().levelAsOf(heardAt, other.lane.roundTripMillis()) >= millis);
+  }
+
+  private boolean isLevelWithHomeAsOf(long millis) {
+    return dialled != null && isLevelAsOf(dialled, millis);
   }
 
   public boolean isAhead(Peer peer, long now) {

@@ -20,14 +20,22 @@ interface LogMessage {
    * @param isFirst the asker knows nothing of the present, so the answer must not wait
    * @param isUntried see {@link Log#isUntried}
    * @param maySkip the page may skip
+   * @param claim what the asker says of its own history
    */
   record Ask(
-      int serial, Mark mark, long latest, boolean isFirst, boolean isUntried, boolean maySkip)
+      int serial,
+      Mark mark,
+      long latest,
+      boolean isFirst,
+      boolean isUntried,
+      boolean maySkip,
+      Claim claim)
       implements LogMessage {
     @Override
     public byte[] encode() {
       WireWriter out = start(1, serial, mark);
-      int flags = (isFirst ? 1 : 0) | (isUntried ? 2 : 0) | (maySkip ? 4 : 0);
+      int flags =
+          (isFirst ? 1 : 0) | (isUntried ? 2 : 0) | (maySkip ? 4 : 0) | claim.ordinal() << 3;
       return out.fixed(Long.BYTES, latest).u8(flags).toBytes();
     }
   }
@@ -74,6 +82,8 @@ interface LogMessage {
           serial, mark, in.bool(), in.bool(), in.list(IDS_MAX, each -> each.fixed(Long.BYTES)));
     long latest = in.fixed(Long.BYTES);
     int flags = in.u8();
-    return new Ask(serial, mark, latest, (flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0);
+    Claim claim = Claim.values()[(flags >> 3 & 3) % Claim.values().length];
+    return new Ask(
+        serial, mark, latest, (flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0, claim);
   }
 }

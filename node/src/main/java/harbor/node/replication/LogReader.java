@@ -26,6 +26,7 @@ public final class LogReader {
   private static final long PRESSED_GAP_MILLIS = 20_000;
 
   LogExchange.@Nullable Standby standby;
+  Claim claim = Claim.WHOLE;
 
   private final Log log;
   private final LogTail tail;
@@ -36,6 +37,7 @@ public final class LogReader {
   private long askAt;
   private long retryMillis;
   private boolean saidUntried;
+  private Claim saidClaim = Claim.WHOLE;
   private LogMessage.@Nullable Page page;
   private int placedOfPage;
   private boolean isAnswered;
@@ -116,13 +118,15 @@ public final class LogReader {
     review(now);
     long pressedUntil = skippedInVainAt + PRESSED_GAP_MILLIS;
     if (standby != null && standby.isPressed() && now < pressedUntil) return pressedUntil;
-    if (page == null && (now >= askAt || saidUntried != log.isUntried())) {
+    if (page == null && (now >= askAt || saidUntried != log.isUntried() || saidClaim != claim)) {
       askAt = now + retryMillis;
       retryMillis = Math.min(2 * retryMillis, RETRY_MILLIS_MAX);
       saidUntried = log.isUntried();
+      saidClaim = claim;
       boolean maySkip = standby != null && now - skippedInVainAt >= SKIP_GAP_MILLIS;
       long latest = log.arrivals().latestArrival();
-      out.accept(new LogMessage.Ask(serial, mark, latest, !isAnswered, saidUntried, maySkip));
+      out.accept(
+          new LogMessage.Ask(serial, mark, latest, !isAnswered, saidUntried, maySkip, claim));
     }
     return askAt;
   }

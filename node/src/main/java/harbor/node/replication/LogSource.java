@@ -34,12 +34,12 @@ public final class LogSource {
 
   private final LogTail tail;
   LogExchange.@Nullable Standby standby;
+  private LogMessage.@Nullable Ask first;
   private LogMessage.@Nullable Ask last;
   private long newsFrom;
   private LogMessage.@Nullable Ask held;
   private boolean mayWait;
   private long acknowledged = ArrivalOrder.START;
-  private boolean isAskerUntried = true;
 
   /** Events up to this arrival number are old enough to be named. */
   private long ripe = ArrivalOrder.START;
@@ -69,10 +69,10 @@ public final class LogSource {
     acknowledged = isKnown ? mark.arrival() : ArrivalOrder.START;
     if (arrivals.hasArrival(ask.latest())) acknowledged = Math.max(acknowledged, ask.latest());
     if (acknowledged < newsFrom) skipWhatItHeld(ask);
+    if (first == null) first = ask;
     last = ask;
     // It may have another store now than the one that sent those.
     if (ask.isFirst()) forgetNews();
-    isAskerUntried = ask.isUntried();
     held = ask;
     mayWait = isKnown && !ask.isFirst();
   }
@@ -177,6 +177,15 @@ public final class LogSource {
 
   /** What the other last said of its store: see {@link Log#isUntried}. */
   public boolean isAskerUntried() {
-    return isAskerUntried;
+    return last == null || last.isUntried();
+  }
+
+  LogMessage.@Nullable Ask lastAsk() {
+    return last;
+  }
+
+  /** Whether the other began by showing that it holds just this log up to that number. */
+  boolean wasShown(long arrival) {
+    return first != null && (first.mark().arrival() == arrival || first.latest() == arrival);
   }
 }

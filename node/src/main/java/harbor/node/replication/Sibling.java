@@ -89,6 +89,11 @@ final class Sibling {
     return logs.source.acknowledged();
   }
 
+  /** Whether it had read this node's log up to just that number, when its stream opened. */
+  boolean heldLogUpTo(long arrival) {
+    return logs.source.wasShown(arrival);
+  }
+
   /** Whether this node has been level with it at some time, on this stream. */
   boolean wasLevel() {
     return wasLevel;

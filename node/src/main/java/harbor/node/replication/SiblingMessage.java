@@ -16,7 +16,7 @@ interface SiblingMessage {
    * @param isWhole whether it has no reason to think that it has lost events
    * @param gateways those that have a stream to it
    * @param isGathering whether other servers may hold what it has yet to take
-   * @param gatewaysMet those with which it has been level since its last break
+   * @param gatewaysMet those all of whose events it holds, as of the opening of this stream
    */
   record Report(
       long latest,

@@ -61,8 +61,8 @@ public final class Siblings {
 
     Continuity continuity();
 
-    /** Those with which it has been level since its last break. */
-    Set<UserId> gatewaysMet();
+    /** Those all of whose events of that time it holds. */
+    Set<UserId> gatewaysMet(long sinceMillis);
 
     /** The node holds all that a home server does which is whole. */
     void provedWhole();
@@ -179,16 +179,16 @@ public final class Siblings {
 
   private void report(long now) {
     reportAt = now + REPORT_GAP_MILLIS;
-    SiblingMessage report =
-        new SiblingMessage.Report(
-            host.log().arrivals().latestArrival(),
-            state == State.SERVING && host.canStore(),
-            host.isWhole(),
-            listOf(host.gateways()),
-            host.isGathering(),
-            host.continuity(),
-            listOf(host.gatewaysMet()));
-    for (Sibling each : byPeer.values()) each.send(report);
+    for (Sibling each : byPeer.values())
+      each.send(
+          new SiblingMessage.Report(
+              host.log().arrivals().latestArrival(),
+              state == State.SERVING && host.canStore(),
+              host.isWhole(),
+              listOf(host.gateways()),
+              host.isGathering(),
+              host.continuity(),
+              listOf(host.gatewaysMet(each.openedAt))));
   }
 
   private static List<UserId> listOf(Set<UserId> gateways) {
@@ -287,6 +287,11 @@ public final class Siblings {
   /** Whether it has been level with all the others, and they all take clients. */
   public boolean hasReadAll() {
     return continuities().size() >= expected;
+  }
+
+  /** Whether it holds all that another does, which had read a lost log up to that end. */
+  public boolean haveGivenBack(long logEnd) {
+    return any(each -> each.reached() != null && each.heldLogUpTo(logEnd));
   }
 
   /** The gateways whose events it has had by way of the others. */

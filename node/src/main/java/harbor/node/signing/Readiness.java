@@ -104,8 +104,7 @@ public final class Readiness {
   public void note(Group group) {
     state.note(group);
     timeTheWaits();
-    state.settle();
-    standing.expire();
+    standing.settle();
   }
 
   public void overslept() {
@@ -139,6 +138,7 @@ public final class Readiness {
   /** Adds what must outlast this run to the group. */
   public void write() {
     cuts.write();
+    standing.write();
   }
 
   public void born(DeviceId hosted) {

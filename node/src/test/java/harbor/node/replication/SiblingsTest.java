@@ -98,7 +98,7 @@ class SiblingsTest {
     }
 
     @Override
-    public Set<UserId> gatewaysMet() {
+    public Set<UserId> gatewaysMet(long sinceMillis) {
       return Set.of();
     }
 

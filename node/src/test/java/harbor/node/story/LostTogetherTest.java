@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server that lacks the same events cannot make a loss good. Only the east hall has them. */
 class LostTogetherTest {
@@ -33,7 +35,7 @@ class LostTogetherTest {
     restore(story.north);
     restore(story.south);
 
-    expectToWaitForTheEast(story.north, story.south);
+    expectToWait(story.north, story.south);
   }
 
   @Test
@@ -49,7 +51,7 @@ class LostTogetherTest {
     restore(story.north);
     story.lines.restart(story.south, story.south::reboot);
 
-    expectToWaitForTheEast(story.north);
+    expectToWait(story.north);
   }
 
   @Test
@@ -60,7 +62,7 @@ class LostTogetherTest {
     restore(story.south);
     story.lines.restart(story.west, () -> story.west.restartWith(new MemoryStore()));
 
-    expectToWaitForTheEast(story.west);
+    expectToWait(story.west);
   }
 
   @Test
@@ -82,7 +84,7 @@ class LostTogetherTest {
   void aHomeServerThatKeptRunningMakesTheLossGoodThoughAHallIsCutOff() {
     talkInTheEast();
 
-    restore(story.north);
+    putBackItsStore(story.north);
 
     story.venue.within(30_000, () -> !story.north.replica().status().catchingUp());
     assertThat(story.made).allMatch(story.north::holds);
@@ -94,9 +96,61 @@ class LostTogetherTest {
     for (Peer home : List.of(story.north, story.south)) story.lines.restart(home, home::reboot);
     story.venue.pass(30_000);
 
-    restore(story.north);
+    putBackItsStore(story.north);
 
     story.venue.within(30_000, () -> !story.north.replica().status().catchingUp());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHomeServerThatRanOnWhileCutOffMakesNoLossGood(boolean keepsItsMarks) {
+    talkWhileTheSouthIsCutOff();
+    story.lines.mend();
+    story.lines.cutOff(story.east);
+
+    if (keepsItsMarks) putBackItsStore(story.north);
+    else restore(story.north);
+
+    expectToWait(story.north);
+  }
+
+  @Test
+  void norAGatewaysLoss() {
+    talkWhileTheSouthIsCutOff();
+    story.lines.mend();
+    List.of(story.south, story.east, story.west)
+        .forEach(each -> story.lines.cut(story.north, each));
+
+    putBackItsStore(story.east);
+
+    expectToWait(story.east);
+  }
+
+  @Test
+  void allGatewaysTogetherDoNotStandForAHomeServerThatIsOutOfReach() {
+    List.of(story.east, story.west).forEach(story.lines::cutOff);
+    story.liven(story.north, 20);
+    story.venue.awaitAgreement(story.north, story.south);
+    story.lines.mend();
+    List.of(story.north, story.east, story.west)
+        .forEach(each -> story.lines.cut(story.south, each));
+
+    putBackItsStore(story.north);
+
+    expectToWait(story.north);
+  }
+
+  private void talkWhileTheSouthIsCutOff() {
+    story.lines.cutOff(story.west);
+    story.lines.cutOff(story.south);
+    story.liven(story.east, 20);
+    story.venue.awaitAgreement(story.east, story.north);
+  }
+
+  /** Its marks stay, and say where its log had ended. */
+  private void putBackItsStore(Peer server) {
+    story.lines.restart(
+        server, () -> server.restartProcessWith(backups.getOrDefault(server, server.disk)));
   }
 
   /** Both home servers get it, and the hall is then cut off. */
@@ -112,7 +166,7 @@ class LostTogetherTest {
     story.lines.restart(home, () -> home.restore(backups.getOrDefault(home, home.disk)));
   }
 
-  private void expectToWaitForTheEast(Peer... servers) {
+  private void expectToWait(Peer... servers) {
     story.venue.pass(5 * MINUTE);
     for (Peer each : servers) {
       assertThat(story.made).noneMatch(each::holds);

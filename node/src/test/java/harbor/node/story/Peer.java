@@ -71,6 +71,7 @@ final class Peer implements Clock {
 
   private final Conference conference;
   private final List<Link> links = new ArrayList<>();
+  private final @Nullable KeysFolder folder;
   private Marks marks = new Marks();
   private @Nullable Replica replica;
   private long wakeAt;
@@ -83,6 +84,16 @@ final class Peer implements Clock {
   }
 
   Peer(Conference conference, Device device, long skewMillis) {
+    this(conference, device, skewMillis, null);
+  }
+
+  /** Its marks are in that folder, so the methods here that change them do not reach them. */
+  Peer(Conference conference, Device device, KeysFolder folder) {
+    this(conference, device, 0, folder);
+  }
+
+  private Peer(Conference conference, Device device, long skewMillis, @Nullable KeysFolder folder) {
+    this.folder = folder;
     this.skewMillis = skewMillis;
     this.conference = conference;
     this.device = device;
@@ -167,9 +178,10 @@ final class Peer implements Clock {
   private void start(MemoryStore otherDisk, boolean takesOver) {
     boolean hasRunBefore = starts++ > 0;
     disk = otherDisk;
+    OrderMarks kept = folder == null ? marks : folder.open();
     replica =
         new Replica(
-            device, disk, marks, Notary.PLAIN, this, new Random(conference.random.nextLong()));
+            device, disk, kept, Notary.PLAIN, this, new Random(conference.random.nextLong()));
     replica.limitCarryingTo(space);
     if (hasRunBefore) replica.hasRunBefore();
     if (takesOver) replica.takesOver();

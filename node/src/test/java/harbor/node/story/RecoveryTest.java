@@ -492,6 +492,25 @@ class RecoveryTest {
   }
 
   @Test
+  void orIfNoneOfItComesForHalfAMinute() {
+    Peer moderator = new Peer(venue, venue.organiser);
+    venue.meet(moderator, ben);
+    MemoryStore backup = moderator.disk.copy();
+    for (int i = 0; i < 20; i++) ben.post("Seen " + i);
+    venue.meet(moderator, ben);
+    moderator.restartProcessWith(backup);
+    venue.air.jam(
+        item ->
+            item instanceof Item.Slice || item instanceof Item.Share || item instanceof Item.Mix);
+    venue.after(35_000, () -> venue.air.jam(item -> false));
+    venue.air.hall(moderator, ben);
+
+    venue.within(120_000, () -> !banBen(moderator).confirmations.isEmpty());
+    venue.awaitAgreement(moderator, ben);
+    assertThat(ben.timeline()).hasSize(20);
+  }
+
+  @Test
   void aNodeThatHasNeverMetAnyoneBansAtOnceAfterARestart() {
     Peer moderator = new Peer(venue, venue.organiser);
     moderator.publish(ben.device.enrolment());

@@ -1,0 +1,65 @@
+package harbor.node.recovery;
+
+import harbor.node.store.Codec;
+import harbor.node.store.Note;
+import harbor.room.identity.UserId;
+import java.util.Collection;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * What a server may have lost, and how far the others have made that good.
+ *
+ * @param logEnd the arrival number at which its log ended before, or 0 if that is not known
+ * @param isRefilled it has been level with another server since
+ * @param heard the gateways whose logs have been read to the end since
+ */
+record Loss(Evidence evidence, long logEnd, boolean isRefilled, Set<UserId> heard) {
+  static final Loss NONE = new Loss(Evidence.NONE, 0, false, Set.of());
+
+  static final Note<Loss> NOTE =
+      new Note<>("recovering.until.home", new Codec<>(Loss::ofWord, Loss::word));
+
+  /** The weakest first. */
+  enum Evidence {
+    NONE,
+    /** It cannot tell its first start from the loss of its whole folder. */
+    NEW,
+    /** Another server has read further in its log, or holds a predecessor's enrolment. */
+    SHOWN,
+    /** Its own folder shows it. */
+    OWN
+  }
+
+  static Loss by(Evidence evidence, long logEnd) {
+    return new Loss(evidence, logEnd, false, Set.of());
+  }
+
+  boolean isOpen() {
+    return evidence != Evidence.NONE;
+  }
+
+  boolean isCertain() {
+    return evidence.compareTo(Evidence.NEW) > 0;
+  }
+
+  Loss refilled() {
+    return new Loss(evidence, logEnd, true, heard);
+  }
+
+  Loss having(Collection<UserId> gateways) {
+    if (heard.containsAll(gateways)) return this;
+    Set<UserId> all = new TreeSet<>(heard);
+    all.addAll(gateways);
+    return new Loss(evidence, logEnd, isRefilled, all);
+  }
+
+  private static Loss ofWord(String word) {
+    Evidence evidence = word.equals("new") ? Evidence.NEW : Evidence.OWN;
+    return new Loss(evidence, 0, word.equals("refilled"), Set.of());
+  }
+
+  private String word() {
+    return !isCertain() ? "new" : isRefilled ? "refilled" : "yes";
+  }
+}
