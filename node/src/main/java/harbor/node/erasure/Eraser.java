@@ -202,7 +202,7 @@ public final class Eraser implements BackgroundWriter {
     } else if (erasures().erase(id)) {
       storage.group().erased.add(id);
       stubs.add(id);
-      purges.owe();
+      purges.oweForAnEvent();
     }
   }
 

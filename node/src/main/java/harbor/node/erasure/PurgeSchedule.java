@@ -11,8 +11,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has the store {@linkplain Store#purge purged} after erasures. That stops the node, so the longer
- * it took, the later the next one comes. A note says that one is owed, in case of a crash.
+ * Has the store {@linkplain Store#purge purged} after erasures. Each step stops the node, so the
+ * longer they took, the later the next purge comes. A note says that one is owed, in case of a
+ * crash.
  */
 final class PurgeSchedule {
   private static final Logger LOG = LoggerFactory.getLogger(PurgeSchedule.class);
@@ -22,12 +23,25 @@ final class PurgeSchedule {
   private static final int REST_PER_WORK = 3_000;
 
   private static final long REST_MIN_MILLIS = 1_000;
+  private static final long STEP_PAUSE_MILLIS = 50;
+
+  /** What a purge must reach. Each includes those before it. */
+  private enum Scope {
+    NOTHING,
+    EVENTS,
+    NOTES
+  }
 
   private final Store store;
   private final Clock clock;
   private final boolean evicts;
-  private boolean isOwed;
+
+  /** What was erased since the last purge began. */
+  private Scope owed;
+
+  private Scope underway = Scope.NOTHING;
   private boolean isNoted;
+  private long workedMillis;
   private long restsUntil;
 
   PurgeSchedule(StoredHistory storage, Clock clock) {
@@ -35,42 +49,61 @@ final class PurgeSchedule {
     this.evicts = !storage.isHost;
     this.clock = clock;
     isNoted = NOTE.isIn(store);
-    isOwed = isNoted;
+    owed = isNoted ? Scope.NOTES : Scope.NOTHING;
     restsUntil = clock.steadyMillis();
   }
 
-  /** Part of the transaction that erases. */
+  /** Part of the transaction that erases a note, or anything else. */
   void owe() {
+    oweForAnEvent();
+    owed = Scope.NOTES;
+  }
+
+  /** Part of the transaction that erases an event. That leaves the notes, which may be many. */
+  void oweForAnEvent() {
     NOTE.write(store, true);
-    store.markForPurge();
     isNoted = true;
-    isOwed = true;
+    if (owed == Scope.NOTHING) owed = Scope.EVENTS;
   }
 
   long dueAt() {
     return isNoted ? restsUntil : Timers.NEVER;
   }
 
-  /** Purges once the group is durable, or drops the note if nothing was erased since the last. */
+  /** Takes a step once the group is durable, or drops the note if nothing is left to purge. */
   void runAfter(Group group, long restMaxMillis) {
-    if (isOwed) {
-      group.answers.add(() -> run(restMaxMillis));
+    if (owed != Scope.NOTHING || underway != Scope.NOTHING) {
+      group.answers.add(() -> step(restMaxMillis));
     } else {
       NOTE.remove(store);
       isNoted = false;
     }
   }
 
-  private void run(long restMaxMillis) {
+  private void step(long restMaxMillis) {
+    if (underway == Scope.NOTHING) {
+      underway = owed;
+      owed = Scope.NOTHING;
+      workedMillis = 0;
+    }
     long beganAt = clock.steadyMillis();
+    long rest = STEP_PAUSE_MILLIS;
     try {
-      store.purge(evicts);
-      isOwed = false;
+      boolean isDone = store.purge(evicts, underway == Scope.NOTES);
+      workedMillis += clock.steadyMillis() - beganAt;
+      if (isDone) {
+        underway = Scope.NOTHING;
+        rest = restAfter(workedMillis, restMaxMillis);
+      }
     } catch (StorageException failure) {
       if (failure.isFatal()) throw failure;
       LOG.warn("Erased texts are still in the store's files, for now: {}", failure.getMessage());
+      rest = restAfter(clock.steadyMillis() - beganAt, restMaxMillis);
     }
-    long rest = Math.min(restMaxMillis, REST_PER_WORK * (clock.steadyMillis() - beganAt));
-    restsUntil = clock.steadyMillis() + Math.max(REST_MIN_MILLIS, rest);
+    restsUntil = clock.steadyMillis() + rest;
+  }
+
+  private static long restAfter(long workedMillis, long restMaxMillis) {
+    return Math.max(REST_MIN_MILLIS, Math.min(restMaxMillis, REST_PER_WORK * workedMillis));
   }
 }

@@ -43,8 +43,7 @@ class PostgresDatabase implements Database {
   private final Connection connection;
   private boolean inTransaction;
 
-  /** A transaction that is later than every erasure. A purge that is tried again keeps it. */
-  private @Nullable Long afterErasure;
+  private @Nullable TableRewrite rewrite;
 
   /**
    * @param name how the connection appears in pg_stat_activity
@@ -139,55 +138,27 @@ class PostgresDatabase implements Database {
   }
 
   /** The planner's samples would outlast an erasure. */
-  final void keepTextsOutOfStatistics() {
-    String isDone =
-        "SELECT 1 FROM pg_attribute WHERE attrelid = 'notes'::regclass AND attname = 'value' AND attstattarget = 0";
-    if (first(isDone, row -> true) != null) return;
-    update(
-"""
-ALTER TABLE events ALTER bytes SET STATISTICS 0;
-ALTER TABLE waiting ALTER bytes SET STATISTICS 0;
-ALTER TABLE notes ALTER value SET STATISTICS 0
-""");
+  final void keepTextsOutOfStatistics(String table) {
+    String sampled =
+        "SELECT attname FROM pg_attribute WHERE attrelid = ?::text::regclass"
+            + " AND attname IN ('bytes', 'value') AND attstattarget IS DISTINCT FROM 0";
+    String column = first(sampled, row -> String.valueOf(row.text(0)), table);
+    if (column != null) update("ALTER TABLE " + table + " ALTER " + column + " SET STATISTICS 0");
+  }
+
+  /** A copy that was begun before would keep the cleared rows, as dead ones. */
+  @Override
+  public final void clear(List<String> tables) {
+    rewrite = null;
+    Database.super.clear(tables);
   }
 
   @Override
-  public final void markForPurge() {
-    afterErasure = null;
-  }
-
-  /**
-   * A plain {@code VACUUM} frees a row's room without overwriting it. A backup under way makes this
-   * fail. So does any transaction of the whole server that is older than the erasure, for whose
-   * sake the erased rows are copied too.
-   */
-  @Override
-  public final void purge(List<String> tables, boolean eventsHaveMoved) {
-    if (afterErasure == null)
-      afterErasure = first("SELECT txid_current() % 4294967296", row -> row.number(0));
-    String horizon = String.valueOf(afterErasure);
-    awaitTransactionsBefore(horizon);
-    update("SET lock_timeout = '1s'");
-    try {
-      withoutTimeout(() -> update("VACUUM FULL " + String.join(", ", tables)));
-    } finally {
-      update("RESET lock_timeout");
-    }
-    // The rewrite has frozen each table up to the oldest transaction that it had to allow for.
-    String isHeldBack =
-        "SELECT 1 FROM pg_class WHERE oid = ?::regclass AND age(relfrozenxid) > age(?::text::xid)";
-    for (String table : tables)
-      if (first(isHeldBack, row -> true, table, horizon) != null)
-        throw new StorageException(Reason.FAILED, url + " has an older transaction open", null);
-  }
-
-  /** For two seconds at most. Most are as short as the lease's renewals. */
-  private void awaitTransactionsBefore(String transaction) {
-    String older =
-        "SELECT pg_sleep(0.05) FROM pg_stat_activity WHERE age(backend_xid) >= age(?::text::xid)"
-            + " OR (datname = current_database() AND age(backend_xmin) >= age(?::text::xid)) LIMIT 1";
-    for (int tries = 0; tries < 40; tries++)
-      if (first(older, row -> true, transaction, transaction) == null) return;
+  public final boolean purge(List<String> tables, boolean eventsHaveMoved) {
+    if (rewrite == null) rewrite = new TableRewrite(this, tables);
+    if (!rewrite.step()) return false;
+    rewrite = null;
+    return true;
   }
 
   /** Empty while their table is locked, as by a purge. */

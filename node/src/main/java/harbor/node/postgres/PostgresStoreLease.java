@@ -6,6 +6,7 @@ import harbor.node.store.Space;
 import harbor.node.store.SqlStore;
 import harbor.node.store.StorageException;
 import harbor.node.store.StoreLease;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
@@ -62,7 +63,8 @@ public final class PostgresStoreLease implements StoreLease {
       writer.withoutTimeout(
           () -> {
             SqlStore.migrate(writer);
-            writer.keepTextsOutOfStatistics();
+            for (String table : List.of("events", "waiting", "notes"))
+              writer.keepTextsOutOfStatistics(table);
           });
       migrated = true;
       news.release();

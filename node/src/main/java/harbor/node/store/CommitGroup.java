@@ -72,8 +72,8 @@ final class CommitGroup {
     guard(() -> Schema.clear(database));
   }
 
-  void purge(List<String> tables, boolean eventsHaveMoved) {
-    guard(() -> database.purge(tables, eventsHaveMoved));
+  boolean purge(List<String> tables, boolean eventsHaveMoved) {
+    return guarded(() -> database.purge(tables, eventsHaveMoved));
   }
 
   void visit(String sql, Consumer<Row> each, @Nullable Object... arguments) {

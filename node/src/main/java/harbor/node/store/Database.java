@@ -39,16 +39,18 @@ public interface Database extends AutoCloseable {
     for (String table : tables) update("DELETE FROM " + table);
   }
 
-  /** See {@link Store#markForPurge}. */
-  default void markForPurge() {}
-
   /** See {@link Store#withReserve}. */
   default void withReserve(Runnable work) {
     work.run();
   }
 
-  /** Between transactions. Leaves no earlier version of any of these tables' rows in the files. */
-  default void purge(List<String> tables, boolean eventsHaveMoved) {}
+  /**
+   * Between transactions. One step of leaving no earlier version of any of these tables' rows in
+   * the files. Returns whether it was the last.
+   */
+  default boolean purge(List<String> tables, boolean eventsHaveMoved) {
+    return true;
+  }
 
   /** 0 if it was never set. */
   int schemaVersion();

@@ -38,18 +38,13 @@ abstract class ForwardingDatabase implements Database {
   }
 
   @Override
-  public void markForPurge() {
-    database.markForPurge();
-  }
-
-  @Override
   public void withReserve(Runnable work) {
     database.withReserve(work);
   }
 
   @Override
-  public void purge(List<String> tables, boolean eventsHaveMoved) {
-    database.purge(tables, eventsHaveMoved);
+  public boolean purge(List<String> tables, boolean eventsHaveMoved) {
+    return database.purge(tables, eventsHaveMoved);
   }
 
   @Override

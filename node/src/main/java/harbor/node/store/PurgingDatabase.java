@@ -8,6 +8,8 @@ import java.util.List;
  * {@code VACUUM} sees to both, but stops a large store for seconds and needs twice its room.
  */
 final class PurgingDatabase extends ForwardingDatabase {
+  private static final int ROWS_PER_BATCH = 64;
+
   private final SqliteDatabase sqlite;
 
   PurgingDatabase(Database database, SqliteDatabase sqlite) {
@@ -28,7 +30,7 @@ final class PurgingDatabase extends ForwardingDatabase {
   }
 
   @Override
-  public void purge(List<String> tables, boolean eventsHaveMoved) {
+  public boolean purge(List<String> tables, boolean eventsHaveMoved) {
     // This gives room for the rest, and does most of the work even if the rest finds none.
     sqlite.emptyLog();
     if (tables.equals(Schema.TABLES)) {
@@ -41,12 +43,23 @@ final class PurgingDatabase extends ForwardingDatabase {
       commit();
     }
     sqlite.emptyLog();
+    return true;
   }
 
+  /** Every page that the table had is freed, and so zeroed. */
   private void moveToFreshPages(String table) {
-    update("CREATE TEMP TABLE moved AS SELECT * FROM " + table);
+    update("CREATE TABLE moved AS SELECT * FROM " + table + " WHERE 0");
+    drain(table, "moved");
+    // This clears the root page, which is never freed.
     update("DELETE FROM " + table);
-    update("INSERT INTO " + table + " SELECT * FROM moved");
+    drain("moved", table);
     update("DROP TABLE moved");
+  }
+
+  /** Each batch frees the pages that the next one takes, so neither memory nor the file grows. */
+  private void drain(String from, String to) {
+    String batch = " FROM " + from + " ORDER BY rowid LIMIT " + ROWS_PER_BATCH;
+    while (update("INSERT INTO " + to + " SELECT *" + batch) > 0)
+      update("DELETE FROM " + from + " WHERE rowid IN (SELECT rowid" + batch + ")");
   }
 }

@@ -56,9 +56,9 @@ final class RationedDatabase extends ForwardingDatabase {
   }
 
   @Override
-  public void purge(List<String> tables, boolean eventsHaveMoved) {
+  public boolean purge(List<String> tables, boolean eventsHaveMoved) {
     ration();
-    super.purge(tables, eventsHaveMoved);
+    return super.purge(tables, eventsHaveMoved);
   }
 
   private void ration() {

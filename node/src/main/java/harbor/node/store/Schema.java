@@ -23,6 +23,8 @@ final class Schema {
   static final List<String> TABLES =
       List.of("events", "waiting", "own", "notes", "summaries", "lengths");
 
+  static final List<String> TABLES_WITH_EVENTS = List.of("events", "waiting");
+
   /** Those that can have a text or a name in them. */
   static final List<String> TABLES_WITH_TEXT = List.of("events", "waiting", "notes");
 

@@ -144,21 +144,19 @@ public final class SqlStore implements Store {
   }
 
   @Override
-  public void markForPurge() {
-    database.markForPurge();
-  }
-
-  @Override
   public void withReserve(Runnable work) {
     database.withReserve(work);
   }
 
   @Override
-  public void purge(boolean mayHaveEvicted) {
+  public boolean purge(boolean mayHaveEvicted, boolean withNotes) {
     // What a store that was emptied has left of its other tables says who wrote when.
     boolean isSmall = events.log.get().table().blockCount() <= 1;
-    List<String> tables = isSmall ? Schema.TABLES : Schema.TABLES_WITH_TEXT;
-    withReserve(() -> group.purge(tables, mayHaveEvicted));
+    List<String> withText = withNotes ? Schema.TABLES_WITH_TEXT : Schema.TABLES_WITH_EVENTS;
+    List<String> tables = isSmall && withNotes ? Schema.TABLES : withText;
+    boolean[] isDone = {false};
+    withReserve(() -> isDone[0] = group.purge(tables, mayHaveEvicted));
+    return isDone[0];
   }
 
   @Override

@@ -52,9 +52,6 @@ public interface Store extends Note.Source, AutoCloseable {
    */
   void clear();
 
-  /** Part of a transaction that replaces or drops what the next {@link #purge} is for. */
-  default void markForPurge() {}
-
   /**
    * Between transactions. Those that the work makes may pass the quota, and use the room that is
    * kept for erasing on a full disk.
@@ -64,12 +61,15 @@ public interface Store extends Note.Source, AutoCloseable {
   }
 
   /**
-   * Between transactions. Rids the files of what commits have replaced or dropped. It may take
-   * seconds.
+   * Between transactions. One step of ridding the files of what commits had replaced or dropped
+   * before the first step. Returns whether it was the last. Commits may come between the steps.
    *
    * @param mayHaveEvicted whether events may ever have been removed, which moves the others
+   * @param withNotes whether a note was among what is erased
    */
-  default void purge(boolean mayHaveEvicted) {}
+  default boolean purge(boolean mayHaveEvicted, boolean withNotes) {
+    return true;
+  }
 
   /** Returns once all earlier writes would survive a power cut. Free if there were none. */
   void commit();

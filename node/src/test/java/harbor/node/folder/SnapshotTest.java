@@ -3,6 +3,7 @@ package harbor.node.folder;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.store.Ledger;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
 import java.nio.file.Files;
@@ -78,7 +79,7 @@ class SnapshotTest {
     try (DataFolder folder = new DataFolder(original);
         Store store = folder.openStore(QUOTA_BYTES)) {
       write(store, 1);
-      store.purge(false);
+      Ledger.purge(store);
       Files.setLastModifiedTime(original.resolve(DataFolder.DATABASE), FileTime.fromMillis(0));
       AtomicInteger copies = new AtomicInteger();
 
@@ -86,7 +87,7 @@ class SnapshotTest {
           original,
           copy,
           (from, to) -> {
-            if (copies.incrementAndGet() == 1) store.purge(false);
+            if (copies.incrementAndGet() == 1) Ledger.purge(store);
           });
 
       assertThat(copies).hasValue(2);

@@ -103,7 +103,7 @@ class FullDiskTest {
 
     private static void purgeAsFarAsThereIsRoom(Store store) {
       try {
-        store.purge(false);
+        Ledger.purge(store);
       } catch (StorageException e) {
         assertThat(e.reason()).isEqualTo(Reason.FULL);
       }

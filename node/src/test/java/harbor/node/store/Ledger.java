@@ -111,4 +111,9 @@ public final class Ledger {
     ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES, number);
     return new Placed(Event.decode(bytes), HALL, number, Samples.id("previous"), null, HALL, null);
   }
+
+  /** All the steps of a purge, at once. */
+  public static void purge(Store store) {
+    for (boolean isDone = false; !isDone; ) isDone = store.purge(false, true);
+  }
 }

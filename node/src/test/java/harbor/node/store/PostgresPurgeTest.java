@@ -10,8 +10,11 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -45,34 +48,52 @@ class PostgresPurgeTest extends PurgeContract {
   }
 
   @Test
-  void aPurgeDoesNotCountWhileAnOlderTransactionIsOpen() throws SQLException {
-    try (Store store = open()) {
-      try (Connection other = database.connect();
-          Statement statement = other.createStatement()) {
-        statement.execute("BEGIN; SELECT txid_current()");
-        store.putNote("text", "erased");
-        store.commit();
+  void aPurgeWaitsForAnOlderReaderWhoseViewStaysWholeAndForNoWriter() throws SQLException {
+    try (Store store = open();
+        Connection other = database.connect();
+        Statement statement = other.createStatement()) {
+      for (int i = 0; i < 10; i++) Ledger.append(store);
+      statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
 
-        assertThatThrownBy(() -> store.purge(false)).hasMessageContaining("older transaction");
-      }
+      assertThatThrownBy(() -> Ledger.purge(store)).hasMessageContaining("older transaction");
+
+      assertThat(statement.executeQuery("SELECT 1 FROM events").next()).isTrue();
+      // The last statement closes the driver's portal, so this one has an id and no snapshot.
+      statement.execute("COMMIT; BEGIN; SELECT txid_current(); SET LOCAL work_mem = 1024");
+      Ledger.purge(store);
+      assertThat(Ledger.audit(store)).isEqualTo(10);
     }
   }
 
   @Test
-  void aPurgeThatIsTriedAgainIsNotHeldBackByLaterTransactions() throws SQLException {
-    try (Store store = open();
-        Connection other = database.connect();
-        Statement statement = other.createStatement()) {
-      statement.execute("BEGIN; SELECT txid_current()");
-      store.markForPurge();
-      assertThatThrownBy(() -> store.purge(false)).hasMessageContaining("older transaction");
-      statement.execute("COMMIT; BEGIN; SELECT txid_current()");
-
-      store.purge(false);
-
-      store.markForPurge();
-      assertThatThrownBy(() -> store.purge(false)).hasMessageContaining("older transaction");
+  void theNodeCommitsBetweenTheStepsAndACrashAtAnyStepLosesNothing() {
+    Random random = new Random(1);
+    Map<String, String> notes = new HashMap<>();
+    int groups = 0;
+    int steps = 0;
+    try (Store store = open()) {
+      for (; groups < 200; groups++) Ledger.append(store);
     }
+    database.run("GRANT SELECT ON events TO PUBLIC");
+    for (int stepsMax : new int[] {1, 3, 9, Integer.MAX_VALUE}) {
+      try (Store store = open()) {
+        for (steps = 0; steps < stepsMax && !store.purge(false, true); steps++, groups++) {
+          String name = "note " + random.nextInt(8);
+          notes.put(name, random.nextInt(3) == 0 ? null : "text " + groups);
+          store.putNote(name, notes.get(name));
+          Ledger.append(store);
+        }
+      }
+    }
+
+    assertThat(steps).as("three for each table, and more for the longer ones").isGreaterThan(9);
+    try (Store store = open()) {
+      store.verify();
+      assertThat(Ledger.audit(store)).isEqualTo(groups);
+      notes.forEach((name, text) -> assertThat(store.note(name)).isEqualTo(text));
+    }
+    assertThat(database.run("SELECT has_table_privilege('public', 'events', 'SELECT')")).isEqualTo("t");
+    assertThat(database.run("SELECT count(*) FROM pg_class WHERE relname ~ '^rewritten'")).isEqualTo("0");
   }
 
   @Test

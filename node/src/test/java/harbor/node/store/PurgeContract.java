@@ -64,7 +64,7 @@ public abstract class PurgeContract {
           erased.add(message);
         }
         store.commit();
-        store.purge(false);
+        Ledger.purge(store);
         // PostgreSQL compresses the few long ones.
         assertThat(marksInFiles())
             .isSubsetOf(whole.keySet())
@@ -99,9 +99,31 @@ public abstract class PurgeContract {
         due.clear();
         store.commit();
       }
-      store.purge(false);
+      Ledger.purge(store);
 
       assertThat(marksInFiles()).isEmpty();
+    }
+  }
+
+  @Test
+  void nothingStaysOfNotesThatGrewAndWereErasedBesideManyEvents() throws IOException {
+    Random random = new Random(1);
+    Set<Integer> kept = new TreeSet<>();
+    try (Store store = open()) {
+      for (int number = 0; number < 300; number++) store.events().putPlaced(message(number, "a"));
+      for (int write = 0; write < 3_000; write++) {
+        int number = random.nextInt(600);
+        store.putNote("account/" + number, ("<<" + number + ">>").repeat(1 + random.nextInt(60)));
+        kept.add(number);
+        if (write % 100 == 0) store.commit();
+      }
+      for (int number = 0; number < 600; number += 2)
+        if (kept.remove(number)) store.putNote("account/" + number, null);
+      store.commit();
+      Ledger.purge(store);
+
+      assertThat(marksInFiles()).isEqualTo(kept);
+      store.verify();
     }
   }
 
@@ -121,7 +143,7 @@ public abstract class PurgeContract {
       store.clear();
       store.events().putPlaced(message(2000, "<<2000>>"));
       store.commit();
-      store.purge(false);
+      Ledger.purge(store);
 
       assertThat(marksInFiles()).containsExactly(2000);
     }
