@@ -10,6 +10,7 @@ import harbor.cli.role.GatewayCommand;
 import harbor.cli.role.HomeCommand;
 import harbor.cli.role.PhoneCommand;
 import harbor.cli.role.Version;
+import harbor.cli.venue.InstallFilesCommand;
 import harbor.cli.venue.VenueCommand;
 import java.util.List;
 import picocli.CommandLine;
@@ -37,6 +38,7 @@ import picocli.CommandLine.Spec;
       ArchiveCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      InstallFilesCommand.class,
     })
 public final class Harbor implements Runnable {
   @Spec CommandSpec spec;

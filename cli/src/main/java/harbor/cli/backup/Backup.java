@@ -43,18 +43,23 @@ final class Backup {
 
   private Backup() {}
 
-  /** Returns how many events it holds. The file appears whole or not at all. */
-  static int make(Path data, Path file) throws IOException {
+  static void requireSqlite(Path data) throws IOException {
     DataFolder.venueOf(data);
     if (DataFolder.databaseUrl(data) != null) {
       throw new IOException(data + " keeps its history in PostgreSQL: use pg_dump, and copy keys/");
     }
+  }
+
+  /** Returns how many events it holds. The file appears whole or not at all. */
+  static int make(Path data, Path file) throws IOException {
+    requireSqlite(data);
     try (Scratch scratch = Scratch.beside(file)) {
       Path copy = scratch.folder();
       Snapshot.copyStore(data, copy);
       int events = check(copy);
+      Path draft = copy.resolve("backup.zip");
       PrivateFiles.write(
-          file,
+          draft,
           out -> {
             ZipOutputStream zip = new ZipOutputStream(out);
             for (String key : SMALL_FILES) {
@@ -64,8 +69,23 @@ final class Backup {
             addFiles(zip, data.resolve(DataFolder.FILES));
             zip.finish();
           });
+      PrivateFiles.move(draft, file);
       return events;
     }
+  }
+
+  /** The most that {@link #make} takes of a disk: the store's copy, and the file. */
+  static long bytesNeededFor(Path data) throws IOException {
+    long store =
+        data.resolve(DataFolder.DATABASE).toFile().length()
+            + data.resolve(DataFolder.LOG).toFile().length();
+    Path files = data.resolve(DataFolder.FILES);
+    return 2 * store
+        + BlobStore.pinsIn(files).stream()
+            .map(Pin::blob)
+            .distinct()
+            .mapToLong(blob -> files.resolve(blob.toString()).toFile().length())
+            .sum();
   }
 
   /** A running node renames pins and deletes blobs meanwhile. A pin is empty: its name is all. */

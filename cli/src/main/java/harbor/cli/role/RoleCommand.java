@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -248,10 +249,12 @@ abstract class RoleCommand implements Callable<Integer> {
     }
   }
 
-  private static void watch(Assembly assembly) throws Exception {
+  private void watch(Assembly assembly) throws Exception {
     String name = assembly.device().enrolment().badge().name();
     String version = Version.ofThisBuild();
     Monitor monitor = assembly.monitor();
+    BackupFailure backup = new BackupFailure(data);
+    monitor.watch(() -> backup.chore(Instant.now()));
     monitor.sample(assembly.network(), now -> ServerReport.of(name, version, monitor, now));
   }
 

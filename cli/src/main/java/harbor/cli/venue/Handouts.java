@@ -140,7 +140,6 @@ record Handouts(
     Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------"));
   }
 
-  /** 'harbor install' goes by the files' dates, to keep one that was renewed on its server. */
   private static void copyIfChanged(Path from, Path to) throws IOException {
     if (!Files.exists(to) || Files.mismatch(from, to) >= 0)
       PrivateFiles.write(to, Files.readAllBytes(from));

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlobStore {
   /** Files must never take the room that the history needs. */
-  private static final long DISK_RESERVE_BYTES = 512L << 20;
+  public static final long DISK_RESERVE_BYTES = 512L << 20;
 
   /** So much of the reserve is lent to the cache, so that a tight disk still shows pictures. */
   private static final long LENT_BYTES_MAX = 32L << 20;

@@ -32,17 +32,17 @@ final class TableRewrite {
 
   private static final String CREATE_COPY =
       """
-      CREATE TABLE rewritten (LIKE %1$s INCLUDING ALL);
+      CREATE TABLE rewritten (LIKE {table} INCLUDING ALL);
       CREATE FUNCTION mirror() RETURNS trigger LANGUAGE plpgsql AS $$
       BEGIN
         IF TG_OP <> 'INSERT' THEN DELETE FROM rewritten WHERE position = OLD.position; END IF;
         IF TG_OP <> 'DELETE' THEN INSERT INTO rewritten SELECT NEW.*; END IF;
         RETURN NULL;
       END $$;
-      CREATE TRIGGER mirror AFTER INSERT OR UPDATE OR DELETE ON %1$s
+      CREATE TRIGGER mirror AFTER INSERT OR UPDATE OR DELETE ON {table}
         FOR EACH ROW EXECUTE FUNCTION mirror();
       DO $$ DECLARE given record; BEGIN
-        FOR given IN SELECT (aclexplode(relacl)).* FROM pg_class WHERE oid = '%1$s'::regclass LOOP
+        FOR given IN SELECT (aclexplode(relacl)).* FROM pg_class WHERE oid = '{table}'::regclass LOOP
           EXECUTE 'GRANT ' || given.privilege_type || ' ON rewritten TO '
             || COALESCE(NULLIF(given.grantee, 0)::regrole::text, 'PUBLIC');
         END LOOP;
@@ -51,12 +51,14 @@ final class TableRewrite {
 
   private static final String COPY_BATCH =
       """
-      WITH batch AS (SELECT * FROM %s WHERE position > ? ORDER BY position LIMIT ?),
+      WITH batch AS (SELECT * FROM {table} WHERE position > ? ORDER BY position LIMIT ?),
         copied AS (INSERT INTO rewritten SELECT * FROM batch ON CONFLICT DO NOTHING)
-      SELECT count(*), max(position), txid_current() %% 4294967296 FROM batch
+      SELECT count(*), max(position), txid_current() % 4294967296 FROM batch
       """;
 
-  /** One whose snapshot lacks a batch would miss rows, and one that holds the table is in the way. */
+  /**
+   * One whose snapshot lacks a batch would miss rows, and one that holds the table is in the way.
+   */
   private static final String FIND_READER =
       """
       SELECT 1 FROM pg_stat_activity
@@ -67,8 +69,8 @@ final class TableRewrite {
 
   private static final String SWAP =
       """
-      DROP TABLE %1$s; DROP FUNCTION mirror();
-      ALTER TABLE rewritten RENAME TO %1$s; ALTER INDEX rewritten_pkey RENAME TO %1$s_pkey
+      DROP TABLE {table}; DROP FUNCTION mirror();
+      ALTER TABLE rewritten RENAME TO {table}; ALTER INDEX rewritten_pkey RENAME TO {table}_pkey
       """;
 
   private enum Phase {
@@ -111,7 +113,7 @@ final class TableRewrite {
     commit(
         () -> {
           database.update(DROP_COPY);
-          database.update(CREATE_COPY.replace("%1$s", table));
+          database.update(CREATE_COPY.replace("{table}", table));
           database.keepTextsOutOfStatistics("rewritten");
         });
     batchRows = BATCH_ROWS_FIRST;
@@ -124,7 +126,7 @@ final class TableRewrite {
     database.begin();
     Batch batch =
         database.first(
-            String.format(COPY_BATCH, table),
+            COPY_BATCH.replace("{table}", table),
             row -> new Batch(row.number(0), row.number(1), row.number(2)),
             last.lastPosition(),
             batchRows);
@@ -132,7 +134,9 @@ final class TableRewrite {
     last = requireNonNull(batch);
     if (last.rows() < batchRows) phase = Phase.SWAPPING;
     boolean wasQuick = System.nanoTime() - beganAt < BATCH_NANOS;
-    batchRows = Math.max(BATCH_ROWS_FIRST, Math.min(BATCH_ROWS_MAX, wasQuick ? batchRows * 2 : batchRows / 2));
+    batchRows =
+        Math.max(
+            BATCH_ROWS_FIRST, Math.min(BATCH_ROWS_MAX, wasQuick ? batchRows * 2 : batchRows / 2));
   }
 
   private void swap(String table) {
@@ -140,7 +144,7 @@ final class TableRewrite {
       if (++waitingSteps % WAITING_STEPS_MAX > 0) return;
       throw new StorageException(Reason.FAILED, "a dump or an older transaction is open", null);
     }
-    commit(() -> database.update(SWAP.replace("%1$s", table)));
+    commit(() -> database.update(SWAP.replace("{table}", table)));
     tables.remove();
     phase = Phase.BEGINNING;
   }

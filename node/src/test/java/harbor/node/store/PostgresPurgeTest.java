@@ -92,8 +92,10 @@ class PostgresPurgeTest extends PurgeContract {
       assertThat(Ledger.audit(store)).isEqualTo(groups);
       notes.forEach((name, text) -> assertThat(store.note(name)).isEqualTo(text));
     }
-    assertThat(database.run("SELECT has_table_privilege('public', 'events', 'SELECT')")).isEqualTo("t");
-    assertThat(database.run("SELECT count(*) FROM pg_class WHERE relname ~ '^rewritten'")).isEqualTo("0");
+    assertThat(database.run("SELECT has_table_privilege('public', 'events', 'SELECT')"))
+        .isEqualTo("t");
+    assertThat(database.run("SELECT count(*) FROM pg_class WHERE relname ~ '^rewritten'"))
+        .isEqualTo("0");
   }
 
   @Test

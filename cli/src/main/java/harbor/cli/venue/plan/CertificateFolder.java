@@ -38,7 +38,7 @@ public record CertificateFolder(Place place, Path folder) {
     if (!Files.isReadable(chain()) || !Files.isReadable(key()))
       throw place.mistake("cannot read fullchain.pem and privkey.pem in the folder " + folder);
     X509Certificate certificate = Https.checked(chain(), key());
-    List<String> certified = namesIn(certificate);
+    List<String> certified = namesIn(certificate, chain());
     List<String> lacking = names.stream().filter(each -> !covers(certified, each)).toList();
     if (!lacking.isEmpty()) {
       throw place.mistake(
@@ -49,13 +49,21 @@ public record CertificateFolder(Place place, Path folder) {
     if (complaint != null) notes.accept(complaint + ".");
   }
 
+  /** Whether one certificate is for all the other's names, and ends later. */
+  public static boolean supersedes(X509Certificate one, X509Certificate other) throws IOException {
+    List<String> certified = namesIn(one, "the server");
+    return one.getNotAfter().toInstant().isAfter(other.getNotAfter().toInstant())
+        && namesIn(other, "the set-up folder").stream().allMatch(name -> covers(certified, name));
+  }
+
   private static boolean covers(List<String> certified, String name) {
-    String wildcard = "*" + name.substring(name.indexOf('.'));
+    String wildcard = "*" + name.substring(Math.max(0, name.indexOf('.')));
     return certified.stream()
         .anyMatch(each -> each.equalsIgnoreCase(name) || each.equalsIgnoreCase(wildcard));
   }
 
-  private List<String> namesIn(X509Certificate certificate) throws IOException {
+  private static List<String> namesIn(X509Certificate certificate, Object source)
+      throws IOException {
     try {
       Collection<List<?>> names = certificate.getSubjectAlternativeNames();
       if (names == null) return List.of();
@@ -64,7 +72,7 @@ public record CertificateFolder(Place place, Path folder) {
           .map(each -> String.valueOf(each.get(1)))
           .toList();
     } catch (CertificateParsingException e) {
-      throw new IOException(chain() + " holds a damaged certificate", e);
+      throw new IOException(source + " holds a damaged certificate", e);
     }
   }
 }
