@@ -24,7 +24,7 @@ While a configured peer fails [its challenge](bugs/k24-gateway-that-passes-nothi
 | Seek others while any configured peer is not working | One gateway's full disk would turn a sound star into a mesh. Not built |
 
 **The cost** was not measured. Phones that ask a false gateway keep four more peers, though their other gateway may serve them well. So does, for a minute, a phone that has taken a true gateway for false.
-**What remains:** two stars stay apart if the peer between them passes its challenge, or is simply off.
+**What remains:** two stars stay apart if the peer between them passes its challenge. One that is simply off is [KC20](bugs/kc20-two-stars-stay-apart.md).
 
 ## What was run
 

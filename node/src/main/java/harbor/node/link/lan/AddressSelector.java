@@ -20,12 +20,21 @@ import org.jspecify.annotations.Nullable;
  * rarely otherwise, so that two groups that formed apart do not stay apart. Where it hears of
  * nobody, it falls back on a {@link SubnetScan}. A peer that passes nothing on is kept, but counts
  * for none of this. While a configured one fails its challenge, the others do not suffice.
+ * While one is silent, it may be all that joined this star to another, so the node bridges: it
+ * keeps two peers that are not known to be of its star.
  */
 final class AddressSelector {
   static final int CHOSEN_MAX = 4;
 
   /** The fewest that join up a crowd, for a link on which every peer is dear. */
   private static final int CHOSEN_WHEN_SLOW = 2;
+
+  /** In a star of which so many are known, the nodes bridge in shifts. */
+  private static final int LARGE_STAR_FROM = 6;
+
+  private static final int SHIFTS = 8;
+
+  private static final long SHIFT_MILLIS = 600_000;
 
   /** Each trade changes sync's routes all over the crowd, so without a reason they are rare. */
   private static final int TRADE_EVERY_MILLIS = 1_200_000;
@@ -51,6 +60,7 @@ final class AddressSelector {
   private final Wire wire;
   private final Random random;
   private boolean wasServed;
+  private boolean bridges;
   private boolean slow;
   private int tradesOwed;
   private long tradeDueMillis;
@@ -124,6 +134,7 @@ final class AddressSelector {
     // A hopeless one may be a peer all the same, by its own asking. Pings will see to that.
     contacts.values().removeIf(contact -> contact.isHopeless(nowMillis));
     slow = nowMillis < slowUntilMillis;
+    bridges = mustBridge(nowMillis);
     boolean served = chosenWanted() == 0;
     if (served && !wasServed) dropSurplus(nowMillis);
     if (!served && wasServed) wantIntroductions(nowMillis);
@@ -230,7 +241,8 @@ final class AddressSelector {
     // It collects a few introductions, for when its configured peers fail.
     if (wanted == 0)
       return multicastReachability.hearsAnyone() ? null : introducer(accepted, nowMillis);
-    if (chosen > wanted || (chosen == wanted && !mayTrade)) return null;
+    if (chosen > wanted || (chosen == wanted && !mayTrade))
+      return bridges ? introducer(accepted, nowMillis) : null;
     boolean hearsMulticast = multicastReachability.hearsAnyone();
     int pauseMillis =
         chosen == wanted ? TRADE_EVERY_MILLIS : hearsMulticast ? SPARE_TRY_EVERY_MILLIS : 0;
@@ -312,9 +324,30 @@ final class AddressSelector {
       if (!each.configured) continue;
       // A false one may be all that joins this node's star to another.
       if (peers.isSuspect(each.address)) return wanted;
-      served |= each.wasAccepted() && !peers.isFailing(each.address);
+      served |= isCentre(each);
     }
-    return served ? 0 : wanted;
+    return !served ? wanted : bridges ? CHOSEN_WHEN_SLOW : 0;
+  }
+
+  /** Whether it is a configured address, and a working peer. */
+  private boolean isCentre(Contact contact) {
+    return contact.configured && contact.wasAccepted() && !peers.isFailing(contact.address);
+  }
+
+  /** A few bridges are enough, so a large star stays one while a gateway is switched off. */
+  private boolean mustBridge(long nowMillis) {
+    if (contacts.values().stream().noneMatch(each -> each.configured && each.isSilent(nowMillis)))
+      return false;
+    for (Contact each : contacts.values())
+      if (isCentre(each))
+        return each.introducedCount() < LARGE_STAR_FROM
+            || Math.floorMod(each.cookie() + nowMillis / SHIFT_MILLIS, (long) SHIFTS) == 0;
+    return false;
+  }
+
+  private boolean isOfOwnStar(InetSocketAddress address) {
+    return bridges
+        && contacts.values().stream().anyMatch(each -> isCentre(each) && each.hasIntroduced(address));
   }
 
   /**
@@ -330,7 +363,9 @@ final class AddressSelector {
 
   private boolean isInTouch(InetSocketAddress address, long nowMillis) {
     Contact contact = contacts.get(address);
-    return peers.has(address) || (contact != null && !contact.isOverdue(nowMillis));
+    return peers.has(address)
+        || (contact != null && !contact.isOverdue(nowMillis))
+        || isOfOwnStar(address);
   }
 
   private long answering(long nowMillis) {
@@ -341,7 +376,7 @@ final class AddressSelector {
   private List<Contact> chosen(long nowMillis) {
     List<Contact> chosen = new ArrayList<>(contacts.values());
     chosen.removeIf(
-        each -> each.configured || each.isOverdue(nowMillis) || peers.isFailing(each.address));
+        each -> each.configured || each.isOverdue(nowMillis) || peers.isFailing(each.address) || isOfOwnStar(each.address));
     return chosen;
   }
 }

@@ -1,6 +1,8 @@
 package harbor.node.link.lan;
 
 import java.net.InetSocketAddress;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * An address that this node asks. The first few answers are a trial, in which both ends multicast:
@@ -21,8 +23,17 @@ final class Contact {
   /** A round trip of 5 s, with a full queue each way. */
   private static final long ANSWER_MILLIS_MAX = 15_000;
 
+  /** A restart takes less. */
+  private static final long SILENT_MILLIS = 60_000;
+
+  private static final int INTRODUCED_MAX = 32;
+
   final InetSocketAddress address;
   final boolean configured;
+
+  /** The first of its other peers that it has named since it was accepted. */
+  private final Set<InetSocketAddress> introduced = new HashSet<>();
+
   private boolean proved;
   private long cookie;
   private int answers;
@@ -82,6 +93,23 @@ final class Contact {
     return answers > 0
         && !accepted
         && (unanswered == 0 || nowMillis - unansweredSinceMillis < 4 * ANSWER_MILLIS_MAX);
+  }
+
+  boolean isSilent(long nowMillis) {
+    return unanswered > 0 && !accepted && nowMillis - unansweredSinceMillis >= SILENT_MILLIS;
+  }
+
+  boolean hasIntroduced(InetSocketAddress other) {
+    return introduced.contains(other);
+  }
+
+  int introducedCount() {
+    return introduced.size();
+  }
+
+  /** It differs for each node that asks, so it can spread their turns. */
+  long cookie() {
+    return cookie;
   }
 
   boolean isHopeless(long nowMillis) {
@@ -152,6 +180,8 @@ final class Contact {
     if (answers < TRIAL_ANSWERS) answers++;
     accepted = answer.peers();
     if (accepted) restMillis = REST_MILLIS;
+    if (accepted && answer.introduction() != null && introduced.size() < INTRODUCED_MAX)
+      introduced.add(answer.introduction());
     dueMillis = accepted ? nowMillis + REST_MILLIS : nowMillis;
     return true;
   }
@@ -161,6 +191,7 @@ final class Contact {
     unanswered = 0;
     proposed = false;
     accepted = false;
+    introduced.clear();
     dueMillis = nowMillis;
   }
 

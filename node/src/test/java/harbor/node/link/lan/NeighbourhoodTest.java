@@ -452,6 +452,41 @@ class NeighbourhoodTest {
     assertThat(ends).allMatch(end -> end.peers.size() > 2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "4, false", "40, true"})
+  void twoStarsFindEachOtherWhileThePeerThatJoinsThemIsOff(int leaves, boolean wasOn) {
+    blockMulticast();
+    hall.broadcastWorks = false;
+    hall.reaches = (from, to) -> wasOn || (from.number != 0 && to.number != 0);
+    InetSocketAddress gateway = hall.start(0).address;
+    for (int star = 0; star < 2; star++) {
+      int first = 1 + star * (leaves + 1);
+      InetSocketAddress centre = hall.start(first, Hall.address(first + 1)).address;
+      for (int leaf = 1; leaf <= leaves; leaf++) hall.start(first + leaf, centre, gateway);
+    }
+    hall.pass(wasOn ? 600 : 0);
+
+    hall.phones.remove(gateway);
+    hall.pass(240);
+
+    assertThat(hall.floodByUnicast()).isEqualTo(2 * (leaves + 1));
+  }
+
+  @Test
+  void aLargeStarStaysOneWhileASecondGatewayIsOffAndLosesItsBridgesAfterwards() {
+    blockMulticast();
+    hall.broadcastWorks = false;
+    hall.start(0);
+    List<Phone> phones = new ArrayList<>();
+    for (int i = 2; i < 122; i++) phones.add(hall.start(i, Hall.address(0), Hall.address(1)));
+    hall.pass(3_000);
+    assertThat(phones.stream().mapToInt(phone -> phone.peers.size() - 1).sum() / 2).isLessThan(45);
+
+    hall.start(1);
+    hall.pass(240);
+    assertThat(phones).allMatch(phone -> phone.peers.size() == 2);
+  }
+
   @Test
   void aGatewayThatIsAskedAtItsSecondAddressAndAnswersFromItsFirstIsAPeer() {
     blockMulticast();
