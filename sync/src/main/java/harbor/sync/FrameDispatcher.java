@@ -142,7 +142,7 @@ final class FrameDispatcher {
     } else if (item instanceof Item.Span span) {
       eventReceiver.heard(span, from, handler);
     } else if (item instanceof Item.Have have && have.tone() == Item.Tone.OWED) {
-      if (!from.lane.isBroadcast()) eventReceiver.pull.order(have.hints(), from);
+      if (!from.lane.isBroadcast()) eventReceiver.pull.order(have, from);
     } else if (item instanceof Item.Have have) {
       boolean bulk = have.tone() == Item.Tone.BULK;
       // Slow broadcasts are needed for talk, and what a partial phone wants of a backlog it pulls.

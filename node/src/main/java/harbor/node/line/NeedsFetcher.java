@@ -40,12 +40,17 @@ public final class NeedsFetcher {
 
   private static final class Wanted {
     final Need need;
+
+    /** The event's id or a link to it. Null if only its hint is known. */
+    final @Nullable EventId id;
+
     final Errand errand;
     int tries;
     long dueAt;
 
-    Wanted(Need need, Errand errand) {
+    Wanted(Need need, @Nullable EventId id, Errand errand) {
       this.need = need;
+      this.id = id;
       this.errand = errand;
     }
   }
@@ -82,8 +87,10 @@ public final class NeedsFetcher {
 
   /** For each event that has come. An answer ends with the one that was asked for. */
   public void came(Event event) {
-    Wanted met = wanted.isEmpty() ? null : wanted.remove(event.id().hint());
-    if (met != null) pursue(event, met.errand);
+    Wanted met = wanted.isEmpty() ? null : wanted.get(event.id().hint());
+    if (met == null || (met.id != null && !isNamedBy(met.id, event))) return;
+    wanted.remove(event.id().hint());
+    pursue(event, met.errand);
   }
 
   public void placed(EventId id) {
@@ -94,7 +101,7 @@ public final class NeedsFetcher {
   /** As {@link #pursue}, for an event that may not be here itself. */
   public void fetch(int hint, Errand errand) {
     List<Event> here = atHand(hint);
-    if (here.isEmpty()) want(new Need(hint, Need.UNKNOWN), errand);
+    if (here.isEmpty()) want(new Need(hint, Need.UNKNOWN), null, errand);
     for (Event each : here) pursue(each, errand);
   }
 
@@ -110,9 +117,10 @@ public final class NeedsFetcher {
       if (event instanceof RoomEvent talk && talk.link() != null) needs.add(talk.link());
       for (EventId need : needs) {
         List<Event> here = atHand(need.hint());
+        here.removeIf(each -> !isNamedBy(need, each));
         open.addAll(here);
         if (here.isEmpty() && !history.get().isVoid(need))
-          want(new Need(need.hint(), heldUntil(need, event)), errand);
+          want(new Need(need.hint(), heldUntil(need, event)), need, errand);
       }
     }
   }
@@ -124,9 +132,14 @@ public final class NeedsFetcher {
   }
 
   private List<Event> atHand(int hint) {
-    List<Event> held = events.heldWithHint(hint);
+    List<Event> here = new ArrayList<>(events.heldWithHint(hint));
     Event orphan = orphans.get(hint);
-    return held.isEmpty() && orphan != null ? List.of(orphan) : held;
+    if (orphan != null && !here.contains(orphan)) here.add(orphan);
+    return here;
+  }
+
+  private static boolean isNamedBy(EventId idOrLink, Event event) {
+    return event.id().asLink().equals(idOrLink.asLink());
   }
 
   private long heldUntil(EventId need, Event of) {
@@ -141,14 +154,14 @@ public final class NeedsFetcher {
     return until;
   }
 
-  private void want(Need need, Errand errand) {
+  private void want(Need need, @Nullable EventId id, Errand errand) {
     Wanted known = wanted.get(need.hint());
     boolean isNews =
         known == null
             || goesFurther(errand, known.errand)
             || need.heldUntil() < known.need.heldUntil();
     if (!isNews) return;
-    wanted.put(need.hint(), new Wanted(need, errand));
+    wanted.put(need.hint(), new Wanted(need, id, errand));
     ask.within(GATHER_MILLIS);
   }
 

@@ -64,7 +64,7 @@ public final class NeedsServer implements Lane.Backlog {
       new PriorityQueue<>(
           Comparator.comparing((Answer each) -> each.order().urgency())
               .thenComparingInt(Answer::size));
-  private final Map<Integer, Boolean> sent = new BoundedMap<>(SENT_MAX);
+  private final Map<EventId, Boolean> sent = new BoundedMap<>(SENT_MAX);
   private int queuedEvents;
   private long activeAt;
 
@@ -149,8 +149,7 @@ public final class NeedsServer implements Lane.Backlog {
     queuedEvents--;
     activeAt = timers.now();
     boolean isLast = answer.events().isEmpty();
-    if (sent.put(event.id().hint(), true) == null || isLast)
-      lane.sendAhead(priorityOf(answer), event);
+    if (sent.put(event.id(), true) == null || isLast) lane.sendAhead(priorityOf(answer), event);
     if (!isLast) return;
     answers.remove();
     open.remove(answer.order().need().hint());
@@ -194,6 +193,6 @@ public final class NeedsServer implements Lane.Backlog {
   }
 
   private boolean wasSent(EventId id) {
-    return sent.containsKey(id.hint());
+    return sent.containsKey(id);
   }
 }

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** So much has been said elsewhere that phones hold only their own rooms. */
 class PartialPhoneTest {
-  private static final List<Event> ELSEWHERE = talkElsewhere();
+  static final List<Event> ELSEWHERE = talkElsewhere();
 
   private final Conference venue = new Conference(1);
   private final Peer home = venue.home();
@@ -137,6 +137,34 @@ class PartialPhoneTest {
       venue.within(90_000, () -> ana.shows(said));
       venue.pass(3_600_000);
     }
+  }
+
+  @Test
+  void withNoServerInvitationsComeFromTheirWritersThroughAStranger() {
+    venue.internet.connect(venue.gateway("hall"));
+    Peer stranger = venue.bystander("stranger");
+    List<Peer> phones = new ArrayList<>(List.of(stranger, ana));
+    for (int i = 0; i < 2; i++) phones.add(venue.member("writer"));
+    phones.forEach(this::goOnline);
+    phones.subList(0, 2).replaceAll(this::withoutItsLine);
+    List<Event> said = new ArrayList<>();
+    for (Peer writer : phones.subList(2, phones.size())) {
+      Action direct = new Action.Create(JoinRule.INVITE, PowerLevels.USUAL);
+      EventId room = writer.actIn(EventId.VENUE, direct).id();
+      said.add(writer.actIn(room, new Action.Invite(ana.device.user())));
+      said.add(say(writer, room));
+    }
+    venue.pass(600_000);
+    assertThat(said).allMatch(home::holds);
+    phones.subList(2, phones.size()).replaceAll(this::withoutItsLine);
+    // The phones are partial, and no spare air carries one's whole store to another.
+    ELSEWHERE.forEach(phones.get(2)::publish);
+    venue.air.jam(item -> item instanceof Item.Query query && query.ofStore() != null);
+    venue.pass(600_000);
+
+    for (Peer phone : phones.subList(1, phones.size())) venue.air.hall(phones.get(0), phone);
+
+    venue.within(300_000, () -> said.stream().allMatch(each -> isPlaced(phones.get(1), each)));
   }
 
   @Test

@@ -1,11 +1,16 @@
 package harbor.sync.frame;
 
+import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
 import harbor.room.window.PageEnd;
+import harbor.room.wire.Flaw;
+import harbor.room.wire.Malformed;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param end where a page ends
  * @param findings what a search has found, in order
  * @param helpers who else in earshot probably holds what is listed
+ * @param checksum of the needs and the names. It is zero, and is not sent, where the asker compares
+ *     each name with its own events of the topic
  */
 public record Answer(
     Form form,
@@ -32,7 +39,8 @@ public record Answer(
     long from,
     @Nullable PageEnd end,
     List<SearchHit> findings,
-    List<DeviceId> helpers) {
+    List<DeviceId> helpers,
+    IdChecksum checksum) {
   public static final int HINTS_MAX = 4_096;
   public static final int HELPERS_MAX = 7;
 
@@ -65,7 +73,7 @@ public record Answer(
       List<Integer> lacks,
       long from,
       @Nullable PageEnd end) {
-    this(form, whole, count, needs, names, lacks, from, end, List.of(), List.of());
+    this(form, whole, count, needs, names, lacks, from, end, List.of(), List.of(), IdChecksum.ZERO);
   }
 
   /**
@@ -75,11 +83,32 @@ public record Answer(
     List<Integer> names = new ArrayList<>();
     for (SearchHit each : findings) names.addAll(each.hints());
     return new Answer(
-        Form.FINDINGS, whole, 0, List.of(), names, List.of(), 0, null, findings, List.of());
+        Form.FINDINGS,
+        whole,
+        0,
+        List.of(),
+        names,
+        List.of(),
+        0,
+        null,
+        findings,
+        List.of(),
+        IdChecksum.ZERO);
   }
 
   public Answer with(List<DeviceId> others) {
-    return new Answer(form, whole, count, needs, names, lacks, from, end, findings, others);
+    return new Answer(
+        form, whole, count, needs, names, lacks, from, end, findings, others, checksum);
+  }
+
+  /** Adds what the named events rest on, and the checksum of both. */
+  public Answer restingOn(List<EventId> needed, List<EventId> named) {
+    List<Integer> hints = new ArrayList<>();
+    for (EventId id : needed) hints.add(id.hint());
+    Set<EventId> all = new HashSet<>(needed);
+    all.addAll(named);
+    return new Answer(
+        form, whole, count, hints, names, lacks, from, end, findings, helpers, IdChecksum.of(all));
   }
 
   public static Answer bare(Form form, boolean whole, int count) {
@@ -109,9 +138,16 @@ public record Answer(
                     form == Form.LISTING ? FieldCodec.range(0, in).from() : 0,
                     form == Form.PAGE ? PageEnd.read(in) : null,
                     List.of(),
-                    form == Form.LISTING ? in.list(HELPERS_MAX, DeviceId::read) : List.of());
+                    form == Form.LISTING ? in.list(HELPERS_MAX, DeviceId::read) : List.of(),
+                    in.remaining() > 0 ? readChecksum(in) : IdChecksum.ZERO);
     in.expectEnd();
     return answer;
+  }
+
+  private static IdChecksum readChecksum(WireReader in) {
+    IdChecksum checksum = IdChecksum.read(in);
+    Malformed.unless(!checksum.equals(IdChecksum.ZERO), Flaw.NOT_CANONICAL);
+    return checksum;
   }
 
   public byte[] encode() {
@@ -122,6 +158,7 @@ public record Answer(
     if (form == Form.LISTING) FieldCodec.range(0, new Range(from, Long.MAX_VALUE), out);
     if (end != null) end.write(out);
     if (form == Form.LISTING) out.list(helpers, DeviceId::write);
+    if (!checksum.equals(IdChecksum.ZERO)) checksum.write(out);
     return out.toBytes();
   }
 

@@ -166,8 +166,16 @@ public sealed interface Item {
     }
   }
 
-  /** I hold these. */
-  record Have(Tone tone, List<Integer> hints) implements Item {}
+  /**
+   * I hold these.
+   *
+   * @param checksum sent only for {@link Tone#OWED}
+   */
+  record Have(Tone tone, List<Integer> hints, IdChecksum checksum) implements Item {
+    public Have(Tone tone, List<Integer> hints) {
+      this(tone, hints, IdChecksum.ZERO);
+    }
+  }
 
   enum Tone {
     LIVE,

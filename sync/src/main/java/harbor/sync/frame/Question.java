@@ -1,5 +1,6 @@
 package harbor.sync.frame;
 
+import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
 import harbor.room.window.PageQuery;
@@ -70,6 +71,33 @@ public sealed interface Question {
 
   /** Name my user's memberships and invitations, unless their hints add up to this. */
   record Mine(DeviceId device, int sum) implements Question {
+    @Override
+    public int topic() {
+      return PEOPLE;
+    }
+  }
+
+  /**
+   * Name the invitations of my user from this clock on, but for those that I hold.
+   *
+   * @param held the {@link #keyOf key} of each
+   */
+  record Invitations(DeviceId device, long from, List<Integer> held) implements Question {
+    public static final int HELD_MAX = 36;
+
+    public Invitations {
+      Malformed.unless(held.size() <= HELD_MAX, Flaw.TOO_MANY);
+    }
+
+    /** Four bytes, which two events with one hint do not share. */
+    public static int keyOf(EventId id) {
+      return Long.hashCode(id.high());
+    }
+
+    public boolean admits(Event invitation) {
+      return invitation.clock() >= from && !held.contains(keyOf(invitation.id()));
+    }
+
     @Override
     public int topic() {
       return PEOPLE;

@@ -4,6 +4,7 @@ import harbor.room.window.PageQuery;
 import harbor.room.wire.WireReader;
 import harbor.sync.frame.Question.Compare;
 import harbor.sync.frame.Question.Introduction;
+import harbor.sync.frame.Question.Invitations;
 import harbor.sync.frame.Question.Mail;
 import harbor.sync.frame.Question.Mine;
 import harbor.sync.frame.Question.PageOf;
@@ -33,6 +34,7 @@ final class QuestionCodec {
         Wanted.class,
         w -> new Wanted(w.device(Wanted::ferry), w.varint(Wanted::secondsCutOff)));
     ALL.add(0x70, Mail.class, QuestionCodec::mail);
+    ALL.add(0x80, Invitations.class, QuestionCodec::invitations);
   }
 
   private QuestionCodec() {}
@@ -55,6 +57,13 @@ final class QuestionCodec {
         w.field(Search::term, in -> in.text(in.varint()), (term, out) -> out.sizedText(term)),
         w.field(Search::afterRank, WireReader::varlong, (rank, out) -> out.varlong(rank)),
         w.hint(Search::afterKey));
+  }
+
+  private static Invitations invitations(Wire<Invitations> w) {
+    return new Invitations(
+        w.device(Invitations::device),
+        w.field(Invitations::from, WireReader::varlong, (clock, out) -> out.varlong(clock)),
+        w.hints(Invitations::held));
   }
 
   private static Mail mail(Wire<Mail> w) {

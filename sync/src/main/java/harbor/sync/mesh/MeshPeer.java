@@ -1,7 +1,9 @@
 package harbor.sync.mesh;
 
 import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import harbor.sync.frame.Frame;
+import harbor.sync.frame.IdChecksum;
 import harbor.sync.frame.Item;
 import harbor.sync.held.HeldSet;
 import harbor.sync.held.SyncContext;
@@ -10,10 +12,13 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /** One peer of a unicast link. */
 public final class MeshPeer {
@@ -181,8 +186,9 @@ public final class MeshPeer {
     return pardon.isSet();
   }
 
+  /** Of two events with one hint, its word does not say which. */
   boolean isKnownToHold(int hint) {
-    return lane.hintLog.wasMentionedWithin(NEWS_MILLIS, hint);
+    return !held.isShared(hint) && lane.hintLog.wasMentionedWithin(NEWS_MILLIS, hint);
   }
 
   /** On a full channel the event is most likely waiting in a queue, and would come twice. */
@@ -196,16 +202,29 @@ public final class MeshPeer {
       name(hint, Item.Tone.THANKS, Math.max(THANKS_LINGER_MIN_MILLIS, 2L * lane.roundTripMillis()));
   }
 
-  void nameSurely(List<Integer> hints) {
-    nameSurely(hints, Item.Tone.LIVE);
-  }
-
-  void nameSurely(List<Integer> logged, Item.Tone tone) {
+  void nameSurely(List<Integer> logged) {
     List<Integer> hints = new ArrayList<>(logged);
     hints.removeIf(hint -> !held.hasHint(hint));
-    int perItem = (lane.room() - 3) / Integer.BYTES;
-    for (int at = 0; at < hints.size(); at += perItem) {
-      Item have = new Item.Have(tone, hints.subList(at, Math.min(hints.size(), at + perItem)));
+    sendNames(hints, lane.room(), some -> new Item.Have(Item.Tone.LIVE, some));
+  }
+
+  void nameOwed(List<EventId> owed) {
+    List<EventId> ids = new ArrayList<>(owed);
+    ids.removeIf(id -> !held.hasHint(id.hint()));
+    sendNames(
+        ids,
+        lane.room() - IdChecksum.BYTES,
+        some ->
+            new Item.Have(
+                Item.Tone.OWED,
+                some.stream().map(EventId::hint).collect(Collectors.toList()),
+                IdChecksum.of(new HashSet<>(some))));
+  }
+
+  private <T> void sendNames(List<T> names, int room, Function<List<T>, Item> itemOf) {
+    int perItem = (room - 3) / Integer.BYTES;
+    for (int at = 0; at < names.size(); at += perItem) {
+      Item have = itemOf.apply(names.subList(at, Math.min(names.size(), at + perItem)));
       if (!lane.budget.affordsNames(Frame.encode(have).length)) return;
       lane.send(Priority.LIVE, have);
     }

@@ -63,8 +63,7 @@ final class Ferry {
           false,
           given -> {
             answer = given;
-            fetchJob.addLacking(given.needs(), source, false, false);
-            fetchJob.addLacking(given.names(), source, false, false);
+            fetchJob.addLacking(given, source, false);
             if (task.question instanceof Question.Wanted) visit(given);
           });
     }

@@ -161,14 +161,8 @@ final class FerryService {
 
   private Answer listing(List<Integer> all, List<Integer> rooms, long from) {
     List<Integer> names = all.subList(0, Math.min(all.size(), NAMES_MAX));
-    return new Answer(
-        Answer.Form.LISTING,
-        true,
-        all.size(),
-        queryEvaluator.needsOf(names),
-        names,
-        rooms,
-        from,
-        null);
+    return queryEvaluator.withNeeds(
+        new Answer(Answer.Form.LISTING, true, all.size(), List.of(), names, rooms, from, null),
+        Question.STORE);
   }
 }

@@ -1,8 +1,11 @@
 package harbor.sync.pull;
 
+import harbor.sync.frame.Answer;
+import harbor.sync.frame.IdChecksum;
 import harbor.sync.held.SyncContext;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.time.Timers;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -34,6 +37,7 @@ final class FetchJob {
   private final Transfers transfers;
   private final Set<Integer> awaited = new LinkedHashSet<>();
   private final Set<Integer> leftToHost = new HashSet<>();
+  private final List<IdCheck> checks = new ArrayList<>();
   private List<Neighbour> nearby = List.of();
   private @Nullable Neighbour lastSource;
   private long stuckAt = Timers.NEVER;
@@ -50,9 +54,26 @@ final class FetchJob {
     this.transfers = transfers;
   }
 
-  /** Orders those of which no event is held. */
-  void addLacking(List<Integer> hints, Neighbour source, boolean urgent, boolean spreads) {
-    for (int hint : hints) if (!context.held.hasHint(hint)) add(hint, source, urgent, spreads);
+  /** Orders whatever the answer names that is not held. */
+  void addLacking(Answer answer, Neighbour source, boolean urgent) {
+    addLacking(answer.needs(), source, urgent);
+    addLacking(answer.names(), source, urgent);
+    check(answer, source, urgent);
+  }
+
+  /** Orders those of which no event is held. Only a {@link #check} proves that the rest are. */
+  void addLacking(List<Integer> hints, Neighbour source, boolean urgent) {
+    for (int hint : hints) if (!context.held.hasHint(hint)) add(hint, source, urgent, false);
+  }
+
+  /** The job lasts until the events that are held are proved to be those that the answer names. */
+  void check(Answer answer, Neighbour source, boolean urgent) {
+    if (answer.checksum().equals(IdChecksum.ZERO)) return;
+    List<Integer> hints = new ArrayList<>(answer.needs());
+    hints.addAll(answer.names());
+    checks.add(
+        new IdCheck(
+            context, hints, answer.checksum(), source, hint -> add(hint, source, urgent, false)));
   }
 
   void add(int hint, Neighbour source, boolean urgent, boolean spreads) {
@@ -102,9 +123,10 @@ final class FetchJob {
   /** Takes back what has yet to be asked for. */
   void cancel() {
     awaited.forEach(transfers::withdraw);
+    checks.clear();
   }
 
-  /** How many have yet to be stored. */
+  /** How many have yet to be stored, with one for each answer that has yet to be checked. */
   int review() {
     seeToOrphansIfStuck();
     for (Iterator<Integer> each = awaited.iterator(); each.hasNext(); ) {
@@ -117,7 +139,14 @@ final class FetchJob {
       if (context.held.hasHint(hint)) gained++;
       else if (!context.refusedIds.contains(hint)) missed++;
     }
-    return awaited.size();
+    checks.removeIf(this::isOver);
+    return awaited.size() + checks.size();
+  }
+
+  private boolean isOver(IdCheck check) {
+    if (!check.advance(awaited::contains)) return false;
+    if (check.hasFailed()) missed++;
+    return true;
   }
 
   /** As of the last review, but exact once the last has been stored. */

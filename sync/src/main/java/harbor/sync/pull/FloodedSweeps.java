@@ -14,8 +14,8 @@ import java.util.Set;
 /**
  * Among a few phones no tree may lead from one member to another, or to a server. Two members who
  * are equally behind would then vouch for each other for ever. So after a possible loss a phone
- * sweeps its rooms once through each peer, with queries that every node passes on to all of its
- * own.
+ * sweeps its rooms and seeks its invitations once through each peer, with queries that every node
+ * passes on to all of its own.
  */
 final class FloodedSweeps {
   private static final long GAP_MIN_MILLIS = 120_000;

@@ -38,7 +38,7 @@ final class PastRound extends Round {
         new Question.Compare(
             HeldRooms.topicOf(event), new Range(position, position), 0, List.of(0), 1),
         false,
-        answer -> fetchJob.addLacking(answer.needs(), source, false, false));
+        answer -> fetchJob.addLacking(answer, source, false));
   }
 
   @Override

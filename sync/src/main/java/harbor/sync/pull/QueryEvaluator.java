@@ -5,10 +5,12 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.window.Page;
+import harbor.room.window.PageEnd;
 import harbor.room.window.PageQuery;
 import harbor.sync.frame.Answer;
 import harbor.sync.frame.Question;
@@ -94,6 +96,7 @@ final class QueryEvaluator {
 
     if (question instanceof Question.Compare compare) return compare(compare, whole);
     if (question instanceof Question.PageOf page) return page(page.page(), whole);
+    if (question instanceof Question.Invitations sought) return invitations(sought, whole);
     if (question instanceof Question.Mine mine) {
       List<Event> events = read(context.holdings.about(mine.device().user()));
       if (sumOf(events) != mine.sum()) {
@@ -130,15 +133,10 @@ final class QueryEvaluator {
             : mine.tail(range, Math.min(theirs.listed(), RoomSweep.LISTED_ON_A_NETWORK));
     List<Integer> names = bounded(mine.in(listed));
     steps.add((double) STEPS_PER_NAME * names.size());
-    return new Answer(
-        Answer.Form.LISTING,
-        whole,
-        count,
-        theirs.withNeeds() ? needsOf(names) : List.of(),
-        names,
-        List.of(),
-        isOldestFirst ? listed.to() : listed.from(),
-        null);
+    long cut = isOldestFirst ? listed.to() : listed.from();
+    return withNeedsIfAsked(
+        new Answer(Answer.Form.LISTING, whole, count, List.of(), names, List.of(), cut, null),
+        theirs);
   }
 
   private @Nullable Answer difference(Question.Compare theirs, RoomHints mine, boolean whole) {
@@ -157,15 +155,8 @@ final class QueryEvaluator {
     lacks.removeAll(names);
     // Unless the counts add up, two events share a hint, which only a listing shows.
     if (names.size() - lacks.size() != lead) return null;
-    return new Answer(
-        Answer.Form.DIFFERENCE,
-        whole,
-        count,
-        theirs.withNeeds() ? needsOf(names) : List.of(),
-        names,
-        lacks,
-        0,
-        null);
+    return withNeedsIfAsked(
+        new Answer(Answer.Form.DIFFERENCE, whole, count, List.of(), names, lacks, 0, null), theirs);
   }
 
   private Answer.Form likeness(Question.Compare theirs) {
@@ -194,17 +185,14 @@ final class QueryEvaluator {
     if (page == null || page.events().size() > Answer.HINTS_MAX)
       return Answer.bare(Answer.Form.UNKNOWN, false, 0);
 
-    return new Answer(
-        Answer.Form.PAGE,
-        whole,
-        count,
-        bounded(namesakesOf(page.events().stream().map(each -> each.id().author()))),
-        hintsOf(page.events()),
-        List.of(),
-        0,
+    PageEnd end =
         isLarge && !whole && !isBehind.getAsBoolean()
             ? page.end()
-            : page.end().withoutMembersWord());
+            : page.end().withoutMembersWord();
+    List<EventId> ids = idsOf(page.events());
+    return new Answer(
+            Answer.Form.PAGE, whole, count, List.of(), hintsOf(page.events()), List.of(), 0, end)
+        .restingOn(bounded(namesakesOf(ids.stream().map(EventId::author))), ids);
   }
 
   /** An opening page has a margin for what is said meanwhile, which a quiet room does not need. */
@@ -218,50 +206,86 @@ final class QueryEvaluator {
     return PageQuery.newest(query.room(), Math.min(PageQuery.OPENING_MESSAGES, messages));
   }
 
-  private Answer selection(List<? extends Event> events, boolean whole) {
-    List<Integer> names = bounded(hintsOf(events));
+  private Answer invitations(Question.Invitations sought, boolean whole) {
+    Set<Event> found = new LinkedHashSet<>();
+    for (Event event : read(context.holdings.about(sought.device().user()))) {
+      if (event.kind() != Kind.INVITE || !sought.admits(event)) continue;
+      found.add(event);
+      Event invitersName = context.holdings.lastProfileOf(event.id().author());
+      if (invitersName != null) found.add(invitersName);
+    }
+    return found.isEmpty()
+        ? Answer.bare(Answer.Form.SAME, whole, 0)
+        : selection(new ArrayList<>(found), whole);
+  }
+
+  private Answer selection(List<Event> all, boolean whole) {
+    List<Event> events = bounded(all);
+    List<Integer> names = hintsOf(events);
     return new Answer(
-        Answer.Form.LISTING, whole, names.size(), needsOf(names), names, List.of(), 0, null);
+            Answer.Form.LISTING, whole, names.size(), List.of(), names, List.of(), 0, null)
+        .restingOn(needsOf(events), idsOf(events));
+  }
+
+  private Answer withNeedsIfAsked(Answer answer, Question.Compare theirs) {
+    return theirs.withNeeds() ? withNeeds(answer, theirs.topic()) : answer;
+  }
+
+  /**
+   * @param topic tells which is meant, of two events with one hint
+   */
+  Answer withNeeds(Answer answer, int topic) {
+    List<Event> named = new ArrayList<>();
+    for (int hint : answer.names()) {
+      List<Event> alike = read(context.withHint(hint));
+      if (alike.size() > 1 && alike.stream().anyMatch(each -> HeldRooms.topicOf(each) == topic))
+        alike.removeIf(each -> HeldRooms.topicOf(each) != topic);
+      named.addAll(alike);
+    }
+    return answer.restingOn(needsOf(named), idsOf(named));
   }
 
   /**
    * The enrolments and acts that these events rest on, the deepest first. Only a holder can know
    * them: to find them by asking would take a round trip for each. Talk is left to its own listing.
    */
-  List<Integer> needsOf(List<Integer> names) {
-    Set<Integer> seen = new HashSet<>(names);
+  private List<EventId> needsOf(List<Event> named) {
+    Set<EventId> seen = new HashSet<>(idsOf(named));
     Set<DeviceId> devices = new LinkedHashSet<>();
-    List<Integer> needs = new ArrayList<>();
-    ArrayDeque<Integer> unread = new ArrayDeque<>(names);
-    while (!unread.isEmpty() && needs.size() < Answer.HINTS_MAX / 2) {
-      for (Event event : read(context.withHint(unread.remove()))) {
-        if (event instanceof RoomEvent signed) devices.add(signed.device());
-        for (EventId need : actsBehind(event)) {
-          if (!context.held.hasHint(need.hint()) || !seen.add(need.hint())) continue;
-          needs.add(need.hint());
-          unread.add(need.hint());
-        }
+    List<EventId> needs = new ArrayList<>();
+    ArrayDeque<Event> open = new ArrayDeque<>(named);
+    while (!open.isEmpty() && needs.size() < Answer.HINTS_MAX / 2) {
+      Event event = open.remove();
+      if (event instanceof RoomEvent signed) devices.add(signed.device());
+      for (EventId need : actsBehind(event)) {
+        if (!context.held.hasHint(need.hint()) || !seen.add(need)) continue;
+        for (Event held : read(context.withHint(need.hint())))
+          if (held.id().equals(need)) {
+            needs.add(need);
+            open.add(held);
+          }
       }
     }
     for (DeviceId device : devices) {
       List<Enrolment> enrolments = read(context.holdings.enrolments(device));
       // Of several, the one that fits is asked for by device.
       if (enrolments.size() <= OPENING_EVENTS)
-        for (int hint : hintsOf(enrolments))
-          if (context.held.hasHint(hint) && seen.add(hint)) needs.add(hint);
+        for (EventId id : idsOf(enrolments))
+          if (context.held.hasHint(id.hint()) && seen.add(id)) needs.add(id);
     }
     Collections.reverse(needs);
-    for (int hint : namesakesOf(devices.stream().map(DeviceId::user)))
-      if (seen.add(hint)) needs.add(hint);
+    for (EventId id : namesakesOf(devices.stream().map(DeviceId::user)))
+      if (seen.add(id)) needs.add(id);
     return bounded(needs);
   }
 
-  private List<Integer> namesakesOf(Stream<UserId> authors) {
+  private List<EventId> namesakesOf(Stream<UserId> authors) {
     return authors
         .distinct()
         .flatMap(author -> context.rooms.names.ofNamesake(author).stream())
-        .filter(context.held::hasHint)
         .distinct()
+        .flatMap(hint -> context.withHint(hint).stream())
+        .map(Event::id)
         .collect(Collectors.toList());
   }
 
@@ -292,7 +316,11 @@ final class QueryEvaluator {
     return hints;
   }
 
-  private static List<Integer> bounded(List<Integer> hints) {
-    return hints.subList(0, Math.min(hints.size(), Answer.HINTS_MAX));
+  private static List<EventId> idsOf(List<? extends Event> events) {
+    return events.stream().map(Event::id).collect(Collectors.toList());
+  }
+
+  private static <T> List<T> bounded(List<T> all) {
+    return all.subList(0, Math.min(all.size(), Answer.HINTS_MAX));
   }
 }

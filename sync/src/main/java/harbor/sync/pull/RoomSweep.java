@@ -89,7 +89,7 @@ final class RoomSweep extends Sweep {
       noteCount(page.sourceCount());
       expectAsCounted();
       page = null;
-      // A page's events pass for held if their hints are, but a creation is known by its whole id.
+      // If the page has not come, the creation may still be lacking under a hint that is held.
       if (room != null && context.held.hasHint(topic) && !context.holdings.holds(room))
         fetchJob.add(topic, source, true, false);
       // The page opens its gap with the next commit. Until then the backfill would pass for urgent.
@@ -111,9 +111,9 @@ final class RoomSweep extends Sweep {
   }
 
   @Override
-  void order(List<Integer> needs, List<Integer> lacking, boolean urgent, boolean spreads) {
+  void order(Answer answer, List<Integer> lacking, boolean urgent, boolean spreads) {
     named.addAll(lacking);
-    super.order(needs, lacking, urgent, spreads);
+    super.order(answer, lacking, urgent, spreads);
   }
 
   /** An event of another topic may share the hint of one that was named. */

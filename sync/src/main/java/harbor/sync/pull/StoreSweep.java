@@ -155,7 +155,7 @@ public final class StoreSweep extends Sweep {
   }
 
   @Override
-  void order(List<Integer> needs, List<Integer> hints, boolean urgent, boolean spreads) {
+  void order(Answer answer, List<Integer> hints, boolean urgent, boolean spreads) {
     lacking += hints.size();
     if (!owner.admits(lacking, surplus)) {
       fail();

@@ -218,7 +218,7 @@ abstract class Sweep extends Round {
           else if (answer.form() == Answer.Form.DIFFERENCE) settle(stretch, answer, now, urgent);
           else if (answer.form() == Answer.Form.LISTING) read(stretch, answer, now, urgent);
           else if (answer.form() == Answer.Form.NO_ROOM && !isOldestFirst) offerRoom();
-          else if (answer.form() == Answer.Form.TWINS) seekTwins(stretch, now);
+          else if (answer.form() == Answer.Form.TWINS) seekTwins(stretch, answer, now);
           else if (answer.form() == Answer.Form.UNKNOWN && listed == 0)
             narrow(stretch, answer, count, sums);
           else if (answer.form() != Answer.Form.SAME) fail();
@@ -231,10 +231,10 @@ abstract class Sweep extends Round {
   }
 
   /** Each side holds another event under one hint. Once few are left, all of them are fetched. */
-  private void seekTwins(Stretch stretch, RoomHints mine) {
+  private void seekTwins(Stretch stretch, Answer answer, RoomHints mine) {
     int count = mine.count(stretch.range);
     if (count <= questionsAtOnce() || !cut(stretch.range, questionsAtOnce(), 0, mine))
-      order(List.of(), mine.in(stretch.range), false, true);
+      order(answer, mine.in(stretch.range), false, true);
   }
 
   private void narrow(Stretch stretch, Answer answer, int count, int sums) {
@@ -289,7 +289,7 @@ abstract class Sweep extends Round {
     // Either they have come meanwhile, or the source holds a second event under one of these hints.
     int expected = answer.count() + answer.lacks().size() - answer.names().size();
     if (mine.count(stretch.range) > expected) lacking.removeAll(mine.among(stretch.range, lacking));
-    order(answer.needs(), lacking, urgent, spreads(stretch, answer));
+    order(answer, lacking, urgent, spreads(stretch, answer));
     List<Integer> onlyHere = mine.among(stretch.range, answer.lacks());
     noteSurplus(onlyHere.size(), onlyHere);
   }
@@ -319,7 +319,7 @@ abstract class Sweep extends Round {
         listing.needs().size() < LISTED_MIN
             || !listing.needs().stream().allMatch(context.held::hasHint);
     noteSurplus(mine.count(listed) - names.size() + lacking.size(), onlyHere);
-    order(listing.needs(), lacking, urgent, spreads(stretch, listing));
+    order(listing, lacking, urgent, spreads(stretch, listing));
     if (isAll) return;
     Range rest = range.without(listed).get(0);
     int lead = Math.max(0, listing.count() - names.size()) - mine.count(rest);
@@ -338,9 +338,10 @@ abstract class Sweep extends Round {
     return rest;
   }
 
-  void order(List<Integer> needs, List<Integer> lacking, boolean urgent, boolean spreads) {
+  void order(Answer answer, List<Integer> lacking, boolean urgent, boolean spreads) {
     if (lacking.isEmpty()) return;
-    fetchJob.addLacking(needs, source, urgent, false);
+    fetchJob.addLacking(answer.needs(), source, urgent);
+    fetchJob.check(answer, source, urgent);
     for (int hint : lacking) fetchJob.add(hint, source, urgent, spreads);
   }
 

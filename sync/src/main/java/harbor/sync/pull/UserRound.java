@@ -28,8 +28,7 @@ final class UserRound extends Round {
         new Question.Mine(context.self(), QueryEvaluator.sumOf(own)),
         urgent,
         answer -> {
-          fetchJob.addLacking(answer.needs(), source, urgent, false);
-          fetchJob.addLacking(answer.names(), source, urgent, false);
+          fetchJob.addLacking(answer, source, urgent);
           if (answer.whole() && answer.form() == Answer.Form.LISTING)
             giveBack(own, new HashSet<>(answer.names()), lackedByServer);
         });

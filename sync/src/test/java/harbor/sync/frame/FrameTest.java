@@ -59,6 +59,9 @@ class FrameTest {
         new Item.RoomTimeQuery(to, id),
         new Item.RoomTimeAnswer(to, id, 1, 2, 3),
         new Item.WhoIs(to, List.of(Samples.CY.id()), true),
+        new Item.Have(Item.Tone.OWED, List.of(id.hint()), IdChecksum.of(List.of(id))),
+        new Item.Query(
+            to, 1, 0, false, 0, new Question.Invitations(Samples.CY.id(), 2, List.of(3))),
         new Item.Query(to, 1, 2, true, 3, 4, new Question.Wanted(Samples.CY.id(), 5)),
         new Item.Query(to, 1, 0, false, 0, new Question.Mail(Samples.CY.id(), 2, List.of(3))));
   }

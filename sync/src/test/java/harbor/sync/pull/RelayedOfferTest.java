@@ -31,7 +31,8 @@ class RelayedOfferTest {
   @Test
   void itIsNamedToAnotherChildThatWantsTheRoom() {
     passOfferUp(ROOM);
-    assertThat(radio.sent(Item.Have.class)).contains(new Item.Have(Item.Tone.OWED, HINTS));
+    assertThat(radio.sent(Item.Have.class))
+        .anyMatch(have -> have.tone() == Item.Tone.OWED && have.hints().equals(HINTS));
     assertThat(relay.sync.heldCount()).isOne();
   }
 

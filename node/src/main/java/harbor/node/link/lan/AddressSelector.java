@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * announcements are heard, it trades the oldest for a new one on a sign of another group, and
  * rarely otherwise, so that two groups that formed apart do not stay apart. Where it hears of
  * nobody, it falls back on a {@link SubnetScan}. A peer that passes nothing on is kept, but counts
- * for none of this. While a configured one fails its challenge, the others do not suffice.
- * While one is silent, it may be all that joined this star to another, so the node bridges: it
- * keeps two peers that are not known to be of its star.
+ * for none of this. While a configured one fails its challenge, the others do not suffice. While
+ * one is silent, it may be all that joined this star to another, so the node bridges: it keeps two
+ * peers that are not known to be of its star.
  */
 final class AddressSelector {
   static final int CHOSEN_MAX = 4;
@@ -347,7 +347,8 @@ final class AddressSelector {
 
   private boolean isOfOwnStar(InetSocketAddress address) {
     return bridges
-        && contacts.values().stream().anyMatch(each -> isCentre(each) && each.hasIntroduced(address));
+        && contacts.values().stream()
+            .anyMatch(each -> isCentre(each) && each.hasIntroduced(address));
   }
 
   /**
@@ -376,7 +377,11 @@ final class AddressSelector {
   private List<Contact> chosen(long nowMillis) {
     List<Contact> chosen = new ArrayList<>(contacts.values());
     chosen.removeIf(
-        each -> each.configured || each.isOverdue(nowMillis) || peers.isFailing(each.address) || isOfOwnStar(each.address));
+        each ->
+            each.configured
+                || each.isOverdue(nowMillis)
+                || peers.isFailing(each.address)
+                || isOfOwnStar(each.address));
     return chosen;
   }
 }
