@@ -41,11 +41,11 @@ public final class Handover {
   }
 
   boolean isWaiting() {
-    return devices.isWaiting()
-        || accounts.isWaiting()
-        || Files.exists(events)
-        || Files.exists(unsent)
-        || Files.exists(carried);
+    return devices.isWaiting() || accounts.isWaiting() || hasEvents();
+  }
+
+  boolean hasEvents() {
+    return Files.exists(events) || Files.exists(unsent) || Files.exists(carried);
   }
 
   /**

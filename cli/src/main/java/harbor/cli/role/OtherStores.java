@@ -1,10 +1,12 @@
 package harbor.cli.role;
 
 import harbor.assembly.Assembly;
+import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.folder.Bundle;
 import harbor.node.folder.Scratch;
 import harbor.node.monitor.Chore;
+import harbor.node.recovery.DebtLedger;
 import harbor.node.store.Codec;
 import harbor.node.store.Note;
 import harbor.node.store.Salvage;
@@ -59,11 +61,30 @@ final class OtherStores {
   private final Path data;
   private final Assembly assembly;
   private final CompletableFuture<?> end;
+  private final List<StoreAside> passedOver = new ArrayList<>();
 
   private OtherStores(Path data, Assembly assembly, CompletableFuture<?> end) {
     this.data = data;
     this.assembly = assembly;
     this.end = end;
+  }
+
+  /** Tells the node of any store that it has yet to read. It must know that before it serves. */
+  static void declareDebt(Path data, Node node) {
+    try {
+      for (StoreAside store : StoreAside.allIn(data, unreadable -> {})) {
+        Note<String> note = noteOn(store, data);
+        String version = store.version();
+        node.tell(
+            replica -> {
+              String noted = note.readOr(replica, "");
+              if (!noted.equals(version) && !noted.equals(MOVED + version))
+                replica.debts().setTakingIn(OtherStores.class, true);
+            });
+      }
+    } catch (IOException e) {
+      node.tell(replica -> replica.debts().setTakingIn(OtherStores.class, true));
+    }
   }
 
   /**
@@ -122,12 +143,30 @@ final class OtherStores {
     try {
       if (ask(replica -> replica.history().end() != null)) deleteAll(data, assembly.device());
       else forEach(data, this::review, this::passOver);
+      awaitThosePassedOver();
     } catch (CancellationException stopped) {
       LOG.debug("The node has stopped, so its next start goes on with the other stores");
+    } finally {
+      if (!end.isDone())
+        assembly.node().tell(replica -> replica.debts().setTakingIn(OtherStores.class, false));
     }
   }
 
+  /** They may hold what the node has lost, as a gateway may that is switched off. */
+  private void awaitThosePassedOver() {
+    for (long waited = 0; waited < DebtLedger.WAIT_MILLIS_MAX; waited += RETRY_MILLIS) {
+      passedOver.removeIf(store -> !Files.exists(store.database()));
+      if (passedOver.isEmpty() || !ask(replica -> replica.debts().hasLostEvents())) return;
+      pause();
+    }
+  }
+
+  private void pause() {
+    await(new CompletableFuture<>().completeOnTimeout(true, RETRY_MILLIS, TimeUnit.MILLISECONDS));
+  }
+
   private void passOver(Path folder, String why) {
+    passedOver.add(new StoreAside(folder));
     LOG.warn("The store in {} stays for now: {}", folder, why);
     remind(
         folder,
@@ -183,7 +222,10 @@ final class OtherStores {
         Handover handover = handoverIn(scratch);
         handover.give(whole, true);
         consume(handover);
-        return holdsAll(whole.events()::forEachEvent);
+        if (!holdsAll(whole.events()::forEachEvent)) return false;
+        long logEnd = whole.events().latestArrival();
+        assembly.node().tell(replica -> replica.debts().noteTakenIn(logEnd));
+        return true;
       } catch (StorageException unreadable) {
         try (SpilledEvents events = new SpilledEvents(scratch.folder().resolve("events"))) {
           Handover handover = handoverIn(scratch);
@@ -212,7 +254,7 @@ final class OtherStores {
     Restorer restorer = new Restorer(handover, assembly, end);
     for (restorer.consume(); handover.isWaiting(); restorer.consume()) {
       if (ask(replica -> replica.status().storageFull())) throw new IOException("the node is full");
-      await(new CompletableFuture<>().completeOnTimeout(true, RETRY_MILLIS, TimeUnit.MILLISECONDS));
+      pause();
     }
   }
 

@@ -12,6 +12,7 @@ final class Restorer {
   private final Assembly assembly;
   private final CompletableFuture<?> end;
   private final List<Importer> importers;
+  private boolean mayBeOwed = true;
 
   /**
    * @param end completes when the node has died, or is to stop
@@ -26,6 +27,20 @@ final class Restorer {
             new Importer(handover.unsent, handover.venue, node, end, Replica::restoreUnsent),
             new Importer(handover.carried, handover.venue, node, end, Replica::adopt),
             new Importer(handover.events, handover.venue, node, end));
+  }
+
+  /** Tells the node whether events are waiting for it. It must know that before it serves. */
+  static boolean declareDebt(Handover handover, Node node) {
+    boolean isOwed = handover.hasEvents();
+    node.tell(replica -> replica.debts().setTakingIn(Restorer.class, isOwed));
+    return isOwed;
+  }
+
+  /** As {@link #consume}, and the node does not call its history whole meanwhile. */
+  void poll() {
+    if (handover.hasEvents()) mayBeOwed |= declareDebt(handover, assembly.node());
+    consume();
+    if (mayBeOwed) mayBeOwed = declareDebt(handover, assembly.node());
   }
 
   /** What fails is tried again at the next call. */

@@ -214,6 +214,9 @@ abstract class RoleCommand implements Callable<Integer> {
             Clock.skewed(skewMillis))) {
       assembly.keepFilesIn(data.resolve(DataFolder.FILES));
       if (isServer()) assembly.keepHostedDevicesIn(data.resolve("hosted-devices"));
+      Handover handover = new Handover(data, device.venue());
+      Restorer.declareDebt(handover, assembly.node());
+      OtherStores.declareDebt(data, assembly.node());
       List<String> facts = new ArrayList<>();
       facts.add("Matrix API on " + openApi(assembly, launch));
       openLinks(assembly, facts::add);
@@ -229,7 +232,7 @@ abstract class RoleCommand implements Callable<Integer> {
         importers.add(new Importer(file, device.venue(), node, end, Replica::importEvent));
       for (Importer importer : importers) importer.start();
       for (Path file : imports) KnownNodes.noteImport(file, data);
-      Restorer restorer = new Restorer(new Handover(data, device.venue()), assembly, end);
+      Restorer restorer = new Restorer(handover, assembly, end);
       OtherStores.takeIn(data, assembly, end);
       HeardFile heard = new HeardFile(data, Clock.SYSTEM);
       GatewaysFile gateways = new GatewaysFile(data);
@@ -238,7 +241,7 @@ abstract class RoleCommand implements Callable<Integer> {
         if (!end.isDone()) announce(facts, device);
         while (!endsSoon(end)) {
           importers.forEach(Importer::poll);
-          restorer.consume();
+          restorer.poll();
           poll();
           lag.say(lagOf(node));
           heard.say(answerOf(node, Replica::lastHeardAt, OptionalLong.empty()));
