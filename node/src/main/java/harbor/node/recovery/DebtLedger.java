@@ -100,7 +100,9 @@ public final class DebtLedger {
 
   /** All of a store has been taken in, whose log had this end. It may be the one that was lost. */
   public void noteTakenIn(long logEnd) {
-    if (hasLostEvents() && logEnd != 0 && logEnd == loss.logEnd()) settle(true);
+    if (!hasLostEvents() || logEnd == 0 || logEnd != loss.logEnd()) return;
+    state.provedWhole();
+    settle(true);
   }
 
   public boolean hasLostEvents() {
@@ -145,7 +147,7 @@ public final class DebtLedger {
     if (!storage.isHost) return;
     enterOwnEvidence();
     if (storage.isHome) enterOthersEvidence(siblings);
-    servers.review(!loss.isOpen(), now);
+    servers.review(!loss.isOpen() && ofHome != Continuity.LOST, now);
     if (storage.history().end() != null) settle(false);
     else if (!storage.isHome) followHome(now);
     if (loss.isOpen()) collect(siblings, now);
@@ -203,7 +205,7 @@ public final class DebtLedger {
    */
   private void settle(boolean isProved) {
     // Otherwise the marks would still call the store old at a restart in the next minutes.
-    if (isProved && loss.isCertain()) state.provedWhole();
+    if (isProved && state.storeAge() == StoreAge.OLD && !state.knowsOfLoss()) state.provedWhole();
     loss = Loss.NONE;
     isStartEntered = true;
   }
@@ -218,17 +220,28 @@ public final class DebtLedger {
     if ((!wasCounted && !homeLag.hearsHome()) || state.awaitsHome()) return;
     boolean vouches =
         ofHome == Continuity.UNBROKEN || (!loss.isOpen() && ofHome != Continuity.LOST);
-    if (vouches && intakes.isEmpty()) settle(false);
+    if (vouches && intakes.isEmpty()) settle(ofHome == Continuity.UNBROKEN);
     else if (loss.isOpen()) loss = loss.refilled();
   }
 
   /** Gateways read one another's logs only for a loss, and once sync has done the filling. */
   private void tellNeighbours() {
-    boolean mayRead = !homeLag.hearsHome() && (state.hasBeenLevel() || !state.isUnproved());
-    boolean followsAnUnbrokenHome = ofHome == Continuity.UNBROKEN && !state.awaitsHome();
-    logs.neighbours.setClaim(
-        loss.isOpen() ? Claim.OWES : followsAnUnbrokenHome ? Claim.LEVEL_WITH_HOME : Claim.WHOLE,
-        mayRead);
+    boolean relays = homeLag.hearsHome() && ofHome == Continuity.LOST;
+    boolean mayRead = relays || !homeLag.hearsHome();
+    Claim claim = Claim.WHOLE;
+    if (loss.isOpen()) claim = Claim.OWES;
+    else if (relays) claim = Claim.RELAYS;
+    else if (ofHome == Continuity.UNBROKEN && !state.awaitsHome()) claim = Claim.LEVEL_WITH_HOME;
+    logs.neighbours.setClaim(claim, mayRead && (state.hasBeenLevel() || !state.isUnproved()));
+    if (relays) logs.relay(neighboursRead());
+  }
+
+  private Set<UserId> neighboursRead() {
+    Set<UserId> read = new TreeSet<>();
+    for (NeighbourLogs.Read each : logs.neighbours.read())
+      if (servers.speaksForItsBadge(each.device(), each.isUntried()))
+        read.add(each.device().user());
+    return read;
   }
 
   private void collect(Siblings siblings, long now) {
@@ -247,6 +260,7 @@ public final class DebtLedger {
   private boolean hearAtHome(Siblings siblings, long now) {
     for (GatewayLogs.Peer each : logs.peers()) {
       UserId badge = each.device().user();
+      loss = loss.having(each.logs().source.relayed());
       if (loss.heard().contains(badge)) continue;
       boolean isUntried = loss.isCertain() && each.logs().source.isAskerUntried();
       if (!servers.speaksForItsBadge(each.device(), isUntried)) continue;

@@ -7,5 +7,11 @@ public enum Claim {
   /** It may have lost events, and reads its neighbours' logs for that reason. */
   OWES,
   /** It is whole, and holds all that an unbroken home server had when the exchange began. */
-  LEVEL_WITH_HOME
+  LEVEL_WITH_HOME,
+  /** It is whole, and reads its neighbours' logs for a home server that has lost events. */
+  RELAYS;
+
+  boolean asks() {
+    return this == OWES || this == RELAYS;
+  }
 }

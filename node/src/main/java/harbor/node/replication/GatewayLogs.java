@@ -11,6 +11,7 @@ import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
 import harbor.sync.Progress;
 import harbor.sync.SideChannel;
 import harbor.sync.custody.PairwiseMac;
@@ -22,6 +23,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +78,9 @@ public final class GatewayLogs {
 
   /** At a gateway, the home server that it last dialled, though the line may have failed since. */
   private @Nullable Peer dialled;
+
+  /** This log's end when each neighbour's had been read, since that stream opened. */
+  private final Map<UserId, Long> relayedAt = new TreeMap<>();
 
   /** When the last event of a backlog came. */
   private long fedAt = Timers.LONG_AGO;
@@ -132,8 +138,28 @@ public final class GatewayLogs {
     Peer peer = new Peer(other, logs, clock.steadyMillis());
     peers.put(other.device, peer);
     other.standing().isOnTheLine = other.lane.isStream();
-    if (!storage.isHome && other.lane.isStream()) dialled = peer;
+    if (!storage.isHome && other.lane.isStream()) {
+      dialled = peer;
+      relayedAt.clear();
+      neighbours.doubt(clock.steadyMillis());
+    }
     return peer;
+  }
+
+  /**
+   * Tells the home server of gateways whose logs have been read here, each as soon as that server
+   * holds all that this one did then.
+   */
+  public void relay(Collection<UserId> read) {
+    if (dialled == null) return;
+    for (UserId each : read) relayedAt.putIfAbsent(each, log.arrivals().latestArrival());
+    long held = acknowledgedByHome();
+    dialled.reader().relayed =
+        relayedAt.entrySet().stream()
+            .filter(each -> each.getValue() <= held)
+            .map(Map.Entry::getKey)
+            .limit(LogMessage.RELAYED_MAX)
+            .collect(Collectors.toList());
   }
 
   /** A home server that has lost its whole folder has a new device, and must be shown the mark. */

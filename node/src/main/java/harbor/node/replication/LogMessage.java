@@ -1,5 +1,6 @@
 package harbor.node.replication;
 
+import harbor.room.identity.UserId;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import java.util.List;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** What two servers say to compare their logs: see docs/links.md. */
 interface LogMessage {
   int IDS_MAX = 750;
+  int RELAYED_MAX = 256;
 
   /** More than a page has besides its ids. */
   int OVERHEAD_BYTES = 24;
@@ -21,6 +23,7 @@ interface LogMessage {
    * @param isUntried see {@link Log#isUntried}
    * @param maySkip the page may skip
    * @param claim what the asker says of its own history
+   * @param relayed gateways whose logs the asker has read, and all of whose events the other holds
    */
   record Ask(
       int serial,
@@ -29,14 +32,16 @@ interface LogMessage {
       boolean isFirst,
       boolean isUntried,
       boolean maySkip,
-      Claim claim)
+      Claim claim,
+      List<UserId> relayed)
       implements LogMessage {
     @Override
     public byte[] encode() {
       WireWriter out = start(1, serial, mark);
       int flags =
           (isFirst ? 1 : 0) | (isUntried ? 2 : 0) | (maySkip ? 4 : 0) | claim.ordinal() << 3;
-      return out.fixed(Long.BYTES, latest).u8(flags).toBytes();
+      out.fixed(Long.BYTES, latest).u8(flags | (relayed.isEmpty() ? 0 : 32));
+      return (relayed.isEmpty() ? out : out.list(relayed, UserId::write)).toBytes();
     }
   }
 
@@ -82,8 +87,9 @@ interface LogMessage {
           serial, mark, in.bool(), in.bool(), in.list(IDS_MAX, each -> each.fixed(Long.BYTES)));
     long latest = in.fixed(Long.BYTES);
     int flags = in.u8();
-    Claim claim = Claim.values()[(flags >> 3 & 3) % Claim.values().length];
+    Claim claim = Claim.values()[flags >> 3 & 3];
+    List<UserId> relayed = (flags & 32) == 0 ? List.of() : in.list(RELAYED_MAX, UserId::read);
     return new Ask(
-        serial, mark, latest, (flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0, claim);
+        serial, mark, latest, (flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0, claim, relayed);
   }
 }

@@ -1,6 +1,8 @@
 package harbor.node.replication;
 
+import harbor.room.identity.UserId;
 import harbor.sync.time.Timers;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ public final class LogReader {
 
   LogExchange.@Nullable Standby standby;
   Claim claim = Claim.WHOLE;
+  List<UserId> relayed = List.of();
 
   private final Log log;
   private final LogTail tail;
@@ -38,6 +41,7 @@ public final class LogReader {
   private long retryMillis;
   private boolean saidUntried;
   private Claim saidClaim = Claim.WHOLE;
+  private List<UserId> saidRelayed = List.of();
   private LogMessage.@Nullable Page page;
   private int placedOfPage;
   private boolean isAnswered;
@@ -118,15 +122,19 @@ public final class LogReader {
     review(now);
     long pressedUntil = skippedInVainAt + PRESSED_GAP_MILLIS;
     if (standby != null && standby.isPressed() && now < pressedUntil) return pressedUntil;
-    if (page == null && (now >= askAt || saidUntried != log.isUntried() || saidClaim != claim)) {
+    boolean hasNews =
+        saidUntried != log.isUntried() || saidClaim != claim || !saidRelayed.equals(relayed);
+    if (page == null && (now >= askAt || hasNews)) {
       askAt = now + retryMillis;
       retryMillis = Math.min(2 * retryMillis, RETRY_MILLIS_MAX);
       saidUntried = log.isUntried();
       saidClaim = claim;
+      saidRelayed = relayed;
       boolean maySkip = standby != null && now - skippedInVainAt >= SKIP_GAP_MILLIS;
       long latest = log.arrivals().latestArrival();
       out.accept(
-          new LogMessage.Ask(serial, mark, latest, !isAnswered, saidUntried, maySkip, claim));
+          new LogMessage.Ask(
+              serial, mark, latest, !isAnswered, saidUntried, maySkip, claim, relayed));
     }
     return askAt;
   }

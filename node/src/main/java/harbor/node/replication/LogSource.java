@@ -2,6 +2,7 @@ package harbor.node.replication;
 
 import harbor.room.event.EventId;
 import harbor.room.graph.ArrivalOrder;
+import harbor.room.identity.UserId;
 import harbor.sync.time.BoundedMap;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
@@ -178,6 +179,11 @@ public final class LogSource {
   /** What the other last said of its store: see {@link Log#isUntried}. */
   public boolean isAskerUntried() {
     return last == null || last.isUntried();
+  }
+
+  /** Gateways whose events the other has passed on, having read their logs on this connection. */
+  public List<UserId> relayed() {
+    return last == null ? List.of() : last.relayed();
   }
 
   LogMessage.@Nullable Ask lastAsk() {

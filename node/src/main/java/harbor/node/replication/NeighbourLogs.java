@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.function.LongPredicate;
 
 /**
- * Runs a {@link LogExchange} between two gateways for as long as one of them has a loss to make
- * good. At other times each would name every event to every other for nothing.
+ * Runs a {@link LogExchange} between two gateways for as long as one of them, or its home server,
+ * has a loss to make good. At other times each would name every event to every other for nothing.
  */
 public final class NeighbourLogs {
   private static final long SEARCH_GAP_MILLIS = 2_000;
@@ -51,7 +51,7 @@ public final class NeighbourLogs {
 
   /**
    * @param most what it may claim, as far as its home server's log bears that out
-   * @param maySeek whether it may begin an exchange, if it owes
+   * @param maySeek whether it may begin an exchange, if its claim calls for one
    */
   public void setClaim(Claim most, boolean maySeek) {
     this.own = most;
@@ -73,7 +73,7 @@ public final class NeighbourLogs {
     Exchange exchange = exchanges.get(from.device);
     if (exchange == null) {
       if (!(LogMessage.decode(datagram) instanceof LogMessage.Ask ask)) return;
-      if (ask.claim() != Claim.OWES) return;
+      if (!ask.claim().asks()) return;
       exchange = open(from, now);
     }
     exchange.heardAt = now;
@@ -92,6 +92,11 @@ public final class NeighbourLogs {
     for (Exchange each : exchanges.values()) each.logs.source.notePlaced(shortId, arrival, now);
   }
 
+  /** What has been read so far counts for nothing. */
+  void doubt(long now) {
+    for (Exchange each : exchanges.values()) each.logs.reader.doubt(now);
+  }
+
   boolean areAny() {
     return !exchanges.isEmpty();
   }
@@ -99,7 +104,7 @@ public final class NeighbourLogs {
   /** Returns when it must be called again. */
   long advance(long now) {
     exchanges.values().removeIf(each -> isOver(each, now));
-    long dueAt = own == Claim.OWES && maySeek ? searchIfDue(now) : Timers.NEVER;
+    long dueAt = own.asks() && maySeek ? searchIfDue(now) : Timers.NEVER;
     for (Exchange each : exchanges.values()) {
       LogReader reader = each.logs.reader;
       boolean isBorneOut = reader.claim == own || isLevelWithHomeAsOf.test(each.openedAt);
@@ -112,7 +117,7 @@ public final class NeighbourLogs {
   private boolean isOver(Exchange exchange, long now) {
     return !exchange.way.lane.isOpen()
         || now - exchange.heardAt > GatewayLogs.GONE_MILLIS
-        || (own != Claim.OWES && claimOf(exchange) != Claim.OWES);
+        || (!own.asks() && !claimOf(exchange).asks());
   }
 
   private long searchIfDue(long now) {
@@ -120,6 +125,8 @@ public final class NeighbourLogs {
       searchedAt = now;
       for (Neighbour each : channel.side().neighbours()) {
         if (!each.lane.isOpen() || !channel.hasRole(each.device, Role.GATEWAY)) continue;
+        // The home server reads those itself.
+        if (own == Claim.RELAYS && each.saysOnline()) continue;
         Exchange known = exchanges.get(each.device);
         boolean isWider = known != null && bytesMaxFor(each) > bytesMaxFor(known.way);
         if (known == null || (isWider && each.silentMillis() <= known.way.silentMillis()))
