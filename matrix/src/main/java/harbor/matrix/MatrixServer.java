@@ -65,7 +65,7 @@ public final class MatrixServer implements AutoCloseable {
       EventLoopGroup loops)
       throws IOException {
     Sessions sessions = new Sessions(node, password, ledger, clock);
-    AccountData accountData = new AccountData(node, clock);
+    AccountData accountData = new AccountData(node);
     sessions.watchCalls(accountData::noteGuest);
     Routes routes =
         Api.routes(

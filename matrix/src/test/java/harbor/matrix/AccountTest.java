@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.session.AccountData;
-import harbor.node.time.Clock;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -81,7 +80,7 @@ class AccountTest {
     ana.put(DATA + "one", large);
     String saved = json("{'': {'one': {}, 'two': " + large + "}}").toString();
 
-    new AccountData(phone.node(), Clock.SYSTEM).restore("account/u17", saved).join();
+    new AccountData(phone.node()).restore("account/u17", saved).join();
 
     assertThat(List.of(ana.get(DATA + "one"), ana.get(DATA + "two"))).containsOnly(json(large));
     // Together they are beyond the bound, which refuses only more.

@@ -42,7 +42,7 @@ final class Cable implements Link {
 
   @Override
   public Medium medium() {
-    return Medium.WIFI;
+    return isShared ? Medium.WIFI : Medium.INTERNET;
   }
 
   @Override

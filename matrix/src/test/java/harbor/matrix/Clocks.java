@@ -22,6 +22,11 @@ public final class Clocks {
 
   /** Both readings, or the node would take a change of the lag for a jump of its wall clock. */
   static Clock behindBy(LongSupplier millis) {
+    return behindBy(millis, 0);
+  }
+
+  /** With a wall clock that is slow besides. */
+  static Clock behindBy(LongSupplier millis, long slowMillis) {
     return new Clock() {
       @Override
       public long steadyMillis() {
@@ -30,7 +35,7 @@ public final class Clocks {
 
       @Override
       public long wallMillis() {
-        return System.currentTimeMillis() - millis.getAsLong();
+        return System.currentTimeMillis() - millis.getAsLong() - slowMillis;
       }
     };
   }

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.session.AccountData;
 import harbor.node.Node;
+import harbor.node.Replica;
+import harbor.node.store.AccountNotes;
 import harbor.node.store.Codec;
 import harbor.node.store.Note;
-import harbor.node.time.Clock;
 import harbor.room.Action;
 import harbor.room.event.JoinRule;
 import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.List;
@@ -158,11 +160,10 @@ class OwnStateTest {
     olga.erases(ben.user());
     olga.tells(east.phone);
 
-    new AccountData(east.phone.node(), Clock.SYSTEM)
-        .restore("account/u18", "{\"\": {\"one\": {}}}")
-        .join();
+    new AccountData(east.phone.node()).restore("account/u18", "{\"\": {\"one\": {}}}").join();
 
-    assertThat(east.phone.node().ask(it -> AccountData.of(it, ben.user())).join()).isEmpty();
+    assertThat(east.phone.node().ask(it -> AccountData.of(it, ben.user()).items()).join())
+        .isEmpty();
   }
 
   @ParameterizedTest
@@ -213,6 +214,48 @@ class OwnStateTest {
 
     await(() -> east.ignored().equals(Set.of("@u21:harbor")));
     await(() -> west.ignored().equals(Set.of("@u21:harbor")));
+  }
+
+  @Test
+  void aHostThatLacksHerRecordUndoesNoRuleOrTagButThoseThatSheNames() {
+    String rules = "/pushrules/global/";
+    String tags = OWN + "/rooms/" + ROOM + "/tags";
+    String message = rules + "underride/.m.rule.message";
+    east.ana.put(rules + "room/!one:a", "{'actions': []}");
+    east.ana.put(rules + "room/!two:a?after=!one:a", "{'actions': []}");
+    east.ana.put(message + "/actions", "{'actions': []}");
+    east.ana.put(message + "/enabled", "{'enabled': false}");
+    for (String tag : List.of("u.kept", "u.dropped")) east.ana.put(tags + "/" + tag, "{}");
+    long then = east.phone.node().ask(Replica::venueMillis).join();
+    await(() -> west.phone.node().ask(Replica::venueMillis).join() > then + 5);
+    west.ana.put(rules + "room/!three:a", "{'actions': []}");
+    west.ana.put(message + "/enabled", "{'enabled': true}");
+    west.ana.put(tags + "/u.new", "{}");
+    west.ana.call("DELETE", tags + "/u.dropped", "").ok();
+
+    start(east, west);
+
+    await(() -> List.of(rules, tags).stream().allMatch(it -> east.at(it).equals(west.at(it))));
+    assertThat(east.at(rules).path("room").findValuesAsText("rule_id"))
+        .containsExactly("!three:a", "!one:a", "!two:a");
+    assertThat(east.at(message).path("actions")).isEmpty();
+    assertThat(east.at(message).path("enabled").asBoolean()).isTrue();
+    assertThat(east.at(tags)).isEqualTo(Client.json("{'tags': {'u.kept': {}, 'u.new': {}}}"));
+  }
+
+  @Test
+  void aGatewayWithASlowClockDatesABlockByTheVenuesTime() {
+    long began = System.currentTimeMillis();
+    try (Phone home = new Phone(Badges.device(3, Role.HOME, "Home"));
+        Phone slow = new Phone(Badges.device(4, Role.GATEWAY, "Slow"), 86_400_000)) {
+      Cable.connectDirectly(home.node(), slow.node());
+      await(() -> slow.node().ask(Replica::venueMillis).join() > began);
+      Client ana = new Browser(17, "Ana").signIn(slow);
+
+      ana.put(IGNORED, "{'ignored_users': {'@u20:harbor': {}}}");
+
+      assertThat(ana.get(CHOICES).at("/block @u20:harbor/0").asLong()).isGreaterThan(began);
+    }
   }
 
   @Test
@@ -274,7 +317,15 @@ class OwnStateTest {
       east.ana.put(CHOICES, "{" + String.join(",", entries) + "}");
     }
 
-    int bytes = east.phone.node().ask(it -> String.valueOf(it.note("account/u17")).length()).join();
+    int bytes =
+        east.phone
+            .node()
+            .ask(
+                it ->
+                    AccountNotes.allOf(new UserId(17), it).stream()
+                        .mapToInt(note -> note.readOr(it, "").length())
+                        .sum())
+            .join();
     assertThat(bytes).isLessThan((160 + 96 + 8) * 1024);
     assertThat(east.ignored()).containsExactly("@u20:harbor");
     assertThat(east.at(READ.replace(ROOM, "!%040x:harbor".formatted(59))).has("upTo")).isTrue();

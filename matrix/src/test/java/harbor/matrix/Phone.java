@@ -3,6 +3,7 @@ package harbor.matrix;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.matrix.session.AccountData;
 import harbor.matrix.session.DeviceLedger;
 import harbor.matrix.view.Ids;
 import harbor.node.Listener;
@@ -42,6 +43,7 @@ final class Phone implements AutoCloseable {
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final Device device;
+  private final long slowMillis;
   private final AtomicLong agoMillis = new AtomicLong();
   private MemoryStore disk = new MemoryStore();
   private DeviceLedger ledger = new DeviceLedger();
@@ -56,6 +58,12 @@ final class Phone implements AutoCloseable {
   }
 
   Phone(Device device) {
+    this(device, 0);
+  }
+
+  /** With a wall clock that is so slow. */
+  Phone(Device device, long slowMillis) {
+    this.slowMillis = slowMillis;
     this.device = device;
     start();
   }
@@ -71,7 +79,7 @@ final class Phone implements AutoCloseable {
   private void start() {
     // A node that has just started holds its sends, so this one is told that it started long ago.
     agoMillis.set(60_000);
-    Clock clock = Clocks.behindBy(agoMillis::get);
+    Clock clock = Clocks.behindBy(agoMillis::get, slowMillis);
     replica = new Replica(device, disk, Notary.PLAIN, clock, new Random(user().number()));
     node = new Node(replica);
     agoMillis.set(0);
@@ -191,6 +199,10 @@ final class Phone implements AutoCloseable {
 
   Node node() {
     return node;
+  }
+
+  AccountData accountData() {
+    return server.accountData();
   }
 
   UserId user() {

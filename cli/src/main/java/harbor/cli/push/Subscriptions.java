@@ -9,6 +9,7 @@ import harbor.matrix.http.MatrixError;
 import harbor.node.Replica;
 import harbor.node.store.Codec;
 import harbor.node.store.Note;
+import harbor.node.store.PersonalNotes;
 import harbor.room.Refused;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
@@ -34,9 +35,6 @@ final class Subscriptions {
               text -> BitSet.valueOf(Base64.getDecoder().decode(text)),
               bits -> Base64.getEncoder().encodeToString(bits.toByteArray())));
 
-  /** JSON, by the tags of the user's devices. */
-  private static final Note<String> SUBSCRIPTIONS = new Note<>("push ", Codec.TEXT);
-
   private static final int DEVICES_MAX = 4;
 
   private final Replica replica;
@@ -60,7 +58,7 @@ final class Subscriptions {
   }
 
   List<Subscription> of(UserId user) {
-    List<Subscription> all = read(user, SUBSCRIPTIONS.of(user).read(replica));
+    List<Subscription> all = read(user, PersonalNotes.PUSH.of(user).read(replica));
     all.removeIf(each -> replica.history().isRevoked(each.device()));
     return all;
   }
@@ -86,13 +84,15 @@ final class Subscriptions {
 
   /** Unless the device has subscribed anew meanwhile. */
   void remove(Subscription gone) {
+    // An erased person's note must not be written anew.
+    if (replica.history().isRevoked(gone.device())) return;
     revise(gone.device().user(), all -> all.remove(gone), refusal -> {});
   }
 
   private void revise(
       UserId user, Consumer<List<Subscription>> change, Consumer<@Nullable Refused> then) {
     replica.reviseNote(
-        SUBSCRIPTIONS.of(user),
+        PersonalNotes.PUSH.of(user),
         note -> {
           List<Subscription> all = read(user, note);
           change.accept(all);
@@ -112,7 +112,7 @@ final class Subscriptions {
       for (String tag : byTag.names())
         all.add(new Subscription(new DeviceId(user, Integer.parseInt(tag)), byTag.object(tag)));
     } catch (MatrixError unreadable) {
-      LOG.warn("The note {} cannot be read, and is skipped", SUBSCRIPTIONS.of(user));
+      LOG.warn("The note {} cannot be read, and is skipped", PersonalNotes.PUSH.of(user));
     }
     return all;
   }

@@ -1,6 +1,5 @@
 package harbor.cli.role;
 
-import harbor.matrix.session.AccountData;
 import harbor.matrix.session.Devices;
 import harbor.node.folder.PrivateFiles;
 import harbor.node.store.AccountNotes;
@@ -46,7 +45,8 @@ public final class RestoredNotes {
   }
 
   public static RestoredNotes ofAccounts(Path data) {
-    return new RestoredNotes(data.resolve("restored-accounts"), AccountNotes.ALL.key());
+    return new RestoredNotes(
+        data.resolve("restored-accounts"), AccountNotes.CHOICES.key(), AccountNotes.MARKS.key());
   }
 
   /** The notes of both kinds on those whom the events enrol. */
@@ -55,8 +55,9 @@ public final class RestoredNotes {
     for (Event each : events) {
       if (!(each instanceof Enrolment enrolment)) continue;
       UserId user = enrolment.author();
-      for (Note<String> name :
-          List.of(Devices.noteOf(user), Devices.EARLIER_NOTES.of(user), AccountData.noteOf(user))) {
+      List<Note<String>> names = AccountNotes.allOf(user, store);
+      names.addAll(List.of(Devices.noteOf(user), Devices.EARLIER_NOTES.of(user)));
+      for (Note<String> name : names) {
         String note = name.read(store);
         if (note != null) notes.put(name.key(), Set.of(note));
       }

@@ -16,7 +16,7 @@ public final class IgnoreList {
 
   /** On the node's thread. */
   public static Set<String> of(Replica replica, UserId user) {
-    JsonNode list = AccountData.find(AccountData.of(replica, user), AccountData.GLOBAL, TYPE);
+    JsonNode list = AccountData.of(replica, user).content(AccountData.GLOBAL, TYPE);
     Set<String> ignored = new HashSet<>();
     list.path("ignored_users").fieldNames().forEachRemaining(ignored::add);
     ignored.remove(Ids.user(user));

@@ -9,17 +9,27 @@ import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.session.AccountData;
+import harbor.matrix.session.AccountData.Item;
 import harbor.matrix.view.Ids;
 import harbor.room.identity.UserId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A user's push rules, as the content of {@code m.push_rules}: Matrix's defaults, and changes to
- * them.
+ * them. Each rule of her own is stored as an entry by itself, with its rank among the others, and
+ * so is each field that she has changed of a default rule. A change gives the entries to store.
  */
 public final class PushRules {
   public static final String TYPE = "m.push_rules";
+
+  /** Stands for a room, in the entries. */
+  public static final String SCOPE = "rules";
 
   /** In the order in which they are tried. */
   static final List<String> KINDS = List.of("override", "content", "room", "sender", "underride");
@@ -76,11 +86,64 @@ public final class PushRules {
 
   private final ObjectNode content;
 
-  /** A copy, which can be changed and then stored. */
-  public PushRules(List<AccountData.Item> account, UserId user) {
-    JsonNode stored = AccountData.find(account, AccountData.GLOBAL, TYPE);
+  /** Of her own rules, by their entries' keys. The lowest is tried first. */
+  private final Map<String, Double> ranks = new HashMap<>();
+
+  /**
+   * @param earlier the whole item, if an earlier release has stored one
+   * @param entries by their keys
+   */
+  public PushRules(JsonNode earlier, JsonNode entries, UserId user) {
     content =
-        stored.has("global") ? stored.deepCopy() : Json.object().set("global", defaults(user));
+        earlier.has("global") ? earlier.deepCopy() : Json.object().set("global", defaults(user));
+    for (String kind : KINDS) layOver(kind, entries);
+  }
+
+  private void layOver(String kind, JsonNode entries) {
+    ArrayNode rules = ofKind(kind);
+    List<JsonNode> defaults = new ArrayList<>();
+    Map<String, JsonNode> own = new TreeMap<>();
+    for (JsonNode rule : rules) {
+      String key = keyOf(kind, rule);
+      if (rule.path("default").asBoolean()) {
+        defaults.add(rule);
+        for (Map.Entry<String, JsonNode> field : rule.properties()) {
+          JsonNode entry = entries.path(key + "/" + field.getKey());
+          if (entry.has("value")) field.setValue(entry.path("value"));
+        }
+      } else {
+        ranks.put(key, (double) own.size());
+        own.put(key, rule);
+      }
+    }
+    for (Map.Entry<String, JsonNode> each : entries.properties()) {
+      if (!each.getKey().startsWith(kind + " ")) continue;
+      own.remove(each.getKey());
+      if (!each.getValue().path("rule").isObject()) continue;
+      own.put(each.getKey(), each.getValue().path("rule").deepCopy());
+      ranks.put(each.getKey(), each.getValue().path("rank").asDouble());
+    }
+    rules.removeAll().addAll(defaults);
+    List<String> keys = new ArrayList<>(own.keySet());
+    keys.sort(Comparator.comparingDouble(this::rankOf));
+    int index = indexOf(kind, MASTER) + 1;
+    for (String key : keys) rules.insert(index++, own.get(key));
+  }
+
+  private static String keyOf(String kind, JsonNode rule) {
+    return kind + " " + rule.path("rule_id").asText();
+  }
+
+  private double rankOf(String key) {
+    return ranks.getOrDefault(key, 0.0);
+  }
+
+  /** Whether the whole item has the rule of that entry. */
+  public static boolean has(JsonNode content, String key) {
+    for (String kind : KINDS)
+      for (JsonNode rule : content.path("global").path(kind))
+        if (keyOf(kind, rule).equals(key)) return true;
+    return false;
   }
 
   private static ObjectNode defaults(UserId user) {
@@ -93,8 +156,8 @@ public final class PushRules {
     return kinds;
   }
 
-  public AccountData.Item item() {
-    return new AccountData.Item(AccountData.GLOBAL, TYPE, content);
+  public Item item() {
+    return new Item(AccountData.GLOBAL, TYPE, content);
   }
 
   public ArrayNode ofKind(String kind) {
@@ -108,15 +171,36 @@ public final class PushRules {
     return (ObjectNode) ofKind(kind).get(index);
   }
 
-  public void remove(String kind, String id) {
-    if (rule(kind, id).path("default").asBoolean())
+  public Item remove(String kind, String id) {
+    ObjectNode rule = rule(kind, id);
+    if (rule.path("default").asBoolean())
       throw MatrixError.invalid("A default rule can only be disabled.");
-    ofKind(kind).remove(indexOf(kind, id));
+    return new Item(SCOPE, keyOf(kind, rule), Json.object());
   }
 
-  /** A new rule comes first among the user's own, unless it is put before or after another. */
-  public void put(
-      String kind, String id, Fields body, @Nullable String before, @Nullable String after) {
+  public Item set(String kind, String id, String field, JsonNode value) {
+    ObjectNode rule = rule(kind, id).set(field, value);
+    if (!rule.path("default").asBoolean()) return entryOf(kind, rule);
+    return new Item(SCOPE, keyOf(kind, rule) + "/" + field, Json.object().set("value", value));
+  }
+
+  private Item entryOf(String kind, JsonNode rule) {
+    String key = keyOf(kind, rule);
+    return new Item(SCOPE, key, Json.object().put("rank", rankOf(key)).set("rule", rule));
+  }
+
+  /**
+   * A new rule comes first among the user's own, unless it is put before or after another.
+   *
+   * @param millis the time, by which it also comes before those that this host has yet to hear of
+   */
+  public List<Item> put(
+      String kind,
+      String id,
+      Fields body,
+      @Nullable String before,
+      @Nullable String after,
+      long millis) {
     if (id.startsWith(".") || id.contains("/") || id.contains("\\"))
       throw MatrixError.invalid("A rule cannot have that id.");
     ObjectNode rule = Json.object().put("rule_id", id).put("default", false).put("enabled", true);
@@ -129,6 +213,7 @@ public final class PushRules {
     }
     ArrayNode rules = ofKind(kind);
     int index = indexOf(kind, id);
+    boolean keepsItsRank = index >= 0 && before == null && after == null;
     if (index >= 0) rule.set("enabled", rules.remove(index).get("enabled"));
     else index = indexOf(kind, MASTER) + 1;
     if (before != null) index = indexOfOwn(kind, before);
@@ -136,6 +221,25 @@ public final class PushRules {
     rules.insert(index, rule);
     if (new PushEvaluator(this).size() > RULES_MAX)
       throw MatrixError.tooLarge("There are too many push rules.");
+    return keepsItsRank ? List.of(entryOf(kind, rule)) : rank(kind, rule, millis);
+  }
+
+  /** Ranks the rule between its neighbours, or all anew if there is no number between theirs. */
+  private List<Item> rank(String kind, JsonNode rule, long millis) {
+    List<JsonNode> own = new ArrayList<>();
+    for (JsonNode each : ofKind(kind)) if (!each.path("default").asBoolean()) own.add(each);
+    int at = own.indexOf(rule);
+    double low = at > 0 ? rankOf(keyOf(kind, own.get(at - 1))) : Double.NEGATIVE_INFINITY;
+    double high = at + 1 < own.size() ? rankOf(keyOf(kind, own.get(at + 1))) : Math.max(low, 0) + 2;
+    double rank = at > 0 ? (low + high) / 2 : Math.min((double) -millis, high - 1);
+    ranks.put(keyOf(kind, rule), rank);
+    if (low < rank && rank < high) return List.of(entryOf(kind, rule));
+    List<Item> entries = new ArrayList<>();
+    for (JsonNode each : own) {
+      ranks.put(keyOf(kind, each), (double) entries.size());
+      entries.add(entryOf(kind, each));
+    }
+    return entries;
   }
 
   public static JsonNode actionsIn(Fields body) {

@@ -1,39 +1,43 @@
 package harbor.matrix.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.account.IgnoreList;
 import harbor.matrix.account.PushRules;
 import harbor.matrix.account.Receipts;
 import harbor.matrix.account.Receipts.Receipt;
+import harbor.matrix.account.Tags;
 import harbor.matrix.feed.Syncs;
+import harbor.matrix.http.Call;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
+import harbor.matrix.own.ReadMarks;
+import harbor.matrix.session.Account;
 import harbor.matrix.session.AccountData;
 import harbor.matrix.session.AccountData.Item;
 import harbor.matrix.view.Ids;
 import harbor.node.Replica;
-import harbor.node.time.Clock;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Account data, tags and read markers. Only the user's own clients hear of them. */
 final class AccountApi {
   private static final String FULLY_READ = Receipts.FULLY_READ;
-  private static final String TAGS = "m.tag";
   private static final List<String> MARKERS = List.of(FULLY_READ, "m.read", "m.read.private");
 
   private record Marker(String type, String event, @Nullable String thread) {}
 
   private final AccountData data;
 
-  AccountApi(AccountData data, Syncs syncs) {
+  /** A whole hall marks a message as read in the same second. */
+  private final BulkQueue marks;
+
+  AccountApi(AccountData data, Syncs syncs, BulkQueue marks) {
+    this.marks = marks;
     this.data = data;
     data.watch(syncs::announce);
   }
@@ -44,28 +48,31 @@ final class AccountApi {
       api.add("PUT", scope + "/account_data/:type", this::put);
     }
     api.add("GET", "/user/:user/rooms/:room/tags", AccountApi::tags);
-    api.add(
-        "PUT",
-        "/user/:user/rooms/:room/tags/:tag",
-        exchange -> tag(exchange, tagIn(exchange.call().body())));
-    api.add("DELETE", "/user/:user/rooms/:room/tags/:tag", exchange -> tag(exchange, null));
+    api.add("PUT", "/user/:user/rooms/:room/tags/:tag", this::tag);
+    api.add("DELETE", "/user/:user/rooms/:room/tags/:tag", this::untag);
     api.add("POST", "/rooms/:room/receipt/:type/:event", this::receipt);
     api.add("POST", "/rooms/:room/read_markers", this::markers);
     new PushRulesApi(this).addTo(api);
   }
 
-  static CompletableFuture<JsonNode> read(Exchange exchange, Function<List<Item>, JsonNode> json) {
-    return exchange.read(replica -> AccountData.of(replica, exchange.session().user()), json);
+  static CompletableFuture<JsonNode> read(Exchange exchange, Function<Account, JsonNode> json) {
+    return exchange.read(
+        replica -> json.apply(AccountData.of(replica, exchange.session().user())), same -> same);
   }
 
   /** Stores the items that {@code change} gives, and tells the user's clients. */
-  CompletableFuture<JsonNode> update(Exchange exchange, UnaryOperator<List<Item>> change) {
-    return update(exchange, (replica, items) -> change.apply(items));
+  CompletableFuture<JsonNode> update(Exchange exchange, AccountData.Change change) {
+    return data.update(exchange.session().user(), change).thenApply(announced -> Json.object());
   }
 
-  private CompletableFuture<JsonNode> update(Exchange exchange, AccountData.Change change) {
-    UserId user = exchange.session().user();
-    return data.update(user, change).thenApply(announced -> Json.object());
+  private CompletableFuture<JsonNode> store(Exchange exchange, Item item) {
+    return update(exchange, (replica, account) -> List.of(item));
+  }
+
+  private CompletableFuture<JsonNode> updateMarks(Exchange exchange, AccountData.Change change) {
+    return marks
+        .awaitTurn(exchange.session().device().enrolment().badge())
+        .thenCompose(turn -> update(exchange, change));
   }
 
   private static CompletableFuture<JsonNode> get(Exchange exchange) {
@@ -73,8 +80,8 @@ final class AccountApi {
     String type = exchange.call().path("type");
     return read(
         exchange,
-        items -> {
-          JsonNode content = AccountData.find(items, room, type);
+        account -> {
+          JsonNode content = account.content(room, type);
           if (content.isMissingNode()) throw MatrixError.notFound("There is no such account data.");
           return content;
         });
@@ -88,45 +95,30 @@ final class AccountApi {
     Fields body = exchange.call().body();
     if (type.equals(IgnoreList.TYPE)) body.object("ignored_users");
     String room = scope(exchange);
-    ObjectNode content = body.copy();
-    if (type.equals(TAGS) && !room.equals(AccountData.GLOBAL)) {
+    if (type.equals(Tags.TYPE) && !room.equals(AccountData.GLOBAL)) {
       Fields tags = body.object("tags");
-      ObjectNode checked = content.removeAll().putObject("tags");
-      for (String name : tags.names()) checked.set(name, tagIn(tags.object(name)));
+      return update(
+          exchange, (replica, account) -> Tags.replacing(room, account.content(room, type), tags));
     }
-    Item item = new Item(room, type, content);
-    return update(exchange, items -> List.of(item));
+    Item item = new Item(room, type, body.copy());
+    if (type.equals(ReadMarks.TYPE))
+      return updateMarks(exchange, (replica, account) -> List.of(item));
+    return store(exchange, item);
   }
 
   private static CompletableFuture<JsonNode> tags(Exchange exchange) {
     String room = scope(exchange);
-    return read(exchange, items -> Json.object().set("tags", tagsOf(items, room)));
+    return read(
+        exchange, account -> Tags.contentOf(account.content(room, Tags.TYPE), Json.object()));
   }
 
-  private CompletableFuture<JsonNode> tag(Exchange exchange, @Nullable ObjectNode value) {
-    String room = scope(exchange);
-    String name = exchange.call().path("tag");
-    return update(
-        exchange,
-        items -> {
-          ObjectNode tags = tagsOf(items, room);
-          if (value == null) tags.remove(name);
-          else tags.set(name, value);
-          return List.of(new Item(room, TAGS, Json.object().set("tags", tags)));
-        });
+  private CompletableFuture<JsonNode> tag(Exchange exchange) {
+    Call call = exchange.call();
+    return store(exchange, Tags.set(scope(exchange), call.path("tag"), call.body()));
   }
 
-  private static ObjectNode tagIn(Fields body) {
-    ObjectNode tag = body.copy();
-    if (tag.has("order") && !tag.path("order").isNumber())
-      throw MatrixError.badJson("order must be a number.");
-    return tag;
-  }
-
-  private static ObjectNode tagsOf(List<Item> items, String room) {
-    return AccountData.find(items, room, TAGS).path("tags") instanceof ObjectNode tags
-        ? tags.deepCopy()
-        : Json.object();
+  private CompletableFuture<JsonNode> untag(Exchange exchange) {
+    return store(exchange, Tags.deletion(scope(exchange), exchange.call().path("tag")));
   }
 
   private CompletableFuture<JsonNode> receipt(Exchange exchange) {
@@ -160,14 +152,15 @@ final class AccountApi {
   private CompletableFuture<JsonNode> mark(Exchange exchange, List<Marker> markers) {
     String room = Ids.room(exchange.roomId());
     UserId user = exchange.session().user();
-    return update(exchange, (replica, items) -> withMarkers(replica, items, room, user, markers));
+    return updateMarks(
+        exchange, (replica, account) -> withMarkers(replica, account, room, user, markers));
   }
 
   private static List<Item> withMarkers(
-      Replica replica, List<Item> items, String room, UserId user, List<Marker> markers) {
+      Replica replica, Account account, String room, UserId user, List<Marker> markers) {
     List<Item> changed = new ArrayList<>();
     List<Receipt> receipts = new ArrayList<>();
-    long now = Clock.SYSTEM.wallMillis();
+    long now = replica.venueMillis();
     long arrival = replica.arrivals().latestArrival();
     for (Marker marker : markers) {
       if (marker.type().equals(FULLY_READ))
@@ -180,10 +173,7 @@ final class AccountApi {
               room,
               Receipts.TYPE,
               Receipts.with(
-                  AccountData.find(items, room, Receipts.TYPE),
-                  user,
-                  receipts,
-                  replica.history())));
+                  account.content(room, Receipts.TYPE), user, receipts, replica.history())));
     }
     return changed;
   }

@@ -112,7 +112,7 @@ public final class Api {
     api.signing.addTo(api);
     new SyncApi(syncs, sessions).addTo(api);
     routes.addStream(EXTENSIONS + "/sync", new StreamApi(streams, sessions, bulk));
-    new AccountApi(accountData, syncs).addTo(api);
+    new AccountApi(accountData, syncs, BulkQueue.before(node, delay, timer)).addTo(api);
     KeysApi.addTo(api);
     SealingApi.addTo(api, api.signing.cursors);
     UserDirectoryApi.addTo(api);

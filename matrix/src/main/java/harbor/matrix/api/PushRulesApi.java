@@ -1,14 +1,15 @@
 package harbor.matrix.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.account.PushRules;
 import harbor.matrix.http.Call;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.MatrixError;
+import harbor.matrix.session.AccountData.Item;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Reading and changing which events notify the user. */
@@ -29,13 +30,7 @@ final class PushRulesApi {
         exchange -> read(exchange, rules -> rules.item().content().path("global")));
     api.add("GET", RULE, exchange -> read(exchange, rules -> ruleIn(exchange, rules)));
     api.add("PUT", RULE, this::put);
-    api.add(
-        "DELETE",
-        RULE,
-        exchange ->
-            change(
-                exchange,
-                rules -> rules.remove(exchange.call().path("kind"), exchange.call().path("rule"))));
+    api.add("DELETE", RULE, this::remove);
     for (String field : List.of("enabled", "actions")) {
       api.add(
           "GET",
@@ -49,26 +44,37 @@ final class PushRulesApi {
   private CompletableFuture<JsonNode> put(Exchange exchange) {
     Call call = exchange.call();
     Fields body = call.body();
-    return change(
+    return account.update(
         exchange,
-        rules ->
-            rules.put(
-                call.path("kind"),
-                call.path("rule"),
-                body,
-                call.query("before"),
-                call.query("after")));
+        (replica, own) ->
+            own.pushRules()
+                .put(
+                    call.path("kind"),
+                    call.path("rule"),
+                    body,
+                    call.query("before"),
+                    call.query("after"),
+                    replica.venueMillis()));
+  }
+
+  private CompletableFuture<JsonNode> remove(Exchange exchange) {
+    Call call = exchange.call();
+    return change(exchange, rules -> rules.remove(call.path("kind"), call.path("rule")));
   }
 
   private CompletableFuture<JsonNode> enable(Exchange exchange) {
     Fields body = exchange.call().body();
     if (!body.has("enabled")) throw MatrixError.badJson("enabled must be true or false.");
-    return change(exchange, rules -> ruleIn(exchange, rules).put("enabled", body.flag("enabled")));
+    return set(exchange, "enabled", BooleanNode.valueOf(body.flag("enabled")));
   }
 
   private CompletableFuture<JsonNode> setActions(Exchange exchange) {
-    JsonNode actions = PushRules.actionsIn(exchange.call().body());
-    return change(exchange, rules -> ruleIn(exchange, rules).set("actions", actions));
+    return set(exchange, "actions", PushRules.actionsIn(exchange.call().body()));
+  }
+
+  private CompletableFuture<JsonNode> set(Exchange exchange, String field, JsonNode value) {
+    Call call = exchange.call();
+    return change(exchange, rules -> rules.set(call.path("kind"), call.path("rule"), field, value));
   }
 
   private static ObjectNode ruleIn(Exchange exchange, PushRules rules) {
@@ -77,17 +83,10 @@ final class PushRulesApi {
 
   private static CompletableFuture<JsonNode> read(
       Exchange exchange, Function<PushRules, JsonNode> json) {
-    return AccountApi.read(
-        exchange, items -> json.apply(new PushRules(items, exchange.session().user())));
+    return AccountApi.read(exchange, own -> json.apply(own.pushRules()));
   }
 
-  private CompletableFuture<JsonNode> change(Exchange exchange, Consumer<PushRules> change) {
-    return account.update(
-        exchange,
-        items -> {
-          PushRules rules = new PushRules(items, exchange.session().user());
-          change.accept(rules);
-          return List.of(rules.item());
-        });
+  private CompletableFuture<JsonNode> change(Exchange exchange, Function<PushRules, Item> change) {
+    return account.update(exchange, (replica, own) -> List.of(change.apply(own.pushRules())));
   }
 }

@@ -1,5 +1,7 @@
 package harbor.matrix.feed;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import harbor.matrix.session.Account;
 import harbor.matrix.session.AccountData;
 import harbor.matrix.view.Ids;
 import harbor.node.Replica;
@@ -9,6 +11,7 @@ import harbor.room.state.Membership;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class AccountChanges {
   private record Key(String room, String type) {}
 
+  private static final int KEYS_UNCHECKED_MAX = 256;
+
   private final Feed feed;
   private final Map<UserId, Map<Key, Long>> byItem = new HashMap<>();
   private final Map<UserId, Long> byUser = new HashMap<>();
@@ -32,11 +37,12 @@ final class AccountChanges {
   void note(Replica replica, UserId user, List<AccountData.Item> items) {
     long position = feed.mark();
     byUser.put(user, position);
-    Map<Key, Long> positions = byItem.computeIfAbsent(user, same -> new HashMap<>());
+    Map<Key, Long> positions = byItem.computeIfAbsent(user, same -> new LinkedHashMap<>());
     for (AccountData.Item item : items) positions.put(new Key(item.room(), item.type()), position);
+    if (positions.size() <= KEYS_UNCHECKED_MAX) return;
     // The read markers of some rooms may have been dropped to make room.
     Set<Key> stored = new HashSet<>();
-    for (AccountData.Item item : AccountData.of(replica, user))
+    for (AccountData.Item item : AccountData.of(replica, user).items())
       stored.add(new Key(item.room(), item.type()));
     positions.keySet().retainAll(stored);
   }
@@ -61,12 +67,16 @@ final class AccountChanges {
           if (tracked.membership() == Membership.JOINED) scopes.add(Ids.room(id));
         });
     List<AccountData.Item> items = new ArrayList<>();
-    for (AccountData.Item item : AccountData.of(replica, user)) {
-      long changedAt =
-          byItem.getOrDefault(user, Map.of()).getOrDefault(new Key(item.room(), item.type()), -1L);
-      if (scopes.contains(item.room())
-          && (position == null || changedAt >= position || entered.contains(item.room())))
-        items.add(item);
+    Account account = AccountData.of(replica, user);
+    for (String scope : scopes)
+      if (position == null || entered.contains(scope)) items.addAll(account.itemsIn(scope));
+    if (position == null) return items;
+    for (Map.Entry<Key, Long> each : byItem.getOrDefault(user, Map.of()).entrySet()) {
+      String room = each.getKey().room();
+      if (each.getValue() < position || !scopes.contains(room) || entered.contains(room)) continue;
+      JsonNode content = account.content(room, each.getKey().type());
+      if (!content.isMissingNode())
+        items.add(new AccountData.Item(room, each.getKey().type(), content));
     }
     return items;
   }

@@ -113,7 +113,7 @@ final class SyncNotifier implements Listener {
     if (position == null
         && query.isStock()
         && AccountData.find(items, AccountData.GLOBAL, PushRules.TYPE).isMissingNode()) {
-      items.add(new PushRules(items, query.user()).item());
+      items.add(AccountData.of(replica, query.user()).pushRules().item());
     }
     return items;
   }

@@ -174,8 +174,7 @@ final class UnreadCounter {
         user,
         same ->
             new Account(
-                new PushEvaluator(new PushRules(AccountData.of(replica, user), user)),
-                new HashMap<>()));
+                new PushEvaluator(AccountData.of(replica, user).pushRules()), new HashMap<>()));
   }
 
   /** A text mentions her by the name that she had when it was written. */
@@ -233,8 +232,7 @@ final class UnreadCounter {
       joined = requireNonNull(view.member()).since().key();
       readEverywhere = new ReadUpTo(joined, ArrivalOrder.START);
       JsonNode receipts =
-          AccountData.find(
-              AccountData.of(replica, user), Ids.room(view.room().id()), Receipts.TYPE);
+          AccountData.of(replica, user).content(Ids.room(view.room().id()), Receipts.TYPE);
       for (Receipt receipt : Receipts.in(receipts)) {
         OrderKey key = receipt.key(replica.history());
         if (key == null) {

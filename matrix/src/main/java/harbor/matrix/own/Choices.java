@@ -42,6 +42,23 @@ public final class Choices {
 
   /** Throws if the second is not well formed. */
   public static ObjectNode merged(JsonNode stored, JsonNode more) {
+    Map<String, JsonNode> all = union(stored, more);
+    trim(all);
+    return Json.object().setAll(all);
+  }
+
+  /** Whether their merge would drop only what was undone. Throws as {@link #merged} does. */
+  public static boolean fit(JsonNode stored, JsonNode more) {
+    Map<String, JsonNode> all = union(stored, more);
+    all.values().removeIf(Choices::isUndone);
+    return Json.bytes(Json.object().setAll(all)).length <= BYTES_MAX;
+  }
+
+  private static boolean isUndone(JsonNode entry) {
+    return entry.path(1).asText().equals("false");
+  }
+
+  private static Map<String, JsonNode> union(JsonNode stored, JsonNode more) {
     Map<String, JsonNode> all = new TreeMap<>();
     for (Map.Entry<String, JsonNode> each : stored.properties())
       all.put(each.getKey(), each.getValue());
@@ -54,8 +71,7 @@ public final class Choices {
       long floor = timeOf(all.getOrDefault(kind + ALL, Json.array()));
       all.entrySet().removeIf(it -> it.getKey().startsWith(kind) && timeOf(it.getValue()) < floor);
     }
-    trim(all);
-    return Json.object().setAll(all);
+    return all;
   }
 
   private static boolean isWellFormed(String key, JsonNode entry) {
@@ -76,7 +92,7 @@ public final class Choices {
     List<Map.Entry<String, JsonNode>> entries = new ArrayList<>(new TreeMap<>(all).entrySet());
     entries.sort(
         Map.Entry.comparingByValue(
-            Comparator.comparing((JsonNode entry) -> !entry.path(1).asText().equals("false"))
+            Comparator.comparing((JsonNode entry) -> !isUndone(entry))
                 .thenComparingLong(Choices::timeOf)));
     for (Map.Entry<String, JsonNode> each : entries) {
       if (surplus <= 0) return;

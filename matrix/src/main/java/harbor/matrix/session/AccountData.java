@@ -1,50 +1,38 @@
 package harbor.matrix.session;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import harbor.matrix.account.Receipts;
-import harbor.matrix.http.Json;
-import harbor.matrix.http.MatrixError;
 import harbor.matrix.own.Choices;
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.node.accounts.Part;
 import harbor.node.accounts.Replicator;
 import harbor.node.store.AccountNotes;
 import harbor.node.store.Note;
-import harbor.node.time.Clock;
 import harbor.room.identity.Badge;
 import harbor.room.identity.UserId;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * What a user's clients keep for themselves: settings, and how far they have read. It is one note
- * for each user, which follows her from node to node. See docs/own-state.md.
+ * What a user's clients keep for themselves: settings, and how far they have read. It is one {@link
+ * Account} for each user, which follows her from node to node. See docs/own-state.md.
  */
 public final class AccountData {
-  private static final Logger LOG = LoggerFactory.getLogger(AccountData.class);
-
   /** For all but read markers and choices. More is refused. */
   public static final int BYTES_MAX = 32 * 1024;
 
-  /** For what other nodes bring together. Beyond it a node keeps the settings that it has. */
-  private static final int MERGED_BYTES_MAX = 2 * BYTES_MAX;
-
   private static final Pattern ROOM = Pattern.compile("![0-9a-f]{40}:harbor");
-
-  private static final Pattern USER = Pattern.compile("@[!-9;-~]{1,120}:[!-~]{1,120}");
 
   /** Stands for a room, in what belongs to none. */
   public static final String GLOBAL = "";
@@ -52,24 +40,33 @@ public final class AccountData {
   /** The content must not be changed. */
   public record Item(String room, String type, JsonNode content) {}
 
-  /** Makes the items to store from all of the user's present ones. On the node's thread. */
+  /** Makes the items to store. On the node's thread. */
   public interface Change {
-    List<Item> apply(Replica replica, List<Item> items);
+    List<Item> apply(Replica replica, Account account);
   }
 
+  /**
+   * @param shown what clients see of the change
+   * @param fragments what other nodes need of a client's write
+   */
+  private record Result(
+      boolean hasChanged,
+      List<Item> shown,
+      Map<Part, byte[]> fragments,
+      CompletableFuture<?> durable) {}
+
   private final Node node;
-  private final Clock clock;
   private final CompletableFuture<Replicator> replicator = new CompletableFuture<>();
   private final Set<UserId> guests = ConcurrentHashMap.newKeySet();
-  // Each write starts from what the one before it made durable.
-  private final Map<UserId, CompletableFuture<List<Item>>> lastWrites = new ConcurrentHashMap<>();
+
+  /** Those that are under way. Each write starts from what the one before it made durable. */
+  private final Map<UserId, CompletableFuture<?>> lastWrites = new ConcurrentHashMap<>();
 
   private volatile BiFunction<UserId, List<Item>, CompletableFuture<?>> watcher =
       (user, items) -> CompletableFuture.completedFuture(items);
 
-  public AccountData(Node node, Clock clock) {
+  public AccountData(Node node) {
     this.node = node;
-    this.clock = clock;
     node.tellUnguarded(
         replica ->
             replicator.complete(
@@ -96,14 +93,14 @@ public final class AccountData {
     this.watcher = watcher;
   }
 
-  /** On the node's thread. */
-  public static List<Item> of(Replica replica, UserId user) {
-    return stored(replica, user).items();
+  /** On the node's thread. Do not keep it. */
+  public static Account of(Replica replica, UserId user) {
+    return new Account(replica, user);
   }
 
   /** The user's {@link Choices}. On the node's thread. */
   public static JsonNode choicesOf(Replica replica, UserId user) {
-    return stored(replica, user).content(GLOBAL, Choices.TYPE);
+    return of(replica, user).content(GLOBAL, Choices.TYPE);
   }
 
   /** The content of one item; a missing node if there is none. */
@@ -113,84 +110,22 @@ public final class AccountData {
     return MissingNode.getInstance();
   }
 
-  /**
-   * Stores the items that {@code change} makes from all of the user's present ones, with no other
-   * write in between.
-   *
-   * @return the items that have changed, once they are durable
-   */
-  public CompletableFuture<List<Item>> update(UserId user, Change change) {
-    AccountNote fragment = new AccountNote(null);
-    Runnable spread = () -> replicator.join().changed(user, fragment.toBytes());
-    return revise(
-            user,
-            (replica, note) -> {
-              // A restore may have brought more together.
-              int bytesMax = Math.max(BYTES_MAX, note.settingBytes());
-              List<Item> changed = new ArrayList<>();
-              for (Item item : change.apply(replica, note.items()))
-                changed.addAll(write(item, note, fragment));
-              if (note.settingBytes() > bytesMax)
-                throw MatrixError.tooLarge("There is too much account data.");
-              return changed;
-            })
-        .thenApply(
-            changed -> {
-              if (!changed.isEmpty()) onNodesThread(spread);
-              return changed;
+  /** Stores the items that {@code change} makes, with no other write in between. */
+  public CompletableFuture<?> update(UserId user, Change change) {
+    return revise(user, edit -> edit.write(change.apply(edit.replica, edit.account)))
+        .thenAccept(
+            result -> {
+              if (result.hasChanged()) onNodesThread(() -> spread(user, result.fragments()));
             });
   }
 
-  /** Adds to the fragment what other nodes need of this write. */
-  private List<Item> write(Item item, AccountNote note, AccountNote fragment) {
-    long millis = Math.max(clock.wallMillis(), note.timeOf(item) + 1);
-    List<Item> changed = new ArrayList<>();
-    Item shared = item;
-    if (AccountNote.isIgnoreList(item)) {
-      JsonNode choices = note.content(GLOBAL, Choices.TYPE);
-      Set<String> users = Choices.ignoredIn(item.content());
-      shared =
-          new Item(GLOBAL, Choices.TYPE, Choices.toChoose(choices, Choices.BLOCK, users, millis));
-      for (String each : users)
-        if (shared.content().has(Choices.BLOCK + each) && !USER.matcher(each).matches())
-          throw MatrixError.badJson("Only users can be ignored.");
-      changed.add(AccountNote.ignoreListOf(users));
-      note.put(changed.get(0), millis);
-    }
-    shared = AccountNote.checked(shared);
-    changed.addAll(note.merge(shared, millis));
-    fragment.put(shared, millis);
-    return changed;
+  private void spread(UserId user, Map<Part, byte[]> fragments) {
+    fragments.forEach((part, fragment) -> replicator.join().changed(user, part, fragment));
   }
 
   /** Takes in a fragment from another node. Gives whether that has changed anything. */
   CompletableFuture<Boolean> merge(UserId user, String fragment) {
-    return revise(
-            user,
-            (replica, note) -> {
-              try {
-                return merge(replica, new AccountNote(fragment), note);
-              } catch (MatrixError malformed) {
-                LOG.warn("A change of {}'s own state cannot be read, and is skipped", user);
-                return List.of();
-              }
-            })
-        .thenApply(changed -> !changed.isEmpty());
-  }
-
-  private static List<Item> merge(Replica replica, AccountNote fragment, AccountNote note) {
-    List<Item> changed = new ArrayList<>();
-    int settingBytes = note.settingBytes();
-    for (Item item : fragment.items()) {
-      boolean isPlaced = item.room().equals(GLOBAL) || isRoom(item.room());
-      if (!isPlaced || !item.content().isObject() || AccountNote.isIgnoreList(item)) continue;
-      int more = AccountNote.isSetting(item) ? note.growthBy(item) : 0;
-      if (more > 0 && settingBytes + more > MERGED_BYTES_MAX) continue;
-      List<Item> taken = note.merge(inThisStore(replica, item), fragment.timeOf(item));
-      if (!taken.isEmpty()) settingBytes += more;
-      changed.addAll(taken);
-    }
-    return changed;
+    return revise(user, edit -> edit.merge(fragment)).thenApply(Result::hasChanged);
   }
 
   static boolean isRoom(String id) {
@@ -204,95 +139,71 @@ public final class AccountData {
    * @param saved a line for every version of the note that was found
    */
   public CompletableFuture<?> restore(String name, String saved) {
-    UserId user =
-        new UserId(Integer.parseInt(name.substring((AccountNotes.ALL.key() + "u").length())));
+    UserId user = new UserId(Integer.parseInt(name.split("/", -1)[1].substring("u".length())));
+    if (name.equals(AccountNotes.indexOf(user).key()))
+      return CompletableFuture.completedFuture(name);
     return revise(
             user,
-            (replica, note) -> {
-              List<Item> taken = new ArrayList<>();
-              if (!isKeptFor(replica, user)) return taken;
-              for (String line : saved.split("\n", -1)) {
-                AccountNote version = AccountNote.stored(line);
-                for (Item item : version.items()) {
-                  long millis = version.timeOf(item);
-                  if (AccountNote.mergesByItself(item) || millis > note.timeOf(item))
-                    taken.addAll(note.merge(inThisStore(replica, item), millis));
-                }
-              }
-              taken.addAll(note.alignIgnoreList(0));
-              return taken;
+            edit -> {
+              if (isKeptFor(edit.replica, user))
+                for (String line : saved.split("\n", -1)) edit.restore(line);
             })
         .thenAccept(
-            taken -> {
-              if (!taken.isEmpty()) onNodesThread(() -> replicator.join().restored(user));
+            result -> {
+              if (result.hasChanged()) onNodesThread(() -> replicator.join().restored(user));
             });
   }
 
   private static boolean isKeptFor(Replica replica, UserId user) {
     Badge host = replica.device().enrolment().badge();
     return replica.history().end() == null
-        && !replica.history().erasures().isErased(user)
         && (host.user().equals(user) || !BadgeSignIn.isPersonal(host));
   }
 
-  /** Each store numbers its arrivals by itself. */
-  private static Item inThisStore(Replica replica, Item item) {
-    if (!item.type().equals(Receipts.TYPE)) return item;
-    long arrival = replica.arrivals().latestArrival();
-    return new Item(item.room(), item.type(), AccountNote.receiptsMadeAt(item.content(), arrival));
-  }
-
-  /**
-   * @param edit changes the note, and gives the items that it has put there
-   */
-  private synchronized CompletableFuture<List<Item>> revise(
-      UserId user, BiFunction<Replica, AccountNote, List<Item>> edit) {
-    CompletableFuture<@Nullable Void> durable = new CompletableFuture<>();
-    CompletableFuture<List<Item>> written =
+  private synchronized CompletableFuture<Result> revise(UserId user, Consumer<AccountEdit> change) {
+    CompletableFuture<Result> written =
         lastWrites
-            .getOrDefault(user, CompletableFuture.completedFuture(List.of()))
-            .handle((done, failure) -> edit)
-            .thenCompose(next -> node.ask(replica -> write(replica, user, next, durable)))
-            .thenCompose(items -> durable.thenApply(done -> items));
+            .getOrDefault(user, CompletableFuture.completedFuture(user))
+            .handle((done, failure) -> change)
+            .thenCompose(
+                next -> node.ask(replica -> write(new AccountEdit(replica, user), user, next)))
+            .thenCompose(result -> result.durable().thenApply(done -> result));
     lastWrites.put(user, written);
-    return written.thenCompose(items -> watcher.apply(user, items).thenApply(told -> items));
+    return written
+        .whenComplete((result, failure) -> lastWrites.remove(user, written))
+        .thenCompose(result -> announce(user, result));
   }
 
-  private static List<Item> write(
-      Replica replica,
-      UserId user,
-      BiFunction<Replica, AccountNote, List<Item>> edit,
-      CompletableFuture<@Nullable Void> durable) {
-    AccountNote note = stored(replica, user);
-    List<Item> items = edit.apply(replica, note);
-    if (items.isEmpty()) {
-      durable.complete(null);
-      return items;
-    }
-    note.trim();
-    byte[] bytes = note.toBytes();
-    // What is stored must be readable, and it now lies deeper than it did in the request.
-    Json.parse(bytes);
+  private CompletableFuture<Result> announce(UserId user, Result result) {
+    if (!result.hasChanged()) return CompletableFuture.completedFuture(result);
+    return watcher.apply(user, result.shown()).thenApply(told -> result);
+  }
+
+  /** Its notes are put in one turn of the node, and so are stored in one commit. */
+  private static Result write(AccountEdit edit, UserId user, Consumer<AccountEdit> change) {
+    if (!edit.replica.history().erasures().isErased(user)) change.accept(edit);
+    List<Item> changed = edit.finish();
+    Map<Part, byte[]> fragments = new EnumMap<>(Part.class);
+    edit.fragments.forEach((part, fragment) -> fragments.put(part, fragment.toBytes()));
+    List<Item> shown = edit.account.shown(changed);
+    List<CompletableFuture<?>> notes = new ArrayList<>();
+    if (!changed.isEmpty())
+      edit.account.writes().forEach((note, text) -> notes.add(put(edit.replica, note, text)));
+    CompletableFuture<?> durable =
+        CompletableFuture.allOf(notes.toArray(new CompletableFuture<?>[0]));
+    return new Result(!changed.isEmpty(), shown, fragments, durable);
+  }
+
+  private static CompletableFuture<?> put(
+      Replica replica, Note<String> note, @Nullable String text) {
+    CompletableFuture<@Nullable Void> durable = new CompletableFuture<>();
     replica.putNote(
-        noteOf(user),
-        new String(bytes, UTF_8),
+        note,
+        text,
         refusal -> {
           if (refusal == null) durable.complete(null);
           else durable.completeExceptionally(refusal);
         });
-    return items;
-  }
-
-  static AccountNote stored(Replica replica, UserId user) {
-    try {
-      return AccountNote.stored(noteOf(user).read(replica));
-    } catch (MatrixError unreadable) {
-      LOG.warn("The note {} cannot be read, and is skipped", noteOf(user));
-      return new AccountNote(null);
-    }
-  }
-
-  public static Note<String> noteOf(UserId user) {
-    return AccountNotes.of(user);
+    return durable;
   }
 }

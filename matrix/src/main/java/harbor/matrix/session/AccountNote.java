@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.account.IgnoreList;
 import harbor.matrix.account.Receipts;
 import harbor.matrix.http.Json;
+import harbor.matrix.http.MatrixError;
 import harbor.matrix.own.Choices;
 import harbor.matrix.own.ReadMarks;
 import harbor.matrix.session.AccountData.Item;
@@ -19,18 +20,13 @@ import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One user's {@link AccountData}, or a fragment of it: a line of JSON, by room and then by type.
- * {@link Choices} and {@link ReadMarks} merge by their own rules, and of any other item the last
- * write wins. The ignore list always says what the choices do.
+ * Some items of one user's {@link Account}, as a row or a fragment has them: a line of JSON, by
+ * room and then by type. {@link Choices} and {@link ReadMarks} merge by their own rules, and of any
+ * other item the last write wins. The ignore list always says what the choices do.
  */
 final class AccountNote {
-  /** No call deletes these, so beyond a budget the rooms that were read longest ago lose theirs. */
-  private record Budget(List<String> types, int bytesMax) {}
-
-  private static final List<Budget> MARKERS =
-      List.of(
-          new Budget(List.of(Receipts.TYPE, Receipts.FULLY_READ), 64 * 1024),
-          new Budget(List.of(ReadMarks.TYPE), 160 * 1024));
+  private static final List<String> MARKS =
+      List.of(Receipts.TYPE, Receipts.FULLY_READ, ReadMarks.TYPE);
 
   /** No room has this id. */
   private static final String TIMES = "written";
@@ -38,26 +34,32 @@ final class AccountNote {
   private final ObjectNode all;
   private final ObjectNode times;
 
+  /** Throws if it is no JSON. */
   AccountNote(@Nullable String note) {
     all = note == null ? Json.object() : Json.parse(note.getBytes(UTF_8)).copy();
     times = all.remove(TIMES) instanceof ObjectNode stored ? stored : Json.object();
   }
 
-  /** As a store has it, which an earlier release may have written. */
-  static AccountNote stored(@Nullable String text) {
-    AccountNote note = new AccountNote(text);
-    EarlierAccounts.upgrade(note);
-    return note;
+  boolean isEmpty() {
+    return all.isEmpty();
   }
 
   List<Item> items() {
     List<Item> items = new ArrayList<>();
-    for (Map.Entry<String, JsonNode> room : all.properties()) {
-      for (Map.Entry<String, JsonNode> type : room.getValue().properties()) {
-        items.add(new Item(room.getKey(), type.getKey(), type.getValue()));
-      }
-    }
+    for (Map.Entry<String, JsonNode> room : all.properties()) items.addAll(itemsIn(room.getKey()));
     return items;
+  }
+
+  List<Item> itemsIn(String room) {
+    List<Item> items = new ArrayList<>();
+    for (Map.Entry<String, JsonNode> type : all.path(room).properties())
+      items.add(new Item(room, type.getKey(), type.getValue()));
+    return items;
+  }
+
+  /** The contents of a room's items, by type. */
+  JsonNode contentsIn(String room) {
+    return all.path(room);
   }
 
   /** A missing node if there is none. */
@@ -74,11 +76,15 @@ final class AccountNote {
   /** Replaces whatever is there. */
   void put(Item item, long millis) {
     times.withObjectProperty(item.room()).put(item.type(), millis);
-    ObjectNode room = all.withObjectProperty(item.room()).set(item.type(), item.content());
-    if (!isMarker(item.type())) return;
-    // Rooms are kept in the order in which they were read.
-    all.remove(item.room());
-    all.set(item.room(), room);
+    all.withObjectProperty(item.room()).set(item.type(), item.content());
+  }
+
+  void remove(String room, String type) {
+    for (ObjectNode byRoom : List.of(all, times)) {
+      ObjectNode byType = byRoom.withObjectProperty(room);
+      byType.remove(type);
+      if (byType.isEmpty()) byRoom.remove(room);
+    }
   }
 
   /** With only the fields that its type has, if the node knows that. Throws if it is ill formed. */
@@ -98,13 +104,22 @@ final class AccountNote {
     JsonNode merged =
         isChoices(item)
             ? Choices.merged(before, item.content())
-            : ReadMarks.merged(before, item.content());
+            : mergedMarks(before, item.content());
     if (!before.isMissingNode() && Arrays.equals(Json.bytes(merged), Json.bytes(before)))
       return List.of();
     List<Item> changed = new ArrayList<>(List.of(new Item(item.room(), item.type(), merged)));
     put(changed.get(0), Math.max(millis, timeOf(item)));
     if (isChoices(item)) changed.addAll(alignIgnoreList(millis));
     return changed;
+  }
+
+  /** Before the type had a meaning, a client could store anything under its name. */
+  private static JsonNode mergedMarks(JsonNode stored, JsonNode more) {
+    try {
+      return ReadMarks.merged(stored, more);
+    } catch (MatrixError eitherIsIllFormed) {
+      return ReadMarks.merged(Json.object(), more);
+    }
   }
 
   private boolean beats(Item item, long millis) {
@@ -137,16 +152,6 @@ final class AccountNote {
     return Json.bytes(isReceipt ? receiptsMadeAt(item.content(), 0) : item.content());
   }
 
-  /** Of all that has no bound of its own. */
-  int settingBytes() {
-    ObjectNode settings = Json.object();
-    for (Item each : items()) {
-      if (isSetting(each))
-        settings.withObjectProperty(each.room()).set(each.type(), each.content());
-    }
-    return Json.bytes(settings).length;
-  }
-
   /** About how many bytes the item would add, in the place of that which is there. */
   int growthBy(Item item) {
     JsonNode before = content(item.room(), item.type());
@@ -154,29 +159,6 @@ final class AccountNote {
       return Json.bytes(item.content()).length - Json.bytes(before).length;
     int names = item.type().length() + (all.has(item.room()) ? 0 : item.room().length());
     return names + "\"\":,".length() + Json.bytes(item.content()).length;
-  }
-
-  /** Drops the read markers for which there is no room. */
-  void trim() {
-    for (Budget budget : MARKERS) {
-      List<String> rooms = new ArrayList<>();
-      all.fieldNames().forEachRemaining(rooms::add);
-      int[] bytes = rooms.stream().mapToInt(room -> bytesOf(budget, room)).toArray();
-      int surplus = Arrays.stream(bytes).sum() - budget.bytesMax();
-      for (int i = 0; surplus > 0; surplus -= bytes[i++]) {
-        for (ObjectNode byRoom : List.of(all, times)) {
-          if (byRoom.withObjectProperty(rooms.get(i)).remove(budget.types()).isEmpty())
-            byRoom.remove(rooms.get(i));
-        }
-      }
-    }
-  }
-
-  private int bytesOf(Budget budget, String room) {
-    ObjectNode types = Json.object();
-    for (String type : budget.types())
-      if (all.path(room).has(type)) types.set(type, content(room, type));
-    return types.isEmpty() ? 0 : Json.bytes(Json.object().set(room, types)).length;
   }
 
   byte[] toBytes() {
@@ -198,25 +180,28 @@ final class AccountNote {
     return copy;
   }
 
-  static boolean isSetting(Item item) {
-    return !isMarker(item.type()) && !isChoices(item);
-  }
-
-  /** Each node works it out from the choices, so it is never sent. */
   static boolean isIgnoreList(Item item) {
     return item.room().equals(AccountData.GLOBAL) && item.type().equals(IgnoreList.TYPE);
   }
 
-  static boolean mergesByItself(Item item) {
-    return isChoices(item)
-        || (item.type().equals(ReadMarks.TYPE) && !item.room().equals(AccountData.GLOBAL));
+  /** Each node works these out for itself, so they are never sent. */
+  static boolean isLocal(Item item) {
+    return isIgnoreList(item) || item.room().equals(EarlierAccounts.SCOPE);
   }
 
-  private static boolean isChoices(Item item) {
+  static boolean mergesByItself(Item item) {
+    return isChoices(item) || (isMark(item) && item.type().equals(ReadMarks.TYPE));
+  }
+
+  static boolean isChoices(Item item) {
     return item.room().equals(AccountData.GLOBAL) && item.type().equals(Choices.TYPE);
   }
 
-  static boolean isMarker(String type) {
-    return MARKERS.stream().anyMatch(each -> each.types().contains(type));
+  static boolean isMark(Item item) {
+    return isMark(item.room(), item.type());
+  }
+
+  static boolean isMark(String room, String type) {
+    return MARKS.contains(type) && AccountData.isRoom(room);
   }
 }

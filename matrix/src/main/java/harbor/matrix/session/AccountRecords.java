@@ -5,51 +5,69 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import harbor.matrix.http.Json;
 import harbor.matrix.session.AccountData.Item;
 import harbor.node.Replica;
+import harbor.node.accounts.Part;
 import harbor.node.accounts.Records;
+import harbor.node.store.Note;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link AccountData}, as the replicator sees it. A fragment has the form of a note. */
-record AccountRecords(AccountData data, Replica replica) implements Records {
-  /** A fragment ends with the item that passes this. */
+final class AccountRecords implements Records, Note.Source {
+  /** A fragment ends with its row, or with the item that passes this. */
   private static final int FRAGMENT_BYTES = 32 * 1024;
 
+  private final AccountData data;
+  private final Replica replica;
+  private long bytesRead;
+
+  AccountRecords(AccountData data, Replica replica) {
+    this.data = data;
+    this.replica = replica;
+  }
+
   @Override
-  public Set<Integer> digestsOf(UserId user) {
-    AccountNote note = AccountData.stored(replica, user);
+  public @Nullable String note(String key) {
+    String text = replica.note(key);
+    if (text != null) bytesRead += text.length();
+    return text;
+  }
+
+  @Override
+  public long bytesRead() {
+    return bytesRead;
+  }
+
+  @Override
+  public Set<Integer> digestsOf(UserId user, Part part) {
     Set<Integer> digests = new HashSet<>();
-    for (Item each : note.items())
-      if (!AccountNote.isIgnoreList(each)) digests.add(note.digestOf(each));
+    for (AccountNote row : new Account(this, user).rowsOf(part))
+      for (Item each : row.items()) if (!AccountNote.isLocal(each)) digests.add(row.digestOf(each));
     return digests;
   }
 
   @Override
-  public List<byte[]> fragmentsBesides(UserId user, Set<Integer> digests) {
-    AccountNote note = AccountData.stored(replica, user);
+  public List<byte[]> fragmentsBesides(UserId user, Part part, Set<Integer> digests) {
     List<AccountNote> fragments = new ArrayList<>();
-    int bytes = FRAGMENT_BYTES;
-    for (Item each : note.items()) {
-      if (AccountNote.isIgnoreList(each) || digests.contains(note.digestOf(each))) continue;
-      if (bytes >= FRAGMENT_BYTES) {
-        fragments.add(new AccountNote(null));
-        bytes = 0;
+    for (AccountNote row : new Account(this, user).rowsOf(part)) {
+      int bytes = FRAGMENT_BYTES;
+      for (Item each : row.items()) {
+        if (AccountNote.isLocal(each) || digests.contains(row.digestOf(each))) continue;
+        if (bytes >= FRAGMENT_BYTES) {
+          fragments.add(new AccountNote(null));
+          bytes = 0;
+        }
+        fragments.get(fragments.size() - 1).put(each, row.timeOf(each));
+        bytes += 2 * (each.room() + each.type()).length() + Json.bytes(each.content()).length;
       }
-      fragments.get(fragments.size() - 1).put(each, note.timeOf(each));
-      bytes += 2 * (each.room() + each.type()).length() + Json.bytes(each.content()).length;
     }
     List<byte[]> written = new ArrayList<>();
     for (AccountNote each : fragments) written.add(each.toBytes());
     return written;
-  }
-
-  @Override
-  public boolean hasOnlyMarks(byte[] fragment) {
-    return new AccountNote(new String(fragment, UTF_8))
-        .items().stream().allMatch(each -> AccountNote.isMarker(each.type()));
   }
 
   @Override

@@ -27,6 +27,9 @@ final class Partner {
     @Nullable Message nextFor(Partner partner);
 
     boolean takesAllFrom(Partner partner);
+
+    /** Partners may have come, gone or fallen silent. */
+    void reviewed();
   }
 
   private static final long SERVERS_KEEP_ALIVE_MILLIS = 10_000;
@@ -52,7 +55,8 @@ final class Partner {
 
   final Enrolment key;
   final Connection connection;
-  final Backlog backlog;
+  final Backlog choices;
+  final Backlog marks;
 
   /** Whose changes it wants to be told. */
   final Set<UserId> subscriptions = new HashSet<>();
@@ -67,6 +71,10 @@ final class Partner {
   private final long keepAliveMillis;
   private final boolean isOfServers;
   private boolean isGathering;
+
+  /** Whether the last batch was full, and left more behind. There is then nothing to wait for. */
+  private boolean isDraining;
+
   private Lane lane;
   private boolean isChosen;
   private boolean isClosed;
@@ -102,8 +110,17 @@ final class Partner {
             });
     this.keepAliveMillis = isOfServers ? SERVERS_KEEP_ALIVE_MILLIS : PHONES_KEEP_ALIVE_MILLIS;
     this.isOfServers = isOfServers;
-    this.backlog = new Backlog(isOfServers);
+    this.choices = new Backlog(isOfServers);
+    this.marks = new Backlog(isOfServers);
     this.keptOpenAt = timers.now();
+  }
+
+  Backlog backlog(Part part) {
+    return part == Part.CHOICES ? choices : marks;
+  }
+
+  private boolean hasBacklog() {
+    return !choices.isEmpty() || !marks.isEmpty();
   }
 
   boolean isServer() {
@@ -196,7 +213,7 @@ final class Partner {
       if (isCalling) tries++;
     }
     if (isCalling) alarm.within(retryMillis() - timers.since(sentAt));
-    else if (connection.isWithinABatch() || !backlog.isEmpty()) wakeForPayload(payloadGapMillis());
+    else if (connection.isWithinABatch() || hasBacklog()) wakeForPayload(payloadGapMillis());
     else if (isChosen) wakeForPayload(keepAliveMillis);
   }
 
@@ -209,7 +226,8 @@ final class Partner {
     if (!connection.isOpen()) return false;
     if (connection.isWithinABatch()) return true;
     WireWriter batch = new WireWriter();
-    while (batch.size() < (isOnTheLine() ? DEFLATED_FACTOR : 1) * payloadBytesMax() - 1) {
+    int fullBytes = (isOnTheLine() ? DEFLATED_FACTOR : 1) * payloadBytesMax() - 1;
+    while (batch.size() < fullBytes) {
       Message next = owner.nextFor(this);
       if (next == null) break;
       next.write(batch);
@@ -217,13 +235,14 @@ final class Partner {
     if (batch.size() == 0 && isChosen && timers.since(payloadSentAt) >= keepAliveMillis)
       new Message.Ping(key.author()).write(batch);
     if (batch.size() > 0) connection.begin(batch.toBytes(), isOnTheLine());
-    isGathering = isOnTheLine() && batch.size() > GATHERS_FROM_BYTES && backlog.isEmpty();
+    isGathering = isOnTheLine() && batch.size() > GATHERS_FROM_BYTES && !hasBacklog();
+    isDraining = batch.size() >= fullBytes && hasBacklog();
     return connection.isWithinABatch();
   }
 
   private long payloadGapMillis() {
     if (connection.awaitsAcknowledgement()) return retryMillis();
-    if (connection.isWithinABatch() && !lane.isBroadcast()) return 0;
+    if ((connection.isWithinABatch() || isDraining) && !lane.isBroadcast()) return 0;
     return isGathering ? GATHER_MILLIS : GAP_MILLIS;
   }
 

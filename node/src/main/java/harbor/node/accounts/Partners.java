@@ -94,6 +94,7 @@ final class Partners {
       if (each.isChosen() && !isServer()) drop(each);
       else each.release();
     }
+    owner.reviewed();
   }
 
   private List<Neighbour> choice() {
@@ -103,7 +104,10 @@ final class Partners {
     if (hasHome || badge.role() == Role.HOME) return homes;
     List<Neighbour> servers = new ArrayList<>();
     int onBroadcast = 0;
-    for (Neighbour each : near.servers()) {
+    List<Neighbour> candidates = near.servers();
+    // One that has a line chooses only the home server, so the others must choose it.
+    candidates.sort(Comparator.comparing(each -> !each.saysOnline()));
+    for (Neighbour each : candidates) {
       boolean isCounted = each.lane.isBroadcast() && !isSilent(each);
       if (!isCounted || onBroadcast++ < ON_BROADCAST_MAX) servers.add(each);
     }

@@ -27,20 +27,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Anti-entropy for the {@link Records}, on the node's thread: see docs/own-state.md. Records flow
  * towards the home servers, and from there to the nodes that have subscribed for a user of theirs.
+ * Choices also go to one of the {@link CopyHolders}, so that two servers have each.
  *
  * <p>It stores nothing. Each connection begins by comparing digests, so a restart, an old disk and
  * a split are all mended in the same way.
  */
 public final class Replicator implements Listener {
-  /** The changes of someone who has one device wait for so long, since nobody could read them. */
+  /** The marks of someone who has one device wait for so long, since nobody could read them. */
   private static final long DEFERRED_MILLIS = 300_000;
 
   private static final long AFTER_A_REFUSAL_MILLIS = 30_000;
-
-  /** Each takes about a third of a millisecond of the node's thread. */
-  private static final int READS_PER_SLOT = 40;
-
-  private static final long SLOT_MILLIS = 200;
 
   private final Replica replica;
   private final Records records;
@@ -48,13 +44,13 @@ public final class Replicator implements Listener {
   private final Timers timers;
   private final Timers.Alarm deferredAlarm;
   private final Partners partners;
+  private final RecordReader choices;
+  private final RecordReader marks;
   private final boolean isServer;
   private final boolean isHome;
   private final Set<UserId> guests = new HashSet<>();
-  private final Map<UserId, Integer> digests = new HashMap<>();
   private final Map<UserId, Boolean> hasSeveralDevices = new HashMap<>();
-  private long slotBeganAt = Timers.LONG_AGO;
-  private int readsInSlot;
+  private CopyHolders holders = CopyHolders.NONE;
 
   /**
    * @param node runs a task on the node's thread, with the timers set to the present
@@ -66,6 +62,8 @@ public final class Replicator implements Listener {
     this.node = task -> node.execute(() -> replica.readers().run(task));
     this.timers = replica.sideChannel().timers;
     this.deferredAlarm = timers.alarm(() -> replica.readers().run(this::offerDeferred));
+    this.choices = new RecordReader(records, Part.CHOICES, timers);
+    this.marks = new RecordReader(records, Part.MARKS, timers);
     this.isServer = Keepers.isServer(role);
     this.isHome = role == Role.HOME;
     this.partners = new Partners(replica, new Exchange(), random);
@@ -78,18 +76,20 @@ public final class Replicator implements Listener {
     if (!guests.add(user)) return;
     replica.expectGuest(user);
     subscribeTo(user);
+    Partner holder = holders.of(user);
+    if (!isHome && holder != null) offer(user, Part.CHOICES, holder);
   }
 
   /** A client's write is durable. */
-  public void changed(UserId user, byte[] fragment) {
-    spread(new Fragment(user, fragment), null);
+  public void changed(UserId user, Part part, byte[] fragment) {
+    spread(new Fragment(user, part, fragment), null);
   }
 
   /** The record has taken in one from a backup. */
   public void restored(UserId user) {
-    digests.remove(user);
-    for (Partner each : partners.all()) {
-      if (isTold(user, each) && each.backlog.toOffer.add(user)) each.wake();
+    for (Part part : Part.values()) {
+      readerOf(part).noteChange(user);
+      for (Partner each : partners.all()) if (isTold(user, part, each)) offer(user, part, each);
     }
   }
 
@@ -107,26 +107,22 @@ public final class Replicator implements Listener {
   private void hurry(UserId user) {
     for (Partner each : partners.all()) {
       if (!isShared(user, each)) continue;
-      if (each.backlog.deferred.remove(user)) each.backlog.toOffer.add(user);
-      if (!each.isServer()) each.backlog.toAsk.add(user);
-      each.wake();
+      if (each.marks.deferred.remove(user)) offer(user, Part.MARKS, each);
+      if (!each.isServer()) for (Part part : Part.values()) ask(user, part, each);
     }
     if (isWanted(user)) subscribeTo(user);
   }
 
   private void spread(Fragment change, @Nullable Partner source) {
     UserId user = change.user();
-    digests.remove(user);
+    readerOf(change.part()).noteChange(user);
     for (Partner each : partners.all()) {
-      if (each.equals(source) || !isTold(user, each)) continue;
-      if (change.bytes().length > Records.FRAGMENT_BYTES_MAX) {
-        each.backlog.toOffer.add(user);
-        each.wake();
-      } else if (isAwaited(user, each)) {
-        each.backlog.addChange(change, records.hasOnlyMarks(change.bytes()));
+      if (each.equals(source) || !isTold(user, change.part(), each)) continue;
+      if (change.part() == Part.CHOICES || areMarksAwaited(user, each)) {
+        each.backlog(change.part()).addChange(change);
         each.wake();
       } else {
-        each.backlog.deferred.add(user);
+        each.marks.deferred.add(user);
         deferredAlarm.within(DEFERRED_MILLIS);
       }
     }
@@ -134,22 +130,33 @@ public final class Replicator implements Listener {
 
   private void offerDeferred() {
     for (Partner each : partners.all()) {
-      if (each.backlog.toOffer.addAll(each.backlog.deferred)) each.wake();
-      each.backlog.deferred.clear();
+      if (each.marks.toOffer.addAll(each.marks.deferred)) each.wake();
+      each.marks.deferred.clear();
     }
+  }
+
+  private static void offer(UserId user, Part part, Partner to) {
+    if (to.backlog(part).toOffer.add(user)) to.wake();
+  }
+
+  private static void ask(UserId user, Part part, Partner from) {
+    if (from.backlog(part).toAsk.add(user)) from.wake();
   }
 
   private void subscribeTo(UserId user) {
     for (Partner each : partners.all()) subscribeTo(user, each);
   }
 
-  /** A subscription spreads among gateways that have no home server, so it must be worth that. */
   private void subscribeTo(UserId user, Partner at) {
     if (isHome || !at.isServer() || !at.connection.isOpen()) return;
     if (at.ownSubscriptions.contains(user) || !isShared(user, at)) return;
-    if (isServer && !at.isHome() && !hasSeveralDevices(user)) return;
-    at.backlog.toAsk.add(user);
-    at.wake();
+    // Any gateway may hold the second copy of a guest's choices.
+    if (isWorthASubscription(user, at) || guests.contains(user)) ask(user, Part.CHOICES, at);
+  }
+
+  /** One spreads among gateways that have no home server, so it must be worth that. */
+  private boolean isWorthASubscription(UserId user, Partner at) {
+    return !isServer || at.takesAll() || hasSeveralDevices(user);
   }
 
   /** Only servers and her own phones ever hold a user's record. */
@@ -160,12 +167,17 @@ public final class Replicator implements Listener {
         && !replica.history().isRevoked(with.key.device());
   }
 
-  private boolean isTold(UserId user, Partner to) {
-    return (to.subscriptions.contains(user) || to.takesAll()) && isShared(user, to);
+  private boolean isTold(UserId user, Part part, Partner to) {
+    boolean takesIt = to.subscriptions.contains(user) || to.takesAll();
+    return (takesIt || (part == Part.CHOICES && holdsTheCopy(user, to))) && isShared(user, to);
+  }
+
+  private boolean holdsTheCopy(UserId user, Partner gateway) {
+    return (isHome || guests.contains(user)) && gateway.equals(holders.of(user));
   }
 
   /** A phone may not know of her other devices, so it goes by the server's word. */
-  private boolean isAwaited(UserId user, Partner at) {
+  private boolean areMarksAwaited(UserId user, Partner at) {
     return !at.isServer() || (isServer ? hasSeveralDevices(user) : at.subscriptions.contains(user));
   }
 
@@ -185,43 +197,21 @@ public final class Replicator implements Listener {
                 > 1);
   }
 
-  private int digestOf(UserId user) {
-    return digests.computeIfAbsent(user, same -> read(user).stream().reduce(0, Integer::sum));
-  }
-
-  private Set<Integer> read(UserId user) {
-    Set<Integer> found = records.digestsOf(user);
-    if (!found.isEmpty()) readsInSlot++;
-    return found;
-  }
-
-  private boolean mayRead() {
-    if (timers.since(slotBeganAt) >= SLOT_MILLIS) {
-      slotBeganAt = timers.now();
-      readsInSlot = 0;
-    }
-    return readsInSlot < READS_PER_SLOT;
+  private RecordReader readerOf(Part part) {
+    return part == Part.CHOICES ? choices : marks;
   }
 
   private void merge(Fragment fragment, Partner from) {
+    Runnable askAgain = () -> ask(fragment.user(), fragment.part(), from);
     var unused =
         records
             .merge(fragment.user(), fragment.bytes())
             .whenCompleteAsync(
                 (hasChanged, failure) -> {
-                  if (failure != null) askAgainLater(fragment.user(), from);
+                  if (failure != null) timers.alarm(askAgain).after(AFTER_A_REFUSAL_MILLIS);
                   else if (hasChanged) spread(fragment, from);
                 },
                 node);
-  }
-
-  private void askAgainLater(UserId user, Partner from) {
-    Runnable ask =
-        () -> {
-          from.backlog.toAsk.add(user);
-          from.wake();
-        };
-    timers.alarm(ask).after(AFTER_A_REFUSAL_MILLIS);
   }
 
   /** The messages between this node and its partners. */
@@ -229,14 +219,29 @@ public final class Replicator implements Listener {
     @Override
     public void greet(Partner partner) {
       if (!isServer || !partner.isServer()) {
-        partner.backlog.toAsk.add(isServer ? partner.key.author() : replica.device().user());
+        UserId user = isServer ? partner.key.author() : replica.device().user();
+        for (Part part : Part.values()) ask(user, part, partner);
         return;
       }
-      if (partner.takesAll())
-        partner.backlog.toOffer.addAll(new TreeSet<>(replica.history().users()));
+      if (partner.takesAll()) {
+        Set<UserId> users = new TreeSet<>(replica.history().users());
+        for (Part part : Part.values()) partner.backlog(part).toOffer.addAll(users);
+      }
       Set<UserId> wanted = new TreeSet<>(guests);
       for (Partner each : partners.all()) if (!each.isHome()) wanted.addAll(each.subscriptions);
       for (UserId user : wanted) subscribeTo(user, partner);
+    }
+
+    /** A new connection is a new partner, and is offered all its copies: it may have lost them. */
+    @Override
+    public void reviewed() {
+      CopyHolders before = holders;
+      if (isServer) holders = CopyHolders.among(partners.all());
+      if (holders.equals(before)) return;
+      for (UserId user : new TreeSet<>(isHome ? replica.history().users() : guests)) {
+        Partner holder = holders.of(user);
+        if (holder != null && !holder.equals(before.of(user))) offer(user, Part.CHOICES, holder);
+      }
     }
 
     @Override
@@ -256,71 +261,79 @@ public final class Replicator implements Listener {
       UserId user = message.user();
       if (message instanceof Message.Ping || !isShared(user, from)) return;
       if (message instanceof Want want) {
-        from.backlog.toAnswer.put(user, want);
+        from.backlog(want.part()).toAnswer.put(user, want);
         boolean isNew = want.subscribes() && from.subscriptions.add(user);
         if (isNew && isServer && !from.isHome()) subscribeTo(user);
       } else if (message instanceof Unsubscribe) {
         from.subscriptions.remove(user);
-      } else if (!takesAllFrom(from) && !isWanted(user)) {
-        if (from.ownSubscriptions.remove(user)) from.backlog.toUnsubscribe.add(user);
       } else if (message instanceof Fragment fragment) {
-        merge(fragment, from);
-      } else if (message instanceof Have have && !isKnownToEqual(have)) {
-        from.backlog.toAsk.add(user);
+        if (takes(user, fragment.part(), from)) merge(fragment, from);
+      } else if (message instanceof Have have && takes(user, have.part(), from)) {
+        if (!readerOf(have.part()).isKnownToHave(user, have.digest())) ask(user, have.part(), from);
       }
     }
 
-    private boolean isKnownToEqual(Have have) {
-      return (digests.containsKey(have.user()) || mayRead())
-          && digestOf(have.user()) == have.digest();
+    /** Ends a subscription that nobody needs. Choices are taken even so, as a second copy. */
+    private boolean takes(UserId user, Part part, Partner from) {
+      if (takesAllFrom(from) || isWanted(user)) return true;
+      if (from.ownSubscriptions.remove(user)) from.choices.ready.add(new Unsubscribe(user));
+      return part == Part.CHOICES;
     }
 
     @Override
     public @Nullable Message nextFor(Partner partner) {
-      Backlog backlog = partner.backlog;
+      Message next = nextFor(partner, Part.CHOICES);
+      // Marks would fill the pause, and the next choice would have to wait for their batch.
+      return next != null || partner.choices.hasRequests() ? next : nextFor(partner, Part.MARKS);
+    }
+
+    /** A new choice goes before all else, and new marks behind all that was asked for. */
+    private @Nullable Message nextFor(Partner partner, Part part) {
+      Backlog backlog = partner.backlog(part);
       while (!backlog.isEmpty()) {
-        Message next = backlog.takeReady();
-        if (next != null) return next;
-        if (!backlog.toUnsubscribe.isEmpty())
-          return new Unsubscribe(Backlog.takeFirst(backlog.toUnsubscribe));
-        if (backlog.toAnswer.isEmpty() && backlog.toAsk.isEmpty()) next = backlog.takeMarks();
-        if (next != null) return next;
-        if (!mayRead()) return null;
-        replica.readers().run(() -> readNext(partner));
+        Message next = backlog.ready.poll();
+        if (next == null && (part == Part.CHOICES || !backlog.hasRequests()))
+          next = backlog.takeChange();
+        if (next != null || !readerOf(part).mayRead()) return next;
+        replica.readers().run(() -> readNext(partner, part));
       }
       return null;
     }
 
     /** It takes one user off the backlog first, so that a fault in her record costs only that. */
-    private void readNext(Partner partner) {
-      Backlog backlog = partner.backlog;
-      Message next = null;
+    private void readNext(Partner partner, Part part) {
+      Backlog backlog = partner.backlog(part);
       if (!backlog.toAnswer.isEmpty())
-        answer(Backlog.takeFirst(backlog.toAnswer.values()), backlog);
-      else if (!backlog.toAsk.isEmpty()) next = ask(Backlog.takeFirst(backlog.toAsk), partner);
-      else next = offer(Backlog.takeFirst(backlog.toOffer), partner);
-      if (next != null) backlog.addReady(next);
+        readAnswer(Backlog.takeFirst(backlog.toAnswer.values()), backlog);
+      else if (!backlog.toAsk.isEmpty()) readWant(Backlog.takeFirst(backlog.toAsk), part, partner);
+      else readHave(Backlog.takeFirst(backlog.toOffer), part, partner);
     }
 
-    private void answer(Want want, Backlog backlog) {
-      readsInSlot++;
+    private void readAnswer(Want want, Backlog backlog) {
       backlog.deferred.remove(want.user());
-      for (byte[] each : records.fragmentsBesides(want.user(), want.digests()))
+      for (byte[] each : readerOf(want.part()).answer(want))
         if (each.length <= Records.FRAGMENT_BYTES_MAX)
-          backlog.addReady(new Fragment(want.user(), each));
+          backlog.ready.add(new Fragment(want.user(), want.part(), each));
     }
 
-    private @Nullable Want ask(UserId user, Partner partner) {
-      if (!isShared(user, partner)) return null;
-      boolean subscribes = partner.isServer() ? !isHome && isWanted(user) : hasSeveralDevices(user);
-      if (subscribes) partner.ownSubscriptions.add(user);
+    private void readWant(UserId user, Part part, Partner partner) {
+      if (!isShared(user, partner)) return;
+      boolean subscribes =
+          partner.isServer()
+              ? !isHome && isWanted(user) && isWorthASubscription(user, partner)
+              : hasSeveralDevices(user);
+      // A subscription brings only what changes later, so it begins by asking for both parts.
+      if (subscribes && partner.ownSubscriptions.add(user))
+        ask(user, part == Part.CHOICES ? Part.MARKS : Part.CHOICES, partner);
       // An item that is left out is only sent again.
-      Set<Integer> held = read(user).stream().limit(Records.ITEMS_MAX).collect(toSet());
-      return new Want(user, subscribes, held);
+      Set<Integer> held =
+          readerOf(part).digestsOf(user).stream().limit(Records.ITEMS_MAX).collect(toSet());
+      partner.backlog(part).ready.add(new Want(user, part, subscribes, held));
     }
 
-    private @Nullable Have offer(UserId user, Partner partner) {
-      return isTold(user, partner) && digestOf(user) != 0 ? new Have(user, digestOf(user)) : null;
+    private void readHave(UserId user, Part part, Partner partner) {
+      int sum = isTold(user, part, partner) ? readerOf(part).sumOf(user) : 0;
+      if (sum != 0) partner.backlog(part).ready.add(new Have(user, part, sum));
     }
   }
 }

@@ -5,16 +5,17 @@ import static java.util.Objects.requireNonNull;
 import harbor.node.commit.BackgroundWriter;
 import harbor.node.commit.StoredHistory;
 import harbor.node.partial.Followers;
-import harbor.node.store.AccountNotes;
 import harbor.node.store.Codec;
 import harbor.node.store.Delivery;
 import harbor.node.store.Note;
 import harbor.node.store.OwnEvent;
+import harbor.node.store.PersonalNotes;
 import harbor.node.time.Clock;
 import harbor.room.Erasures;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
@@ -48,6 +49,7 @@ public final class Eraser implements BackgroundWriter {
   private ErasureQueue queue;
   private StubList stubs;
   private boolean hasReviewedStubs;
+  private boolean hasReviewedRecords;
   private long delayMillis = USUAL_DELAY_MILLIS;
 
   /** What is left to erase for the queue's first entry. */
@@ -84,12 +86,15 @@ public final class Eraser implements BackgroundWriter {
     queue = new ErasureQueue(storage.store, QUEUE_START, QUEUE_PAGE);
     stubs = new StubList(storage.store);
     hasReviewedStubs = false;
+    hasReviewedRecords = false;
     underway.clear();
   }
 
   @Override
   public void write(boolean maySign) {
     takeOrders();
+    if (!hasReviewedRecords) eraseRecordsLeftBehind();
+    hasReviewedRecords = true;
     eraseWhatIsDue(STEPS_PER_COMMIT, followers::isKeptHere);
   }
 
@@ -207,9 +212,21 @@ public final class Eraser implements BackgroundWriter {
   }
 
   private void eraseRecordOf(UserId user) {
-    if (!AccountNotes.of(user).isIn(storage.store)) return;
-    AccountNotes.of(user).remove(storage.store);
-    purges.owe();
+    List<Note<?>> notes = PersonalNotes.of(user, storage.store);
+    for (Note<?> each : notes) each.remove(storage.store);
+    if (!notes.isEmpty()) purges.owe();
+  }
+
+  /** An earlier release has carried those orders out, and left some of the notes. */
+  private void eraseRecordsLeftBehind() {
+    for (Placed each : storage.history().venueSanctions()) {
+      if (!erasures().isOrder(each.event()) || queue.has(each.id())) continue;
+      List<UserId> subjects =
+          each.event() instanceof Revocation revocation
+              ? revocation.users()
+              : List.of(requireNonNull(each.subject()));
+      for (UserId user : subjects) if (erasures().isErased(user)) eraseRecordOf(user);
+    }
   }
 
   /** Whoever is erased keeps what never left their own phone, until it has. */

@@ -84,6 +84,10 @@ final class ErasureQueue {
     return entries.peek();
   }
 
+  boolean has(EventId id) {
+    return latest.containsKey(id);
+  }
+
   boolean counts(Entry entry) {
     return entry.equals(latest.get(entry.id()));
   }

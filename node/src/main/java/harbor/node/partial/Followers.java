@@ -3,8 +3,7 @@ package harbor.node.partial;
 import harbor.node.commit.Group;
 import harbor.node.commit.NotedIds;
 import harbor.node.commit.StoredHistory;
-import harbor.node.store.Codec;
-import harbor.node.store.Note;
+import harbor.node.store.PersonalNotes;
 import harbor.room.Refused;
 import harbor.room.Room;
 import harbor.room.event.Body;
@@ -32,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Followers {
   private static final int CHOSEN_MAX = 16;
-  private static final Note<List<EventId>> NOTE = new Note<>("follows.", Codec.IDS);
 
   private final StoredHistory storage;
   private List<EventId> ownersRooms = List.of();
@@ -138,6 +136,6 @@ public final class Followers {
   }
 
   private NotedIds chosenBy(UserId user) {
-    return new NotedIds(storage.store, NOTE.of(user));
+    return new NotedIds(storage.store, PersonalNotes.FOLLOWS.of(user));
   }
 }

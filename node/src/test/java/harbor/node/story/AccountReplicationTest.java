@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.accounts.Part;
 import harbor.node.accounts.Records;
 import harbor.node.accounts.Replicator;
 import harbor.node.store.MemoryStore;
@@ -33,7 +34,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The replicator in virtual time. A record here is a set of words that only grows. */
+/**
+ * The replicator in virtual time. A record here is a set of words that only grows, and those that
+ * begin with a brace are marks.
+ */
 class AccountReplicationTest {
   private Conference conference = new Conference(1);
   private final List<Line> lines = new ArrayList<>();
@@ -43,6 +47,7 @@ class AccountReplicationTest {
     final Peer peer;
     final Map<UserId, Set<String>> words = new HashMap<>();
     boolean isFull;
+    private long bytesRead;
     private @Nullable Replicator run;
 
     Host(Role role) {
@@ -88,29 +93,35 @@ class AccountReplicationTest {
     void write(UserId user, String word) {
       serve(user);
       wordsOf(user).add(word);
-      act(() -> requireNonNull(run).changed(user, word.getBytes(ISO_8859_1)));
+      act(() -> requireNonNull(run).changed(user, partOf(word), word.getBytes(ISO_8859_1)));
     }
 
     private void act(Runnable task) {
       peer.tell(replica -> replica.sideChannel().timers.alarm(task).after(0));
     }
 
-    @Override
-    public Set<Integer> digestsOf(UserId user) {
-      return wordsOf(user).stream().map(String::hashCode).collect(toSet());
+    private Stream<String> read(UserId user, Part part) {
+      List<String> some = wordsOf(user).stream().filter(each -> partOf(each) == part).toList();
+      for (String each : some) bytesRead += each.length();
+      return some.stream();
     }
 
     @Override
-    public List<byte[]> fragmentsBesides(UserId user, Set<Integer> digests) {
-      return wordsOf(user).stream()
+    public Set<Integer> digestsOf(UserId user, Part part) {
+      return read(user, part).map(String::hashCode).collect(toSet());
+    }
+
+    @Override
+    public List<byte[]> fragmentsBesides(UserId user, Part part, Set<Integer> digests) {
+      return read(user, part)
           .filter(each -> !digests.contains(each.hashCode()))
           .map(each -> each.getBytes(ISO_8859_1))
           .toList();
     }
 
     @Override
-    public boolean hasOnlyMarks(byte[] fragment) {
-      return fragment[0] == '{';
+    public long bytesRead() {
+      return bytesRead;
     }
 
     @Override
@@ -118,6 +129,10 @@ class AccountReplicationTest {
       if (isFull) return CompletableFuture.failedFuture(new IllegalStateException("full"));
       return CompletableFuture.completedFuture(wordsOf(user).add(new String(fragment, ISO_8859_1)));
     }
+  }
+
+  private static Part partOf(String word) {
+    return word.startsWith("{") ? Part.MARKS : Part.CHOICES;
   }
 
   /** Multicast that loses a fifth of its frames, and changes their order. */
@@ -202,37 +217,100 @@ class AccountReplicationTest {
   }
 
   @Test
-  void aChangeGoesThroughTheHomeServerToHerOtherHostAndToNoThird() {
+  void aMarkGoesThroughTheHomeServerToHerOtherHostAndToNoThird() {
     Host home = new Host(Role.HOME);
     List<Host> gateways = Stream.generate(() -> dialling(home)).limit(3).toList();
     UserId ana = userWith(2, home);
     gateways.get(1).serve(ana);
     conference.pass(30_000);
 
-    gateways.get(0).write(ana, "read");
+    gateways.get(0).write(ana, "{read");
 
-    conference.within(1_000, () -> gateways.get(1).wordsOf(ana).contains("read"));
+    conference.within(1_000, () -> gateways.get(1).wordsOf(ana).contains("{read"));
     conference.pass(600_000);
     assertThat(gateways.get(2).wordsOf(ana)).isEmpty();
   }
 
   @Test
-  void theChangesOfSomeoneWithOneDeviceWaitForFiveMinutesOrForHerSecond() {
+  void theMarksOfSomeoneWithOneDeviceWaitForFiveMinutesOrForHerSecond() {
     Host home = new Host(Role.HOME);
     Host east = dialling(home);
     PrintedBadge badge = conference.print("Ana", Role.ATTENDEE);
     UserId ana = enrol(badge, home).user();
     conference.pass(30_000);
-    east.write(ana, "first");
+    east.write(ana, "{first");
     conference.pass(290_000);
     assertThat(home.wordsOf(ana)).isEmpty();
-    conference.within(15_000, () -> home.wordsOf(ana).contains("first"));
+    conference.within(15_000, () -> home.wordsOf(ana).contains("{first"));
 
-    east.write(ana, "second");
+    east.write(ana, "{second");
     conference.pass(10_000);
     enrol(badge, home);
 
-    conference.within(5_000, () -> home.wordsOf(ana).contains("second"));
+    conference.within(5_000, () -> home.wordsOf(ana).contains("{second"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aChoiceOfSomeoneWithOneDeviceIsAtTwoServersAtOnceAndOutlivesTheLossOfEachInTurn(int homes) {
+    List<Host> servers = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      Host server = new Host(i < homes ? Role.HOME : Role.GATEWAY);
+      for (Host each : servers.subList(0, homes == 0 ? i : Math.min(i, homes)))
+        connect(server, each);
+      servers.add(server);
+    }
+    List<UserId> users = servers.stream().map(each -> userWith(1, each)).toList();
+    conference.pass(60_000);
+
+    for (int i = 0; i < servers.size(); i++) servers.get(i).write(users.get(i), "block");
+    conference.pass(2_000);
+
+    for (UserId user : users)
+      assertThat(servers).filteredOn(each -> !each.wordsOf(user).isEmpty()).hasSizeBetween(2, 3);
+    for (int turn = 0; turn < 2 * servers.size(); turn++) {
+      int i = (3 * turn + 3) % servers.size();
+      servers.get(i).restart(true);
+      conference.pass(120_000);
+      servers.get(i).serve(users.get(i));
+      conference.within(5_000, () -> servers.get(i).wordsOf(users.get(i)).contains("block"));
+    }
+  }
+
+  @Test
+  void aBlockComesBeforeTheMarksOfTwoThousandWhoHaveJustMoved() {
+    Host home = new Host(Role.HOME);
+    Host gateway = dialling(home);
+    List<UserId> crowd = Stream.generate(() -> userWith(1, home)).limit(2_000).toList();
+    conference.pass(120_000);
+    for (UserId user : crowd) {
+      home.wordsOf(user).add("block " + user);
+      home.wordsOf(user).add("{" + new BigInteger(8_000, conference.random).toString(16));
+    }
+
+    crowd.forEach(gateway::serve);
+
+    UserId last = crowd.get(crowd.size() - 1);
+    conference.within(5_000, () -> gateway.wordsOf(last).contains("block " + last));
+    conference.within(120_000, () -> gateway.wordsOf(last).equals(home.wordsOf(last)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void itFindsTheOneGatewayThatHasALine(int withLine) {
+    Host home = new Host(Role.HOME);
+    List<Host> gateways = Stream.generate(() -> new Host(Role.GATEWAY)).limit(4).toList();
+    List<Wifi> wifi = new ArrayList<>();
+    for (Host each : gateways) new Wifi(each, wifi);
+    connect(gateways.get(withLine), home);
+    Host hall = gateways.get((withLine + 1) % gateways.size());
+    UserId ana = userWith(1, home);
+    conference.pass(120_000);
+
+    hall.write(ana, "block in the hall");
+    home.write(ana, "block at home");
+
+    conference.within(60_000, () -> home.wordsOf(ana).size() == 2 && hall.wordsOf(ana).size() == 2);
   }
 
   @Test
@@ -331,16 +409,16 @@ class AccountReplicationTest {
     UserId ana = userWith(2, home);
     lines.get(1).cut();
     west.serve(ana);
-    home.write(ana, "in the outage");
-    conference.within(60_000, () -> west.wordsOf(ana).contains("in the outage"));
+    home.write(ana, "{in the outage");
+    conference.within(60_000, () -> west.wordsOf(ana).contains("{in the outage"));
     lines.get(1).mend();
     conference.pass(120_000);
 
-    home.write(ana, "after it");
+    home.write(ana, "{after it");
     conference.pass(10_000);
 
-    assertThat(west.wordsOf(ana)).contains("after it");
-    assertThat(east.wordsOf(ana)).containsExactly("in the outage");
+    assertThat(west.wordsOf(ana)).contains("{after it");
+    assertThat(east.wordsOf(ana)).containsExactly("{in the outage");
   }
 
   @ParameterizedTest
@@ -368,7 +446,7 @@ class AccountReplicationTest {
           if (!wifi.remove(radio)) wifi.add(radio);
         }
         default -> {
-          String word = step + "x".repeat(random.nextInt(3_000));
+          String word = (step % 2 == 0 ? "{" : "") + step + "x".repeat(random.nextInt(3_000));
           written.add(word);
           host.write(ana, word);
         }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.store.AccountNotes;
+import harbor.node.store.Codec;
 import harbor.node.store.Note;
 import harbor.room.Action;
 import harbor.room.Refused;
@@ -14,8 +15,11 @@ import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation.Reason;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -140,6 +144,39 @@ class ErasureTest {
 
     assertThat(bens.read(gateway.replica())).isNull();
     assertThat(anas.read(gateway.replica())).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoAllHerOtherNotesEvenIfAnEarlierReleaseHasLeftThem(boolean wereLeft) {
+    UserId user = ben.device.user();
+    List<String> keys =
+        List.of("account/", "marks/", "push ", "follows.").stream().map(it -> it + user).toList();
+    Map<String, String> notes = new HashMap<>(Map.of("marks/" + user + "/!room", "{}"));
+    for (String key : keys) notes.put(key, key.startsWith("marks") ? "!room 1 1" : "");
+    Runnable store =
+        () ->
+            notes.forEach(
+                (key, text) ->
+                    gateway.tell(it -> it.putNote(new Note<>(key, Codec.TEXT), text, none -> {})));
+    venue.meet(ben, gateway, olga);
+    store.run();
+    olga.actIn(EventId.VENUE, new Action.Retire(user, Reason.ERASED));
+    venue.meet(gateway, olga);
+    pass(1, gateway);
+    gateway.restart();
+    pass(1, gateway);
+    assertThat(notes.keySet()).allMatch(key -> gateway.replica().note(key) != null);
+
+    pass(24, gateway);
+    if (wereLeft) {
+      store.run();
+      pass(1, gateway);
+      gateway.restart();
+      pass(1, gateway);
+    }
+
+    assertThat(notes.keySet()).allMatch(key -> gateway.replica().note(key) == null);
   }
 
   @Test
