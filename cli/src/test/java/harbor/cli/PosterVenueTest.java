@@ -134,6 +134,39 @@ class PosterVenueTest {
   }
 
   @Test
+  void serversThatAreAddedOneByOneLeaveAThirdOfTheNumbers() throws Exception {
+    String gateways = "gateways = G0";
+    String said = "";
+    for (int count = 1; count < 13; count++) {
+      gateways += ", G" + count;
+      said = make(gateways + "\nposter = yes\n");
+      String ranges = Files.readString(organiser.fest().resolve("desks"));
+      make(gateways + "\nposter = yes\n");
+
+      assertThat(organiser.fest().resolve("desks")).as("run again").hasContent(ranges);
+      assertThat(allLots().stream().mapToInt(each -> each.range().size()).sum())
+          .isLessThanOrEqualTo(2 * 65_500 / 3);
+    }
+    assertThat(said).contains("G12 can admit only 0 people");
+  }
+
+  @Test
+  void aNamelessTicketsBadgeIsNotAColleaguesOnceItsRowIsGone() throws Exception {
+    String rows = "name,email\nOlga,o@example.org\n%sBob Baker,firm@example.org\n";
+    list = organiser.write("list.csv", rows.formatted(",firm@example.org\n"));
+    make(SERVERS);
+    organiser.venue(0, "revoke", "" + organiser.badges().get(1).badge().user(), "--keep-nothing");
+    byte[] events = Files.readAllBytes(organiser.fest().resolve("venue.events"));
+    list = organiser.write("list.csv", rows.formatted(""));
+
+    make(SERVERS);
+
+    assertThat(organiser.fest().resolve("venue.events"))
+        .as("no tie is signed")
+        .hasBinaryContent(events);
+  }
+
+  @Test
   void aDamagedByteOfAServersFileIsNoticed() throws Exception {
     make("gateways = East, West\nposter = yes\n");
     Path file = setup("gateway-east").resolve("poster");

@@ -30,7 +30,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -347,7 +349,8 @@ class ProgrammeTest {
       for (RoomPlan room : plan.rooms())
         for (Talk each : room.talks())
           assertThat(
-                  Abstracts.settingsOf(new TreeMap<>(Map.of("talk.0123456789ab", each.details())))
+                  Abstracts.settingsOf(
+                          new TreeMap<>(Map.of("talk.0123456789ab", each.details())), Map.of())
                       .values())
               .allMatch(page -> new Body.Setting("page", page).value().lines().count() == 1);
     }
@@ -387,6 +390,159 @@ class ProgrammeTest {
     assertThat(talks()).hasSize(4).containsKey("Welcome");
     assertThat(organiser.make(1, "name = Fest\nprogramme = ftp://127.0.0.1/x", list))
         .contains("should be a file, or look like https://");
+  }
+
+  @Test
+  void aSessionsSlotsKeepTheirKeysThoughPretalxNumbersThemAnew() throws IOException {
+    make(
+        0,
+        XML,
+        schedule(
+            slot("w", "Workshop", 10),
+            slot("t0", "Tour", 11),
+            slot("t1", "Tour", 14),
+            slot("t2", "Tour", 17)));
+    Map<String, String> first = slotsByKey();
+
+    String next =
+        schedule(
+            slot("w0", "Workshop", 10),
+            slot("w1", "Workshop", 15),
+            slot("t0", "Tour", 14),
+            slot("t1", "Tour", 17));
+    make(0, XML, next);
+    int events = eventCount();
+    make(0, XML, next);
+
+    assertThat(eventCount()).as("a run with nothing new").isEqualTo(events);
+    Map<String, String> second = slotsByKey();
+    first.values().remove("Tour 11");
+    assertThat(second).containsAllEntriesOf(first).containsValue("Workshop 15").hasSize(4);
+    assertThat(cancelled()).singleElement().asString().contains("Tour", "T11:00");
+
+    make(
+        0,
+        XML,
+        next.replace(slot("w0", "Workshop", 10), slot("w0", "Renamed", 9))
+            .replace(slot("t1", "Tour", 17), slot("anew", "Tour", 18)));
+
+    second.replaceAll(
+        (key, was) ->
+            was.replace("Workshop 10", "Renamed 09 moved").replace("Tour 17", "Tour 18 moved"));
+    assertThat(slotsByKey()).isEqualTo(second);
+  }
+
+  @Test
+  void aTalkWhoseTimeCannotBeReadStaysAsItWas() throws IOException {
+    String sound = slot("a", "Opening", 10);
+    make(0, BY_TALK, schedule(sound, slot("b", "Closing", 11)));
+    int events = eventCount();
+
+    for (String unreadable :
+        List.of(sound.replace("1:00<", "00:90<"), sound.replace("2027", "+999999999")))
+      assertThat(make(0, BY_TALK, schedule(unreadable, slot("b", "Closing", 11))))
+          .contains("skipped 'Opening'");
+
+    assertThat(eventCount()).isEqualTo(events);
+  }
+
+  @Test
+  void aProgrammeThatRunsLateKeepsItsMarks() throws IOException {
+    IntFunction<String> at =
+        hour ->
+            schedule(
+                IntStream.range(hour - 10, 30)
+                    .mapToObj(i -> slot("" + i, "Talk " + i, hour))
+                    .toArray(String[]::new));
+    make(0, XML, at.apply(10));
+
+    make(0, XML, at.apply(11));
+
+    assertThat(slotsByKey().values()).hasSize(29).allMatch(each -> each.endsWith("moved"));
+    assertThat(cancelled()).hasSize(1);
+  }
+
+  @Test
+  void halfAnEmojiIsDropped() throws IOException {
+    organiser.write(
+        "schedule.json",
+        """
+        {"schedule": {"conference": {"days": [{"rooms": {"Cellar": [{"guid": "a", "date": "2027-03-28T00:30:00Z",
+          "duration": "01:00", "title": "Cut \\ud83c", "abstract": "\\ud83c\\udf89 and \\ud83c"}]}}]}}}
+        """);
+
+    organiser.make(0, "name = Fest\nprogramme = schedule.json", list);
+
+    assertThat(talks()).containsOnlyKeys("Cut");
+    assertThat(details().toString()).contains("🎉 and");
+  }
+
+  @Test
+  void aChangedAbstractRewritesTwoPagesAtMost() {
+    Random random = new Random(1);
+    TreeMap<String, String> details = new TreeMap<>();
+    for (int i = 0; i < 300; i++)
+      details.put("talk.%03x".formatted(i), "a".repeat(random.nextInt(4_000)));
+    Map<String, String> pages = Abstracts.settingsOf(details, Map.of());
+    for (int version = 0; version < 1_000; version++) {
+      details.put("talk.%03x".formatted(random.nextInt(300)), "b".repeat(random.nextInt(4_000)));
+
+      Map<String, String> next = Abstracts.settingsOf(details, pages);
+
+      assertThat(next.values().stream().flatMap(String::lines))
+          .hasSameSizeAs(details.keySet())
+          .allMatch(line -> line.substring(9).equals(details.get(line.substring(0, 8))));
+      Map<String, String> changed = new HashMap<>(next);
+      changed.entrySet().removeAll(pages.entrySet());
+      assertThat(changed).hasSizeLessThanOrEqualTo(2);
+      pages = next;
+    }
+  }
+
+  @Test
+  void abstractsThatChangeWithoutEndNeverStopTheTalksOrTheBadges() throws IOException {
+    String said = "";
+    for (int version = 0; version < 5; version++) {
+      String text = "<abstract>" + (version + " ").repeat(1_900) + "</abstract></event>";
+      String title = "Version " + version;
+      said =
+          make(
+              0,
+              XML,
+              schedule(
+                  IntStream.range(0, 1_300)
+                      .mapToObj(
+                          i ->
+                              slot("" + i, i == 0 ? title : "Talk " + i, 10)
+                                  .replace("</event>", text))
+                      .toArray(String[]::new)));
+    }
+
+    assertThat(said).contains("abstracts were not published");
+    assertThat(talks()).containsKey("Version 4");
+  }
+
+  private static String slot(String guid, String title, int hour) {
+    return "<event guid='%s'><date>2027-05-08T%02d:00:00Z</date><duration>1:00</duration><title>%s</title></event>"
+        .formatted(guid, hour, title);
+  }
+
+  private static String schedule(String... slots) {
+    return "<schedule><day><room name='Hall'>"
+        + String.join("", slots)
+        + "</room></day></schedule>";
+  }
+
+  private Map<String, String> slotsByKey() throws IOException {
+    Map<String, String> slots = new HashMap<>();
+    for (Map.Entry<String, String> each : Schedule.of(room("Programme data")).talks().entrySet()) {
+      JsonNode talk = new ObjectMapper().readTree(each.getValue());
+      String hour = talk.path("start").asText().substring(11, 13);
+      slots.put(
+          each.getKey(),
+          talk.path("title").asText() + " " + hour + (talk.has("was") ? " moved" : ""));
+    }
+    return slots;
   }
 
   private Collection<String> cancelled() throws IOException {

@@ -69,6 +69,7 @@ public record DeskFile(
               List.of(),
               false,
               List.of(),
+              List.of(),
               false,
               null,
               Map.of()),

@@ -1,5 +1,7 @@
 package harbor.cli.venue;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;
@@ -15,6 +17,7 @@ import harbor.room.identity.UserId;
 import harbor.room.limit.Allowance;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -32,6 +35,9 @@ record Founders(Device first, Mint mint, History history, Consumer<Event> keep) 
   /** A badge with less signs nothing here. Badge 0 needs the rest for a {@link Handover}. */
   private static final long LEFT_TO_SIGN = 4 << 20;
 
+  private static final long SETTING_WEIGHT_PER_BYTE = 64;
+  private static final int SETTING_OVERHEAD_BYTES = 256;
+
   /** For a new room, give {@link EventId#VENUE}. */
   Device signerIn(EventId id) throws Refused {
     Room room = id.equals(EventId.VENUE) ? null : history.room(id);
@@ -43,6 +49,17 @@ record Founders(Device first, Mint mint, History history, Consumer<Event> keep) 
     Device successor = freshest();
     keep.accept(history.compose(successor, id, new Action.Join(), System.currentTimeMillis()));
     return successor;
+  }
+
+  /** About what share of all the founders' allowances would be left after these settings. */
+  static double shareLeftAfter(Collection<String> settings, History history) {
+    long whole = Allowance.USUAL.honestStaffShare();
+    List<UserId> reserved = reserved();
+    long left =
+        reserved.stream().mapToLong(each -> Math.min(whole, history.honestShareLeft(each))).sum();
+    for (String each : settings)
+      left -= SETTING_WEIGHT_PER_BYTE * (each.getBytes(UTF_8).length + SETTING_OVERHEAD_BYTES);
+    return left / (double) (whole * reserved.size());
   }
 
   private Device freshest() {
@@ -66,9 +83,12 @@ record Founders(Device first, Mint mint, History history, Consumer<Event> keep) 
 
   private List<UserId> all() {
     List<UserId> all = new ArrayList<>(List.of(first.user()));
-    all.addAll(
-        new BadgeRange(new UserId(UserId.RESERVED_FROM), new UserId(BadgeRange.NUMBER_MAX))
-            .users());
+    all.addAll(reserved());
     return all;
+  }
+
+  private static List<UserId> reserved() {
+    return new BadgeRange(new UserId(UserId.RESERVED_FROM), new UserId(BadgeRange.NUMBER_MAX))
+        .users();
   }
 }

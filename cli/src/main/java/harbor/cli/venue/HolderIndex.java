@@ -72,16 +72,24 @@ final class HolderIndex {
         .orElse(own.isEmpty() ? null : own.get(0));
   }
 
-  /** Under the holder's name, or one that has since been corrected to it. The latest is first. */
+  /**
+   * Under the holder's name, or one that has since been corrected to it. A badge with no name is
+   * hers only if she has no other: one that she once replaced is tied to its heir in the history.
+   * The latest is first.
+   */
   List<Register.Entry> badgesOf(Holder holder, Predicate<UserId> among) {
     List<Holder> sharers = listed.getOrDefault(holder.key(), List.of());
-    return issuedTo(holder).stream()
-        .filter(badge -> among.test(badge.user()))
-        .filter(
-            badge ->
-                bearsNameOf(holder, badge)
-                    || (mayBeOf(holder, badge)
-                        && sharers.stream().filter(each -> mayBeOf(each, badge)).count() == 1))
+    List<Register.Entry> own =
+        issuedTo(holder).stream()
+            .filter(
+                badge ->
+                    bearsNameOf(holder, badge)
+                        || (mayBeOf(holder, badge)
+                            && sharers.stream().filter(each -> mayBeOf(each, badge)).count() == 1))
+            .toList();
+    boolean hasNamed = own.stream().anyMatch(badge -> !badge.name().isEmpty());
+    return own.stream()
+        .filter(badge -> among.test(badge.user()) && !(hasNamed && badge.name().isEmpty()))
         .toList();
   }
 

@@ -67,7 +67,7 @@ final class Make extends Chore {
       GatewayRoll.complete(venue, allotment.badges().values());
       for (Holder each : plan.holders())
         if (plan.desks().contains(each.key())) venue.desks().add(allotment.userOf(each));
-      if (plan.poster() != null) PosterLots.complete(plan, venue, allotment);
+      if (plan.poster() != null) PosterLots.complete(plan, venue, allotment, notes::add);
       venue.dropCarried(live::isErased);
       venue.save();
       out.printf(

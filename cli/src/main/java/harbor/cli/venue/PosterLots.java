@@ -11,6 +11,9 @@ import harbor.room.identity.UserId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /** Shares out the numbers for the poster: to each server, a lot for each of its witnesses. */
 final class PosterLots {
@@ -24,46 +27,54 @@ final class PosterLots {
 
   private static final int SPARE_A_SERVER = 400;
 
+  /** A lot that is split among witnesses is of no use below this. */
+  private static final int LOT_MIN = 16;
+
   private PosterLots() {}
 
-  /** Adds lots for new servers and a higher cap. None is ever taken back. */
-  static void complete(Plan plan, VenueFolder venue, Allotment allotment) throws IOException {
+  /**
+   * Adds lots for new servers and a higher cap. None is ever taken back, so all that were ever
+   * given count against the budget.
+   */
+  static void complete(Plan plan, VenueFolder venue, Allotment allotment, Consumer<String> notes)
+      throws IOException {
     PosterPlan poster = requireNonNull(plan.poster());
     List<UserId> homes = serversOf(Role.HOME, plan, allotment);
     List<UserId> gateways = serversOf(Role.GATEWAY, plan, allotment);
     List<UserId> servers = new ArrayList<>(gateways);
     servers.addAll(homes);
     DeskRanges ranges = venue.desks();
-    List<Shortfall> shortfalls = new ArrayList<>();
-    int inService = 0;
-    for (UserId issuer : servers) {
-      List<UserId> witnesses = witnessesOf(issuer, homes, gateways, servers);
-      int wanted = (CAPS_A_SERVER * poster.cap() + SPARE_A_SERVER) / witnesses.size();
-      for (UserId witness : witnesses) {
-        int held = sizeOf(ranges, issuer, witness);
-        inService += held;
-        if (held < wanted) shortfalls.add(new Shortfall(issuer, witness, held, wanted));
-      }
-    }
+    int given = sizeOf(ranges, lot -> true);
     // A third stays for later attendees, desks and servers.
-    int free = ranges.lowest() - venue.register().entries().size();
-    long budget = 2L * (free + inService) / 3;
-    if (budget < poster.cap())
+    int budget = 2 * (ranges.lowest() - venue.register().entries().size() + given) / 3;
+    if (Math.max(given, budget) < poster.cap())
       throw poster
           .place()
           .mistake("the venue has numbers for only " + budget + " more people: lower poster-cap");
-    double share =
-        Math.min(
-            1,
-            budget / (double) (servers.size() * (CAPS_A_SERVER * poster.cap() + SPARE_A_SERVER)));
-    for (Shortfall each : shortfalls) {
-      int more = (int) (share * each.wanted()) - each.held();
-      int fits = Math.min(more, (ranges.lowest() - venue.register().entries().size()) / 2);
-      if (fits > 0) ranges.addLot(each.issuer(), each.witness(), fits);
+    int wanted = CAPS_A_SERVER * poster.cap() + SPARE_A_SERVER;
+    ToIntFunction<UserId> held =
+        issuer ->
+            sizeOf(ranges, lot -> lot.issuer().equals(issuer) && servers.contains(lot.witness()));
+    // Until a round adds nothing, so that the next run finds nothing to add either.
+    for (int before = -1; before < given; given = sizeOf(ranges, lot -> true)) {
+      before = given;
+      int lacking =
+          servers.stream().mapToInt(each -> Math.max(0, wanted - held.applyAsInt(each))).sum();
+      double share = Math.min(1, Math.max(0, budget - given) / (double) Math.max(1, lacking));
+      for (UserId issuer : servers) {
+        List<UserId> witnesses = witnessesOf(issuer, homes, gateways, servers);
+        int size = (int) (share * (wanted - held.applyAsInt(issuer)) / witnesses.size());
+        if (size >= LOT_MIN) for (UserId witness : witnesses) ranges.addLot(issuer, witness, size);
+      }
+    }
+    for (Holder server : plan.holders()) {
+      int numbers = server.isPerson() ? wanted : held.applyAsInt(allotment.userOf(server));
+      if (numbers < poster.cap())
+        notes.accept(
+            "By the poster, %s can admit only %d people, since the venue has few badge numbers left."
+                .formatted(server.name(), numbers));
     }
   }
-
-  private record Shortfall(UserId issuer, UserId witness, int held, int wanted) {}
 
   static List<Lot> of(UserId server, VenueFolder venue) {
     List<Lot> lots = new ArrayList<>();
@@ -92,9 +103,9 @@ final class PosterLots {
     return candidates.stream().distinct().limit(WITNESSES_MAX).toList();
   }
 
-  private static int sizeOf(DeskRanges ranges, UserId issuer, UserId witness) {
+  private static int sizeOf(DeskRanges ranges, Predicate<DeskRanges.Entry> isCounted) {
     return ranges.entries().stream()
-        .filter(each -> each.issuer().equals(issuer) && witness.equals(each.witness()))
+        .filter(each -> each.witness() != null && isCounted.test(each))
         .mapToInt(each -> each.range().size())
         .sum();
   }

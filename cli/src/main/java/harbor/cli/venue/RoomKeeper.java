@@ -40,7 +40,7 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
 
   /** Returns how many rooms are new. Nothing is kept before the venue is saved. */
   int follow(Plan whole) throws IOException, Refused {
-    ProgrammeKeeper programme = new ProgrammeKeeper(venue);
+    ProgrammeKeeper programme = new ProgrammeKeeper(venue, whole, notes);
     Map<EventId, Room> unlisted = new LinkedHashMap<>();
     for (Room room : venue.rooms())
       if (room.joinRule() == JoinRule.PUBLIC && !ProgrammeKeeper.holdsSchedule(room))
@@ -61,6 +61,7 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
     }
     set(rooms.get(0), Schedule.POINTER, programme.publish(talks));
     describePoster(whole, rooms);
+    unlisted.keySet().removeAll(programme.roomsOfUnreadableTalks());
     Set<EventId> hadTalks = programme.earlierRooms().keySet();
     for (Room room : unlisted.values()) {
       if (hadTalks.contains(room.id()) && !talks.isEmpty())
@@ -196,6 +197,7 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
     Replacement replacement = allotment.replacements().get(user);
     return replacement != null
         && replacement.earlier().stream()
+            .filter(each -> each.role() == replacement.badge().role())
             .anyMatch(each -> room.levels().of(each.user()) == RoomKind.MODERATOR_LEVEL);
   }
 

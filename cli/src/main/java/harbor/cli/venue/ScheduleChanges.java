@@ -6,19 +6,21 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.view.Schedule;
+import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /** Marks the talks that have moved or are cancelled, so that everyone sees the same marks. */
 final class ScheduleChanges {
   /** Where a talk was when it was first published. */
   private static final String WAS = "was";
 
-  /** If more than this and most of a programme change at once, it is another programme. */
+  /** If more than this and most of a programme go at once, it is another programme. */
   private static final int MARKS_OF_ANY_SHARE = 20;
+
+  /** A whole programme may run late, or shift by a day. Beyond this it is another event's. */
+  private static final Duration DELAY_MAX = Duration.ofDays(7);
 
   private ScheduleChanges() {}
 
@@ -27,12 +29,6 @@ final class ScheduleChanges {
     Map<String, String> values = new TreeMap<>();
     listed.forEach((key, talk) -> values.put(key, talk.toString()));
     if (isReplaced(earlier, listed)) return values;
-    // A talk that has been entered anew, under another id, takes place all the same.
-    Set<String> added =
-        listed.entrySet().stream()
-            .filter(each -> !earlier.talks().containsKey(each.getKey()))
-            .map(each -> billingOf(each.getValue()))
-            .collect(Collectors.toSet());
     Map<String, String> known = new TreeMap<>(earlier.cancelled());
     known.putAll(earlier.talks());
     known.forEach(
@@ -40,7 +36,7 @@ final class ScheduleChanges {
           ObjectNode before = parsed(text);
           ObjectNode now = listed.get(key);
           if (now != null) values.put(key, withMove(before, now).toString());
-          else if (!added.contains(billingOf(before)))
+          else
             values.put(key, earlier.talks().containsKey(key) ? Schedule.asCancelled(text) : text);
         });
     return values;
@@ -50,7 +46,11 @@ final class ScheduleChanges {
     int changed = 0;
     for (Map.Entry<String, String> each : earlier.talks().entrySet()) {
       ObjectNode now = listed.get(each.getKey());
-      if (now == null || !isSameSlot(parsed(each.getValue()), now)) changed++;
+      if (now == null
+          || Duration.between(startOf(parsed(each.getValue())), startOf(now))
+                  .abs()
+                  .compareTo(DELAY_MAX)
+              > 0) changed++;
     }
     return changed > Math.max(MARKS_OF_ANY_SHARE, earlier.talks().size() / 2);
   }
@@ -66,10 +66,6 @@ final class ScheduleChanges {
 
   private static OffsetDateTime startOf(JsonNode talk) {
     return OffsetDateTime.parse(talk.path("start").asText());
-  }
-
-  private static String billingOf(JsonNode talk) {
-    return talk.path("title").asText() + "\n" + talk.path("people").asText();
   }
 
   private static ObjectNode parsed(String talk) {

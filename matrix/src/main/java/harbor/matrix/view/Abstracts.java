@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harbor.room.Room;
 import harbor.room.event.Body;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -22,21 +24,52 @@ public final class Abstracts {
 
   private Abstracts() {}
 
-  /** The settings for these details, which are by their talks' keys and have no line break. */
-  public static Map<String, String> settingsOf(SortedMap<String, String> details) {
-    Map<String, String> settings = new TreeMap<>();
-    Map<String, Integer> lastPages = new TreeMap<>();
-    details.forEach(
-        (talk, json) -> {
-          String series = seriesOf(talk);
-          String line = talk + " " + json + "\n";
-          int page = lastPages.getOrDefault(series, 0);
-          String longer = settings.getOrDefault(series + page, "") + line;
-          boolean fits = longer.getBytes(UTF_8).length <= Body.TEXT_BYTES_MAX;
-          lastPages.put(series, fits ? page : ++page);
-          settings.put(series + page, fits ? longer : line);
+  /** The room's pages, by their keys. */
+  public static Map<String, String> pagesIn(Room room) {
+    Map<String, String> pages = new TreeMap<>();
+    for (String key : room.settings().keySet())
+      if (key.startsWith(PAGE)) pages.put(key, Objects.toString(room.setting(key), ""));
+    return pages;
+  }
+
+  /**
+   * The settings for these details, which are by their talks' keys and have no line break. A talk
+   * stays on its page while it fits, so a change rewrites two pages at most.
+   */
+  public static Map<String, String> settingsOf(
+      SortedMap<String, String> details, Map<String, String> earlierPages) {
+    Map<String, String> pages = new TreeMap<>();
+    SortedMap<String, String> unplaced = new TreeMap<>(details);
+    earlierPages.forEach(
+        (key, page) -> {
+          Map<String, String> staying = new LinkedHashMap<>();
+          int bytes = page.getBytes(UTF_8).length;
+          for (String line : page.split("\n", -1)) {
+            String talk = line.substring(0, Math.max(0, line.indexOf(' ')));
+            String json = unplaced.get(talk);
+            if (json == null) continue;
+            int growth = (talk + " " + json).getBytes(UTF_8).length - line.getBytes(UTF_8).length;
+            if (bytes + growth > Body.TEXT_BYTES_MAX) continue;
+            bytes += growth;
+            staying.put(talk, json);
+          }
+          staying.forEach((talk, json) -> append(pages, key, talk, json));
+          unplaced.keySet().removeAll(staying.keySet());
         });
-    return settings;
+    unplaced.forEach(
+        (talk, json) -> {
+          int page = 0;
+          while (!append(pages, seriesOf(talk) + page, talk, json)) page++;
+        });
+    return pages;
+  }
+
+  /** Returns whether there was room, as there always is on an empty page. */
+  private static boolean append(Map<String, String> pages, String key, String talk, String json) {
+    String longer = pages.getOrDefault(key, "") + talk + " " + json + "\n";
+    boolean fits = !pages.containsKey(key) || longer.getBytes(UTF_8).length <= Body.TEXT_BYTES_MAX;
+    if (fits) pages.put(key, longer);
+    return fits;
   }
 
   /** Null if the room has none for the talk with that key. */
@@ -50,7 +83,7 @@ public final class Abstracts {
     return null;
   }
 
-  /** A longer abstract then shifts only a sixteenth of the others. */
+  /** A search then reads only a sixteenth of the pages. */
   private static String seriesOf(String talk) {
     return PAGE + talk.charAt(Schedule.TALK.length()) + ".";
   }

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param desks the keys of the gateways that also issue badges
  * @param givesRoles whether the files say who organises. If not, all keep the role that they have
  * @param rooms the announcements first
+ * @param unreadableTalks the ids of those that the schedule has, and that were skipped
  * @param listsAttendees whether servers find people by their badges' names before they sign in
  * @param poster null unless people may enter without a badge
  * @param rules the values of the {@link HouseRules}, by their keys
@@ -48,6 +49,7 @@ public record Plan(
     List<String> desks,
     boolean givesRoles,
     List<RoomPlan> rooms,
+    List<String> unreadableTalks,
     boolean listsAttendees,
     @Nullable PosterPlan poster,
     Map<String, String> rules) {
@@ -103,6 +105,7 @@ public record Plan(
     PosterPlan poster = PosterPlan.read(top, holders.size());
     Attendees attendees = new Attendees(csv, takeFormat(sections), top.get("organisers"), notes);
     holders.addAll(attendees.people());
+    List<String> unreadableTalks = new ArrayList<>();
     return new Plan(
         name,
         top.text("wifi", WIFI_BYTES_MAX, ""),
@@ -114,7 +117,8 @@ public record Plan(
         holders,
         desks.stream().map(Holder::key).toList(),
         attendees.givesRoles(),
-        Programme.addTo(rooms(sections, attendees, notes), top, notes),
+        Programme.addTo(rooms(sections, attendees, notes), top, unreadableTalks, notes),
+        unreadableTalks,
         isYes(top.get("list-attendees")),
         poster,
         RulesPlan.read(top));

@@ -38,8 +38,13 @@ final class Programme {
 
   private Programme() {}
 
-  /** Adds to the rooms. One of them that has a track's name becomes that track's room. */
-  static List<RoomPlan> addTo(List<RoomPlan> listed, Section top, Consumer<String> notes)
+  /**
+   * Adds to the rooms. One of them that has a track's name becomes that track's room.
+   *
+   * @param unreadable gets the id of each talk whose time cannot be read
+   */
+  static List<RoomPlan> addTo(
+      List<RoomPlan> listed, Section top, List<String> unreadable, Consumer<String> notes)
       throws IOException {
     Section.Value line = top.get("programme");
     if (line.text().isEmpty()) return listed;
@@ -47,7 +52,7 @@ final class Programme {
         line.text().contains("://")
             ? ScheduleDownload.fetch(line, notes)
             : line.place().file().resolveSibling(line.text());
-    List<Talk> talks = talks(file, top, notes);
+    List<Talk> talks = talks(file, top, unreadable, notes);
     Section.Value kind = top.get("programme-rooms");
     Function<Talk, String> naming =
         switch (kind.text()) {
@@ -96,8 +101,8 @@ final class Programme {
         TEXT_BYTES_MAX, parts.filter(each -> !each.isEmpty()).collect(Collectors.joining(" · ")));
   }
 
-  private static List<Talk> talks(Path file, Section top, Consumer<String> notes)
-      throws IOException {
+  private static List<Talk> talks(
+      Path file, Section top, List<String> unreadable, Consumer<String> notes) throws IOException {
     ScheduleFile schedule = ScheduleFile.read(file);
     if (schedule.slots().size() > TALKS_MAX)
       throw new IOException(file + " has more than " + TALKS_MAX + " talks");
@@ -124,13 +129,14 @@ final class Programme {
               .filter(each -> !each.isEmpty())
               .findFirst()
               .orElseThrow();
+      id += "/" + repeats.merge(id, 1, Integer::sum);
       try {
         ZonedDateTime start = times.startOf(slot);
         Duration duration = times.durationOf(slot);
         String people = Shortening.to(TEXT_BYTES_MAX, String.join(", ", slot.people()));
         talks.add(
             new Talk(
-                id + "/" + repeats.merge(id, 1, Integer::sum),
+                id,
                 title,
                 start.toOffsetDateTime(),
                 start.plus(duration).toOffsetDateTime(),
@@ -140,6 +146,7 @@ final class Programme {
                 Shortening.to(LANGUAGE_BYTES_MAX, slot.get("language")),
                 TalkDetails.of(slot, people, abstractBytesMax)));
       } catch (DateTimeException e) {
+        unreadable.add(id);
         notes.accept(
             "%s: skipped '%s', whose time cannot be read: %s."
                 .formatted(file, title, e.getMessage()));

@@ -14,8 +14,9 @@ record Row(Place place, List<String> cells, int width) {
   /** Also line breaks, and the spaces that come with text pasted from a web page. */
   private static final Pattern SPACES = Pattern.compile("[\\p{Z}\\p{Cc}]+");
 
+  /** With half of a surrogate pair, which is left when an emoji is cut in two. */
   private static final Pattern INVISIBLE =
-      Pattern.compile("[\\u200b\\ufeff\\u202a-\\u202e\\u2066-\\u2069]");
+      Pattern.compile("[\\u200b\\ufeff\\u202a-\\u202e\\u2066-\\u2069\\p{Cs}]");
 
   /** No language has more on one letter (UAX 15), and composing them takes quadratic time. */
   private static final Pattern EXCESS_MARKS = Pattern.compile("(\\p{M}{30})\\p{M}+");

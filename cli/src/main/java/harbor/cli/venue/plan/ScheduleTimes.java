@@ -19,6 +19,10 @@ final class ScheduleTimes {
   /** A schedule's day may run on past midnight, but a talk after this is one of its morning. */
   private static final Duration DAWN = Duration.ofHours(5);
 
+  private static final int DATE_LENGTH_MAX = 40;
+  private static final int YEAR_MIN = 2000;
+  private static final int YEAR_MAX = 2999;
+
   private static final Pattern HOURS = Pattern.compile("(\\d{1,3}):([0-5]\\d)(?::\\d\\d)?");
   private static final Pattern DAYS = Pattern.compile("(\\d{1,3}):(\\d\\d:\\d\\d)");
 
@@ -44,6 +48,15 @@ final class ScheduleTimes {
   }
 
   ZonedDateTime startOf(ScheduleFile.Slot slot) throws IOException {
+    if (slot.get("date").length() > DATE_LENGTH_MAX)
+      throw new DateTimeException("its date is too long");
+    ZonedDateTime start = parseStart(slot);
+    if (start.getYear() < YEAR_MIN || start.getYear() > YEAR_MAX)
+      throw new DateTimeException("it is in the year " + start.getYear());
+    return start;
+  }
+
+  private ZonedDateTime parseStart(ScheduleFile.Slot slot) throws IOException {
     String date = slot.get("date");
     if (date.matches(".*T.*[-+Z].*")) {
       ZonedDateTime start = OffsetDateTime.parse(date).toZonedDateTime();

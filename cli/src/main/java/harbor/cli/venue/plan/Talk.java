@@ -5,7 +5,7 @@ import java.time.OffsetDateTime;
 /**
  * One slot of the programme, in the venue's time zone.
  *
- * @param id stays the same from one version of the schedule to the next
+ * @param id mostly stays the same from one version of the schedule to the next
  * @param track may be empty
  * @param people the speakers, with commas between
  * @param language as the schedule names it, such as de. May be empty
