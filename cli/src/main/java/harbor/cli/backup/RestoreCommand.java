@@ -2,6 +2,7 @@ package harbor.cli.backup;
 
 import harbor.cli.role.Handover;
 import harbor.cli.role.SpilledEvents;
+import harbor.cli.role.SpilledNotes;
 import harbor.cli.role.StoreAside;
 import harbor.node.Replica;
 import harbor.node.folder.DataFolder;
@@ -58,9 +59,10 @@ public final class RestoreCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     if (Files.isDirectory(file)) {
       try (Scratch scratch = Scratch.beside(data);
-          SpilledEvents events = new SpilledEvents(scratch.folder().resolve("events"))) {
+          SpilledEvents events = new SpilledEvents(scratch.folder().resolve("events"));
+          SpilledNotes notes = new SpilledNotes(scratch.folder().resolve("notes"))) {
         NodeUser.require(scratch.folder(), data);
-        salvage(events, out);
+        salvage(events, notes, out);
       }
       return ExitCode.OK;
     }
@@ -85,18 +87,18 @@ public final class RestoreCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private void salvage(List<Event> events, PrintWriter out) throws IOException {
+  private void salvage(List<Event> events, SpilledNotes notes, PrintWriter out) throws IOException {
     StoreAside store = new StoreAside(file);
     Salvage.Finds finds;
     try {
-      finds = Salvage.of(store.database(), events);
+      finds = Salvage.of(store.database(), events, notes::add);
     } catch (NoSuchFileException | FileNotFoundException gone) {
       if (!store.wasTakenIn()) throw gone;
       out.println("The node has taken in all of that store already.");
       return;
     }
     Handover handover = new Handover(data, DataFolder.venueOf(data));
-    Map<EventId, OwnEvent> records = handover.give(finds, isOwnStore(finds));
+    Map<EventId, OwnEvent> records = handover.give(finds, notes, isOwnStore(finds));
     out.printf("Handed the %d events that could be read to the node.%n", finds.events().size());
     StrandedMessages.print(finds.events(), records, out);
   }

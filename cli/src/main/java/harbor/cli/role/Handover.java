@@ -61,20 +61,21 @@ public final class Handover {
    *
    * @return the records with which the events were given
    */
-  public Map<EventId, OwnEvent> give(Salvage.Finds finds, boolean isOwnStore) throws IOException {
+  public Map<EventId, OwnEvent> give(Salvage.Finds finds, SpilledNotes notes, boolean isOwnStore)
+      throws IOException {
     Map<EventId, OwnEvent> records = new HashMap<>();
     // Any event whose record may have been lost may never have left.
     if (!finds.hasAllOwn())
       for (Event event : finds.events()) records.put(event.id(), OwnEvent.carried(event.id()));
     for (OwnEvent own : finds.own()) records.put(own.id(), own);
-    give(finds.events()::forEach, records.values(), finds.notes(), isOwnStore);
+    give(finds.events()::forEach, records.values(), notes, isOwnStore);
     return records;
   }
 
   private void give(
       Bundle.Source all,
       Collection<OwnEvent> records,
-      Map<String, Set<String>> notes,
+      RestoredNotes.Source notes,
       boolean isOwnStore)
       throws IOException {
     if (isWaiting())

@@ -227,9 +227,10 @@ final class OtherStores {
         assembly.node().tell(replica -> replica.debts().noteTakenIn(logEnd));
         return true;
       } catch (StorageException unreadable) {
-        try (SpilledEvents events = new SpilledEvents(scratch.folder().resolve("events"))) {
+        try (SpilledEvents events = new SpilledEvents(scratch.folder().resolve("events"));
+            SpilledNotes notes = new SpilledNotes(scratch.folder().resolve("notes"))) {
           Handover handover = handoverIn(scratch);
-          handover.give(Salvage.of(store.database(), events), true);
+          handover.give(Salvage.of(store.database(), events, notes::add), notes, true);
           consume(handover);
         }
         return false;

@@ -124,7 +124,7 @@ class StoredStateTest {
     List<Row> rows = table().filter(row -> !row.isFile()).toList();
     for (Row row : rows) store.putNote(row.key() + device.user(), "any");
 
-    assertThat(RestoredNotes.notesIn(store, List.of(device.enrolment())).keySet())
+    assertThat(RestoredNotes.notesIn(store, List.of(device.enrolment())).names())
         .containsExactlyInAnyOrderElementsOf(
             rows.stream()
                 .filter(row -> row.restore.equals("Merged"))

@@ -17,13 +17,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +79,7 @@ public final class Salvage {
 
   private final Set<DeviceId> owners = new HashSet<>();
 
-  private final Map<String, Set<String>> notes = new HashMap<>();
+  private final BiConsumer<String, String> notes;
 
   /** The highest number of a commit so far: see {@link CommitMarkingDatabase}. */
   private @Nullable Integer newest;
@@ -97,7 +97,9 @@ public final class Salvage {
 
   private final boolean takesOnlyEnrolments;
 
-  private Salvage(List<Event> events, boolean takesOnlyEnrolments) {
+  private Salvage(
+      List<Event> events, BiConsumer<String, String> notes, boolean takesOnlyEnrolments) {
+    this.notes = notes;
     this.takesOnlyEnrolments = takesOnlyEnrolments;
     this.events = events;
   }
@@ -107,31 +109,29 @@ public final class Salvage {
    * @param hasAllOwn whether those are all, so that any other event came from another node
    * @param owners the device whose enrolment is the first row, since a node stores its own before
    *     anything else. Damage may leave none, or several
-   * @param notes by name, every value that was found, old ones too: the file's, and then the log's
    */
   public record Finds(
-      List<Event> events,
-      List<OwnEvent> own,
-      boolean hasAllOwn,
-      Set<DeviceId> owners,
-      Map<String, Set<String>> notes) {}
+      List<Event> events, List<OwnEvent> own, boolean hasAllOwn, Set<DeviceId> owners) {}
 
   /** Either the file or its log may be gone. */
   public static Finds of(Path database) throws IOException {
-    return of(database, new ArrayList<>());
+    return of(database, new ArrayList<>(), (name, value) -> {});
   }
 
   /**
    * @param events an empty list to hold them, which for a large store should be on the disk
+   * @param notes gets every value that is found, old ones too: the file's, and then the log's
    */
-  public static Finds of(Path database, List<Event> events) throws IOException {
-    return find(database, new Salvage(events, false));
+  public static Finds of(Path database, List<Event> events, BiConsumer<String, String> notes)
+      throws IOException {
+    return find(database, new Salvage(events, notes, false));
   }
 
   /** They tell whose venue's store it is, and fit in memory. */
   public static List<Enrolment> enrolmentsIn(Path database) throws IOException {
     List<Enrolment> enrolments = new ArrayList<>();
-    for (Event each : find(database, new Salvage(new ArrayList<>(), true)).events())
+    for (Event each :
+        find(database, new Salvage(new ArrayList<>(), (name, value) -> {}, true)).events())
       enrolments.add((Enrolment) each);
     return enrolments;
   }
@@ -147,7 +147,7 @@ public final class Salvage {
   }
 
   private Finds finds() throws IOException {
-    return new Finds(events, new ArrayList<>(own.values()), hasAllOwn(), owners, notes);
+    return new Finds(events, new ArrayList<>(own.values()), hasAllOwn(), owners);
   }
 
   /** Their numbers have no gaps, and the page with the last one is whole and ends its table. */
@@ -452,7 +452,7 @@ public final class Salvage {
     String name = text(row, nameType);
     String value = text(row, valueType);
     if (integer(row, checksumType) == Checksum.ofRow(number, name, value))
-      notes.computeIfAbsent(name, none -> new LinkedHashSet<>()).add(value);
+      notes.accept(name, value);
   }
 
   private static String text(ByteBuffer row, long type) {

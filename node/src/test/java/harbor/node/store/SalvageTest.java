@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,8 +77,7 @@ class SalvageTest {
       }
       store.commit();
     }
-    assertThat(Salvage.of(database))
-        .isEqualTo(new Salvage.Finds(List.of(), own, true, Set.of(), Map.of()));
+    assertThat(Salvage.of(database)).isEqualTo(new Salvage.Finds(List.of(), own, true, Set.of()));
 
     byte[] whole = Files.readAllBytes(database);
     int losses = 0;
