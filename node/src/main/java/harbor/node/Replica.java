@@ -166,7 +166,7 @@ public final class Replica implements Note.Source {
       Device device, Store store, OrderMarks marks, Notary notary, Clock clock, Random random) {
     this.device = device;
     this.clock = clock;
-    LinkGaps linkGaps = new LinkGaps(clock);
+    LinkGaps linkGaps = new LinkGaps(store.events());
     storage = new StoredHistory(device, store, marks, notary, clock, linkGaps::placed);
     followers = new Followers(storage);
     WaitingEvents waiting = new WaitingEvents(storage, followers, clock, this::sync);
@@ -216,8 +216,7 @@ public final class Replica implements Note.Source {
     requests = new RequestQueue(readiness, clock);
     deliveries = new Deliveries(storage, isHome(device), marks);
     deliveries.countFilesBy(readers::withFileOnlyHere);
-    heldAtHome =
-        new HeldAtHome(storage, linkGaps, device.enrolment().badge().role(), sync, logs, clock);
+    heldAtHome = new HeldAtHome(storage, device.enrolment().badge().role(), sync, logs, clock);
     rulesVersion = new RulesVersion(storage, signing, device, clock);
     eraser = new Eraser(storage, followers, device.id(), missingTexts, clock);
     storeWiper = new StoreWiper(storage, device, clock);

@@ -53,7 +53,7 @@ final class FrameAllowance {
     if (item instanceof Item.Recall) forItems += RECALL;
     if (item instanceof Item.RoomTimeQuery) forItems += ROOM_TIME_QUERY;
     if (item instanceof Item.ServerReceipt || item instanceof Item.Awaited) forItems += SIGNATURE;
-    if (item instanceof Item.Depositing) forItems += SIGNATURE;
+    if (item instanceof Item.Depositing || item instanceof Item.Overdue) forItems += SIGNATURE;
     return true;
   }
 

@@ -94,15 +94,15 @@ public final class Carrying implements BackgroundWriter {
     formerRooms = new FormerRooms(storage.store);
     tail = new LogTail(storage.store, clock);
     note = new EvictionNote(storage.store, clock.wallMillis());
+    Set<EventId> recorded = new HashSet<>(pledges.ids());
     List<Placed> newest = tail.read();
     if (pledges.areFree() && !newest.isEmpty()) {
       Set<EventId> rooms = ownRooms();
       for (Placed each : newest) if (needsPledge(each, rooms)) pledges.inherit(each.id());
     }
-    pledges.ids().forEach(sync.custodian()::mayHaveReceipted);
+    for (EventId id : pledges.ids()) sync.custodian().resumeCarrying(id, recorded.contains(id));
     if (!pledges.areFree()) recountAt = clock.steadyMillis();
     if (note.evictedCount() == 0) return;
-    pledges.ids().forEach(sync::awaitServersReceipt);
     sync.noteEviction(note.evictedCount(), space.isHalfFilledBy(sync.cargo().size()));
   }
 
@@ -120,8 +120,7 @@ public final class Carrying implements BackgroundWriter {
 
   public void take(Receipted serversReceipt) {
     if (!pledges.ids().contains(serversReceipt.id())) return;
-    EventId open = pledges.release(serversReceipt.id(), sync::isCargo);
-    if (open != null && note.evictedCount() > 0) sync.awaitServersReceipt(open);
+    pledges.remove(serversReceipt.id());
     if (!pledges.areFree()) recountAt = Math.min(recountAt, clock.steadyMillis() + RECOUNT_MILLIS);
   }
 

@@ -18,8 +18,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The events of other people's rooms for which this phone has given receipts. Each stays, with all
@@ -35,7 +33,6 @@ public final class Pledges {
       new Note<>("pledges.", Codec.INT.byId());
 
   private static final int PAGES = 256;
-  private static final int CHAIN_STEPS_MAX = 64;
   private static final Note<Long> SIZE_NOTE = new Note<>("pledges.size", Codec.LONG);
 
   private final Store store;
@@ -94,27 +91,6 @@ public final class Pledges {
   /** For an event that may have had a receipt of which there is no record. It is never refused. */
   public void inherit(EventId id) {
     if (!charges.containsKey(id)) put(id, removeCoveredBy(id));
-  }
-
-  /**
-   * A server has signed for the event, or for a later one of its chain. But one that has waited in
-   * vain for a link signs without it, so the pledge passes to the nearest event of the chain that
-   * may still be undelivered.
-   *
-   * @return that event, if there is one
-   */
-  public @Nullable EventId release(EventId id, Predicate<Event> isCargo) {
-    if (!charges.containsKey(id)) return null;
-    int charge = remove(id);
-    Placed placed = store.events().placed(id);
-    for (int left = CHAIN_STEPS_MAX; placed != null && left > 0; left--) {
-      if (isCargo.test(placed.event())) {
-        put(placed.id(), charge + remove(placed.id()));
-        return placed.id();
-      }
-      placed = placed.event().isTalk() ? past.previousOf(placed) : null;
-    }
-    return null;
   }
 
   /** Returns what it had been charged. */

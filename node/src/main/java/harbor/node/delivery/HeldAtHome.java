@@ -46,7 +46,6 @@ public final class HeldAtHome implements BackgroundWriter {
   private static final long NOTE_GAP_MILLIS = 10_000;
 
   private final StoredHistory storage;
-  private final LinkGaps linkGaps;
   private final Sync sync;
   private final GatewayLogs logs;
   private final Clock clock;
@@ -62,16 +61,9 @@ public final class HeldAtHome implements BackgroundWriter {
   private long noted;
   private long notedAt = Timers.LONG_AGO;
 
-  public HeldAtHome(
-      StoredHistory storage,
-      LinkGaps linkGaps,
-      Role role,
-      Sync sync,
-      GatewayLogs logs,
-      Clock clock) {
+  public HeldAtHome(StoredHistory storage, Role role, Sync sync, GatewayLogs logs, Clock clock) {
     this.logs = logs;
     this.storage = storage;
-    this.linkGaps = linkGaps;
     this.sync = sync;
     this.clock = clock;
     keepsTrack = role != Role.ATTENDEE;
@@ -159,8 +151,7 @@ public final class HeldAtHome implements BackgroundWriter {
   }
 
   private boolean isUnderTheMark(Placed placed) {
-    return hasArrivedBy(acknowledged, placed.event(), storage.store)
-        && !linkGaps.isAnyBefore(placed);
+    return hasArrivedBy(acknowledged, placed.event(), storage.store);
   }
 
   private boolean mayRead() {
@@ -178,7 +169,7 @@ public final class HeldAtHome implements BackgroundWriter {
           cameFromHome.remove(placed.id()) != null
               && !pending.containsKey(placed.previous())
               && placed.event().needs().stream().noneMatch(pending::containsKey)
-              && !linkGaps.isAnyBefore(placed);
+              && !LinkGaps.cameWithoutLink(placed);
       if (isThere || !(placed.event() instanceof RoomEvent)) continue;
       if (isUnderTheMark(placed)) continue;
       pending.put(placed.id(), readUpTo);

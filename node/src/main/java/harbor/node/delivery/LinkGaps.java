@@ -1,48 +1,72 @@
 package harbor.node.delivery;
 
-import harbor.node.time.Clock;
 import harbor.room.event.EventId;
-import harbor.room.event.RoomEvent;
+import harbor.room.graph.EventStore;
+import harbor.room.graph.Links;
 import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
 import harbor.sync.time.BoundedMap;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 
 /**
- * The talk that a {@code KEEP} has had placed here before its link. A receipt stands for all the
- * device's earlier talk in the room, so none is given for such talk or for what follows it.
+ * Finds the talk that a window or a {@code KEEP} has had placed here without its link. The store is
+ * the record of that, and what is kept here is only a cache of it.
  */
 public final class LinkGaps {
-  /** An author who still has the link has sent it by then, and one who has not must not wait. */
-  private static final long WAIT_MILLIS = 600_000;
+  private static final int CHAINS_MAX = 16_384;
 
-  private static final int GAPS_MAX = 256;
-
-  private record Gap(Placed after, long openedAt) {}
-
-  private final Clock clock;
-  private final Map<EventId, Gap> byLink = new BoundedMap<>(GAPS_MAX);
-
-  public LinkGaps(Clock clock) {
-    this.clock = clock;
+  private record Chain(EventId room, DeviceId device) {
+    Chain(Placed talk) {
+      this(talk.room(), talk.roomEvent().device());
+    }
   }
 
+  private final EventStore events;
+  private final Map<Chain, List<EventId>> placedWithoutLink = new BoundedMap<>(CHAINS_MAX);
+
+  public LinkGaps(EventStore events) {
+    this.events = events;
+  }
+
+  static boolean cameWithoutLink(Placed placed) {
+    return placed.event().isTalk()
+        && placed.previous() == null
+        && placed.roomEvent().link() != null;
+  }
+
+  /** Its group may still fail. */
   public void placed(Placed placed) {
-    if (!placed.event().isTalk()) return;
-    if (!byLink.isEmpty()) byLink.remove(placed.id().asLink());
-    EventId link = placed.roomEvent().link();
-    if (link != null && placed.previous() == null)
-      byLink.put(link, new Gap(placed, clock.steadyMillis()));
+    List<EventId> known = cameWithoutLink(placed) ? placedWithoutLink.get(new Chain(placed)) : null;
+    if (known != null) known.add(placed.id());
   }
 
+  /** Whether some of its device's earlier talk in the room is missing. Call it between groups. */
   public boolean isAnyBefore(Placed placed) {
-    if (byLink.isEmpty() || !(placed.event() instanceof RoomEvent event)) return false;
-    byLink.values().removeIf(gap -> clock.steadyMillis() - gap.openedAt() > WAIT_MILLIS);
-    return byLink.values().stream()
-        .map(Gap::after)
-        .anyMatch(
-            after ->
-                after.room().equals(placed.room())
-                    && after.roomEvent().sharesChainWith(event)
-                    && after.time() <= placed.time());
+    if (!placed.event().isTalk() || placed.roomEvent().link() == null) return false;
+    List<EventId> gaps = placedWithoutLink.computeIfAbsent(new Chain(placed), this::read);
+    for (Iterator<EventId> all = gaps.iterator(); all.hasNext(); ) {
+      Placed after = events.placed(all.next());
+      if (after == null || hasLinkByNow(after)) all.remove();
+      else if (after.time() <= placed.time()) return true;
+    }
+    return false;
+  }
+
+  private boolean hasLinkByNow(Placed talk) {
+    return Links.follow(events, talk.roomEvent(), talk.time(), talk.room()::equals) != null;
+  }
+
+  private List<EventId> read(Chain chain) {
+    List<EventId> found = new ArrayList<>(0);
+    events.forEachUnfollowed(
+        chain.room(),
+        chain.device(),
+        each -> {
+          if (cameWithoutLink(each)) found.add(each.id());
+        });
+    return found;
   }
 }

@@ -11,6 +11,7 @@ import harbor.room.event.Citations;
 import harbor.room.event.Cut;
 import harbor.room.event.Draft;
 import harbor.room.event.EventId;
+import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.wire.Malformed;
@@ -149,17 +150,20 @@ public record Drafting(
                 time - event.clock(),
                 event.target(),
                 new Citations(
-                    usual.power(), usual.membership(), stillNeeded(event.citations().after())),
+                    usual.power(),
+                    usual.membership(),
+                    stillNeeded(event.citations().after(), time)),
                 List.of(),
                 event.body(),
                 previous == null ? 0 : time - previous.time()));
   }
 
-  /** State and the key share. The rest are talk that the event no longer follows. */
-  private List<EventId> stillNeeded(List<EventId> ids) {
+  /** State and the key share. The event no longer follows the talk, or later invitations. */
+  private List<EventId> stillNeeded(List<EventId> ids, long time) {
     List<EventId> state = new ArrayList<>();
     for (EventId id : ids) {
       Placed cited = placed(id);
+      if (cited != null && cited.kind() == Kind.INVITE && cited.time() >= time) continue;
       if (id.equals(terms.share()) || (cited != null && cited.kind().isState())) state.add(id);
     }
     return state;

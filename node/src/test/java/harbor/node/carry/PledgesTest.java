@@ -10,6 +10,7 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.graph.MemoryEventStore;
 import harbor.room.identity.Role;
+import harbor.sync.custody.ReceiptSigner;
 import harbor.sync.frame.Item;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -118,7 +119,7 @@ class PledgesTest {
     receiptFor(second);
 
     for (int replay = 0; replay < 3; replay++)
-      carrier.hearReceipts(crowd.gateway, List.of(second.id()));
+      carrier.hearReceipts(crowd.gateway, List.of(ReceiptSigner.withoutItsChain(second.id())));
     chatter(400);
     assertThat(heir().placed(first.id())).isNotNull();
 

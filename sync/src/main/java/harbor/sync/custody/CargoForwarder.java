@@ -70,7 +70,10 @@ public final class CargoForwarder {
   private final ReconciliationPolicy reconciliationPolicy;
   private final ReconciliationPolicy.Air air;
   private final ReceiptRouter receipts;
+  private final AwaitedReceipts awaited;
+  private final Pleas pleas;
   private final Supplier<List<Way>> ways;
+  private final BooleanSupplier knowsOfServer;
   private final BooleanSupplier isPulling;
   private final Map<Lane, Said> said = new HashMap<>();
   private final Timers.Alarm round;
@@ -84,7 +87,9 @@ public final class CargoForwarder {
       ReconciliationPolicy reconciliationPolicy,
       ReconciliationPolicy.Air air,
       ReceiptRouter receipts,
+      AwaitedReceipts awaited,
       Supplier<List<Way>> ways,
+      BooleanSupplier knowsOfServer,
       BooleanSupplier isPulling) {
     this.isPulling = isPulling;
     this.context = context;
@@ -92,7 +97,10 @@ public final class CargoForwarder {
     this.reconciliationPolicy = reconciliationPolicy;
     this.air = air;
     this.receipts = receipts;
+    this.awaited = awaited;
+    this.pleas = new Pleas(context, fetcher, receipts, awaited);
     this.ways = ways;
+    this.knowsOfServer = knowsOfServer;
     this.round = context.timers.alarm(this::runRound);
     this.reply = context.timers.alarm(this::sendReply);
     this.fetched = new DecayingCounter(context.timers, ROUND_MILLIS);
@@ -102,6 +110,7 @@ public final class CargoForwarder {
 
   /** For every new event but those that were pulled, which their source still answers for. */
   public void stored(Arrival arrival) {
+    pleas.stored(arrival.event());
     Neighbour from = arrival.from();
     if (isCargo(arrival)) context.held.raise(arrival.event(), Stage.CARGO);
     else if (!context.isServer && from != null && from.saysServer() && !arrival.claimed())
@@ -117,7 +126,9 @@ public final class CargoForwarder {
     if (arrival.isOfRoster()
         || (arrival.event() instanceof Enrolment && from.lane.isAmongStrangers())) return false;
     boolean differs = reconciliationPolicy.isPartial() || context.roster.isInDemand();
-    return !from.saysServer() && (!differs || isFarFromServers());
+    if (from.saysServer() || !differs) return !from.saysServer();
+    // A Wi-Fi may be a cut-off group's own, and counts only once a server has answered there.
+    return air.reachesNetwork() ? !knowsOfServer.getAsBoolean() : isCutOff();
   }
 
   public void heard(Item.Cargo item, Neighbour from) {
@@ -129,6 +140,10 @@ public final class CargoForwarder {
       take(offer, from);
     } else if (item instanceof Item.Delivered delivered && !context.isServer) {
       context.held.deliver(delivered.hints());
+      awaited.heardWordOf(delivered.hints());
+    } else if (item instanceof Item.Overdue plea) {
+      boolean isToMeeting = plea.to() == null && AwaitedReceipts.isMeeting(from.lane);
+      if (isToMeeting || isForThisNode(plea.to(), from)) pleas.heard(plea, from);
     }
   }
 

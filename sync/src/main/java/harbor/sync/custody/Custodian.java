@@ -7,6 +7,7 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
+import harbor.sync.custody.AwaitedReceipts.Duty;
 import harbor.sync.fetch.Fetcher;
 import harbor.sync.frame.Item;
 import harbor.sync.held.HeldSet;
@@ -22,8 +23,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives receipts: only for events that are durable here, and that will stay until a server has
@@ -32,7 +35,6 @@ import java.util.function.Predicate;
  */
 public final class Custodian {
   private static final int PENDING_MAX = 1_024;
-  private static final int AWAITED_MAX = 1_024;
   private static final int STEPS_MAX = 64;
 
   /** A node that mends whole stores has as a rule been given an event's past by then. */
@@ -46,6 +48,7 @@ public final class Custodian {
   private final OpenDeposits deposits;
   private final ReconciliationPolicy reconciliationPolicy;
   private final ReconciliationPolicy.Air air;
+  private final BooleanSupplier knowsOfServer;
   private final Map<Integer, Long> pressedAt = new BoundedMap<>(64);
 
   private final Set<EventId> unpledged = new LinkedHashSet<>();
@@ -56,7 +59,9 @@ public final class Custodian {
       Fetcher fetcher,
       ReconciliationPolicy reconciliationPolicy,
       ReconciliationPolicy.Air air,
-      AwaitedReceipts awaited) {
+      AwaitedReceipts awaited,
+      BooleanSupplier knowsOfServer) {
+    this.knowsOfServer = knowsOfServer;
     this.awaited = awaited;
     this.deposits = new OpenDeposits(context, fetcher, this::accept);
     this.reconciliationPolicy = reconciliationPolicy;
@@ -70,9 +75,15 @@ public final class Custodian {
     isPledged = pledged;
   }
 
-  /** For a start: the claimant may have been a server, whose digest must not end the carrying. */
-  public void mayHaveReceipted(EventId id) {
-    context.held.awaitWordOf(id);
+  /**
+   * For a start, which has forgotten who the claimant was and what has been said since.
+   *
+   * @param isRecorded the pledge is on record, and not merely assumed
+   */
+  public void resumeCarrying(EventId id, boolean isRecorded) {
+    for (Event event : context.withHint(id.hint()))
+      if (event.id().equals(id) && context.held.isCargo(event)) context.held.insistOn(event);
+    awaited.carry(id, isRecorded ? Duty.AT_RISK : Duty.ASSUMED);
   }
 
   public boolean hasUnpledged() {
@@ -130,39 +141,44 @@ public final class Custodian {
     if (claimant != null && context.holdings.holdsWithItsPast(id)) answer(claimant, id);
   }
 
-  /** However it came. Near a server, the earlier events of its chain are left to be asked for. */
+  /**
+   * However it came. Near a server, the earlier events of its chain are left to be asked for, and
+   * {@link AwaitedReceipts} sends them after it if the server does not sign.
+   */
   private void carry(EventId id, Neighbour claimant) {
-    awaitServer(id);
-    Placed placed = context.holdings.placed(id);
+    awaited.carry(id, dutyTo(claimant));
     if (isServer(claimant)) carryForServer(id);
-    for (int left = air.reachesNetwork() ? 1 : STEPS_MAX; placed != null && left > 0; left--) {
-      if (!context.held.takeAsCargo(placed.event()) && !placed.id().equals(id)) return;
-      placed = placed.previous() == null ? null : context.holdings.placed(placed.previous());
-    }
+    boolean isNearServer = air.reachesNetwork() && knowsOfServer.getAsBoolean();
+    for (Placed each = context.holdings.placed(id); each != null; each = previousOf(each))
+      if ((!context.held.takeAsCargo(each.event()) && !each.id().equals(id)) || isNearServer)
+        return;
   }
 
-  /**
-   * That the earlier events of its chain came from that server does not show that they are safe.
-   */
+  private @Nullable Placed previousOf(Placed placed) {
+    return placed.previous() == null ? null : context.holdings.placed(placed.previous());
+  }
+
+  /** That server is the first holder, so nobody's word that it has the events shows them safe. */
   private void carryForServer(EventId tip) {
     Deque<EventId> open = new ArrayDeque<>(List.of(tip));
     for (int left = STEPS_MAX; left > 0 && !open.isEmpty(); left--) {
-      Placed placed = context.holdings.placed(open.remove());
-      if (placed == null || (!placed.id().equals(tip) && context.held.isCargo(placed.event())))
-        continue;
-      context.held.carryForServer(placed.event());
+      EventId id = open.remove();
+      boolean isSeenTo = context.held.insistsOn(id) || awaited.wasSignedFor(id);
+      Placed placed = isSeenTo && !id.equals(tip) ? null : context.holdings.placed(id);
+      if (placed == null) continue;
+      context.held.insistOn(placed.event());
       open.addAll(ReceiptRouter.coveredBy(placed));
     }
+  }
+
+  private Duty dutyTo(Neighbour claimant) {
+    return isServer(claimant) || !knowsOfServer.getAsBoolean() ? Duty.AT_RISK : Duty.USUAL;
   }
 
   private boolean isServer(Neighbour claimant) {
     return context.holdings.enrolments(claimant.device).stream()
         .map(enrolment -> enrolment.badge().role())
         .anyMatch(role -> role == Role.GATEWAY || role == Role.HOME);
-  }
-
-  private void awaitServer(EventId id) {
-    if (awaited.size() < AWAITED_MAX) awaited.add(id, false, false);
   }
 
   private void answer(Neighbour claimant, EventId id) {
@@ -177,9 +193,9 @@ public final class Custodian {
     List<EventId> ids = deposit.stream().map(Event::id).collect(toList());
     if (!context.canStore() || !pledge(ids)) return false;
     if (!context.isServer) {
-      deposit.forEach(
-          isServer(claimant) ? context.held::carryForServer : context.held::takeAsCargo);
-      ids.forEach(this::awaitServer);
+      deposit.forEach(isServer(claimant) ? context.held::insistOn : context.held::takeAsCargo);
+      Duty duty = dutyTo(claimant);
+      for (EventId id : ids) awaited.carry(id, duty);
     }
     give(
         claimant,

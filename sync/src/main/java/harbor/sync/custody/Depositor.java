@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toList;
 
 import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;
+import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Item;
@@ -33,8 +34,8 @@ final class Depositor {
   private static final int UNANSWERED_MAX = 4;
 
   /**
-   * What is not cargo is another node's to answer for. But the last that an author said may have no
-   * receipt yet, so a few such events go along.
+   * Of what a message can be shown without, such as the earlier talk of someone whom it answers. A
+   * server releases that answer if the rest is lost.
    */
   private static final int SPARES_MAX = 8;
 
@@ -45,7 +46,7 @@ final class Depositor {
     Set<EventId> due = new LinkedHashSet<>();
   }
 
-  private record Visit(EventId id, Iterator<EventId> past) {}
+  private record Visit(EventId id, List<EventId> awaited, Iterator<EventId> past) {}
 
   private final SyncContext context;
   private final PairwiseMac pairwiseMac;
@@ -122,23 +123,34 @@ final class Depositor {
           continue;
         }
         EventId id = path.element().past().next();
-        Placed need = receipted.contains(id) || !seen.add(id) ? null : context.holdings.placed(id);
+        Placed need =
+            receipted.contains(id) || seen.contains(id) ? null : context.holdings.placed(id);
         if (need == null) continue;
         boolean isOnlyHere = id.equals(unconfirmed.get(id.hint()));
         if (!isOnlyHere && context.holdings.isAtHome(need.event())) continue;
-        // The one gateway that has called an own event delivered may have been lost since.
-        boolean isOwn = isOnlyHere || context.holdings.isUnsignedOwn(id);
-        if (isOwn || context.held.isCargo(need.event()) || spares-- > 0) path.push(visit(id));
+        // The one gateway that has called any of these delivered may have been lost since.
+        boolean isRequired =
+            path.element().awaited().contains(id)
+                || id.author().equals(tip.author())
+                || need.kind() == Kind.REDACTION
+                || context.holdings.isUnsignedOwn(id);
+        if (!isRequired && !context.held.isCargo(need.event()) && spares-- <= 0) continue;
+        seen.add(id);
+        path.push(visit(id));
       }
     }
     return found;
   }
 
   private boolean mayLeave(EventId id) {
-    return context.holdings.holdsWithItsPast(id) && !context.holdings.isVoid(id);
+    return context.holdings.isPlaced(id)
+        && context.holdings.holds(id)
+        && !context.holdings.isVoid(id);
   }
 
   private Visit visit(EventId id) {
-    return new Visit(id, context.holdings.pastOf(id).iterator());
+    Placed placed = context.holdings.placed(id);
+    List<EventId> awaited = placed == null ? List.of() : placed.event().blockingNeeds();
+    return new Visit(id, awaited, context.holdings.pastOf(id).iterator());
   }
 }

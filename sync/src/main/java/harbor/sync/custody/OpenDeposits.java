@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 
@@ -28,7 +27,7 @@ final class OpenDeposits {
   private record Open(List<Long> prefixes, Set<Long> lacking) {}
 
   private final SyncContext context;
-  private final Fetcher fetcher;
+  private final Prefixes events;
   private final BiPredicate<Neighbour, List<Event>> accept;
   private final Map<Neighbour, Open> open = new BoundedMap<>(CLAIMANTS_MAX);
   private final Map<Neighbour, Long> dealtAt = new BoundedMap<>(CLAIMANTS_MAX);
@@ -39,7 +38,7 @@ final class OpenDeposits {
    */
   OpenDeposits(SyncContext context, Fetcher fetcher, BiPredicate<Neighbour, List<Event>> accept) {
     this.context = context;
-    this.fetcher = fetcher;
+    this.events = new Prefixes(context, fetcher);
     this.accept = accept;
     this.forget =
         context.timers.alarm(
@@ -58,13 +57,7 @@ final class OpenDeposits {
 
   void heard(Item.Deposit deposit, Neighbour claimant) {
     noteDealing(claimant);
-    List<Integer> hints = new ArrayList<>();
-    for (long prefix : gather(deposit.prefixes(), claimant)) hints.add(hintOf(prefix));
-    hints.removeIf(hint -> fetcher.wants(hint) || context.refusedIds.contains(hint));
-    if (hints.isEmpty()) return;
-    claimant.lane.send(
-        Priority.RECONCILIATION,
-        new Item.Want(claimant.address(), hints, List.of(), true, Item.Manner.PLAIN));
+    events.request(gather(deposit.prefixes(), claimant), claimant);
   }
 
   /** The event has been stored, or pledged. */
@@ -83,11 +76,8 @@ final class OpenDeposits {
     List<Event> held = new ArrayList<>();
     List<Long> lacking = new ArrayList<>();
     for (long prefix : prefixes) {
-      Optional<Event> found =
-          context.withHint(hintOf(prefix)).stream()
-              .filter(event -> event.id().high() == prefix && context.holdings.holds(event.id()))
-              .findFirst();
-      if (found.isPresent()) held.add(found.get());
+      Event found = events.held(prefix);
+      if (found != null) held.add(found);
       else lacking.add(prefix);
     }
     if (lacking.isEmpty() && accept.test(claimant, held)) open.remove(claimant);
@@ -99,9 +89,5 @@ final class OpenDeposits {
   private void noteDealing(Neighbour claimant) {
     dealtAt.put(claimant, context.timers.now());
     forget.after(KEEP_MILLIS);
-  }
-
-  private static int hintOf(long prefix) {
-    return (int) (prefix >>> Integer.SIZE);
   }
 }

@@ -6,7 +6,6 @@ import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
-import harbor.sync.fetch.Fetcher;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.SignedIds;
 import harbor.sync.held.LatestHints;
@@ -34,12 +33,11 @@ public final class ReceiptRouter {
   private static final int SERVER_ROUTES_MAX = 16_384;
   private static final int PHONE_ROUTES_MAX = 8_192;
   private static final long TIDY_MILLIS = 300_000;
-  private static final int STUCK_FROM = 6;
   private static final int UNCHECKED_MAX = 32;
   private static final int QUEUED_FRAMES_MAX = 128;
 
   /** Hubs ask each other, and a question must not go round for ever. */
-  private static final long PASS_ON_GAP_MILLIS = 30_000;
+  static final long PASS_ON_GAP_MILLIS = 30_000;
 
   /** What a receipt costs for each event, if it is only half full. */
   private static final int BYTES_PER_EVENT = 20;
@@ -64,7 +62,6 @@ public final class ReceiptRouter {
     @Nullable Lane source;
     @Nullable Lane asker;
     boolean askerNeedsHome;
-    int unanswered;
     @Nullable Checked receipt;
     @Nullable Neighbour answered;
     long passedOnAt = Timers.LONG_AGO;
@@ -78,7 +75,6 @@ public final class ReceiptRouter {
   }
 
   private final SyncContext context;
-  private final Fetcher fetcher;
   private final AwaitedReceipts awaited;
   private final BooleanSupplier hasStream;
   private final ReceiptSigner signer;
@@ -89,9 +85,7 @@ public final class ReceiptRouter {
   /** Those whose signer's enrolment has been asked for. */
   private final Map<SignedIds, Neighbour> unchecked = new BoundedMap<>(UNCHECKED_MAX);
 
-  public ReceiptRouter(
-      SyncContext context, Fetcher fetcher, AwaitedReceipts awaited, BooleanSupplier hasStream) {
-    this.fetcher = fetcher;
+  public ReceiptRouter(SyncContext context, AwaitedReceipts awaited, BooleanSupplier hasStream) {
     this.context = context;
     this.hasStream = hasStream;
     this.awaited = awaited;
@@ -136,8 +130,7 @@ public final class ReceiptRouter {
   public void placed(Placed placed) {
     Route route = context.isHome ? routes.get(placed.id().hint()) : null;
     Lane lane = route == null ? null : route.asker != null ? route.asker : route.source;
-    if (lane != null && context.holdings.holdsWithItsPast(placed.id()))
-      signer.signSoon(placed, lane);
+    if (lane != null) signer.signSoon(placed, lane);
   }
 
   public void heard(SignedIds ids, Neighbour from) {
@@ -191,20 +184,21 @@ public final class ReceiptRouter {
   }
 
   public void heard(Item.Awaited question, Neighbour from) {
-    for (int hint : answer(question.hints(), question.needsHome(), from)) {
+    answerOrPassOn(question.hints(), question.needsHome(), from);
+  }
+
+  /** Returns the hints for which it had no answer. */
+  List<Integer> answerOrPassOn(List<Integer> hints, boolean needsHome, Neighbour from) {
+    List<Integer> open = answer(hints, needsHome, from);
+    for (int hint : open) {
       Route route = routeOf(hint);
-      // No server has it, and a false word of delivery may have ended its carrier's offers.
-      boolean isStuck = !question.needsHome() && from.isApart() && ++route.unanswered >= STUCK_FROM;
-      if (isStuck
-          && context.canStore()
-          && !context.held.hasHint(hint)
-          && !context.refusedIds.contains(hint)) fetcher.wantIfReal(hint, from, true, 0);
       route.asker = from.lane;
-      route.askerNeedsHome = question.needsHome();
+      route.askerNeedsHome = needsHome;
       if (context.isHome || context.timers.since(route.passedOnAt) < PASS_ON_GAP_MILLIS) continue;
       route.passedOnAt = context.timers.now();
-      awaited.askForAnother(hint, question.needsHome());
+      awaited.askForAnother(hint, needsHome);
     }
+    return open;
   }
 
   /** Those for which a server's receipt has been sought in vain. It seeks one for the others. */
@@ -220,7 +214,7 @@ public final class ReceiptRouter {
                   : route.answered == carrier);
       (wasSought ? unanswered : others).add(hint);
     }
-    if (!others.isEmpty()) heard(new Item.Awaited(null, false, others), carrier);
+    if (!others.isEmpty()) answerOrPassOn(others, false, carrier);
     return unanswered;
   }
 
@@ -241,9 +235,10 @@ public final class ReceiptRouter {
       }
       int before = held.size();
       if (context.isHome || (context.isServer && !needsHome))
-        for (Event event : context.withHint(hint))
-          if (context.holdings.holdsWithItsPast(event.id())
-              && (needsHome || context.relievesCarriersOf(event))) held.add(event.id());
+        for (Event event : context.withHint(hint)) {
+          EventId name = signer.nameFor(event.id());
+          if (name != null && (needsHome || context.relievesCarriersOf(event))) held.add(name);
+        }
       if (held.size() == before) open.add(hint);
     }
     Lane lane = asker.lane;

@@ -12,12 +12,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A server's receipts, gathered for each lane so that one signature serves many events. Nothing
  * here is durable: a receipt that is lost is asked for, and signed anew.
  */
-final class ReceiptSigner {
+public final class ReceiptSigner {
   private static final long GATHER_MILLIS = 2_000;
 
   /** A receipt that is not full goes so often, after a first few that go at once. */
@@ -52,14 +53,30 @@ final class ReceiptSigner {
     this.context = context;
   }
 
+  /**
+   * The name by which a server signs for talk without vouching for its device's earlier talk, of
+   * which a {@code KEEP} has left a part missing. It has the event's hint.
+   */
+  public static EventId withoutItsChain(EventId id) {
+    return new EventId(id.high(), ~id.middle(), id.low());
+  }
+
+  /** What this server can truly sign of an event, if anything. */
+  @Nullable EventId nameFor(EventId id) {
+    if (context.holdings.holdsWithItsPast(id)) return id;
+    return context.holdings.isPlaced(id) && context.holdings.holds(id) ? withoutItsChain(id) : null;
+  }
+
   void signSoon(Placed placed, Lane lane) {
+    EventId name = nameFor(placed.id());
+    if (name == null) return;
     if (batches.size() > pruneFrom) {
       batches.keySet().removeIf(each -> !each.isOpen());
       pruneFrom = 2 * batches.size();
     }
     Batch batch = batches.computeIfAbsent(lane, Batch::new);
-    ReceiptRouter.coveredBy(placed).forEach(batch.tips::remove);
-    batch.tips.add(placed.id());
+    if (name.equals(placed.id())) ReceiptRouter.coveredBy(placed).forEach(batch.tips::remove);
+    batch.tips.add(name);
     batch.due.within(GATHER_MILLIS);
   }
 

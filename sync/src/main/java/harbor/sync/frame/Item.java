@@ -296,6 +296,17 @@ public sealed interface Item {
     }
   }
 
+  /**
+   * I have asked in vain for a server's receipts for these. Fetch what you lack, and pass this on.
+   *
+   * @param prefixes the first eight bytes of their ids
+   */
+  record Overdue(@Nullable DeviceId to, List<Long> prefixes) implements Cargo {
+    public Overdue {
+      Malformed.unless(prefixes.size() <= Deposit.EVENTS_MAX, Flaw.TOO_MANY);
+    }
+  }
+
   /** How a claimant gets a receipt from a neighbour that lacks its events' past. */
   sealed interface Depositing extends Cargo, Addressed {}
 

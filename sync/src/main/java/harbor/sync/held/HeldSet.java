@@ -24,7 +24,7 @@ public final class HeldSet extends RoomHints {
   public enum Stage {
     /** Nothing, and it is not this node's to see to. */
     HELD,
-    /** This node offers it until it hears that a server has it. */
+    /** This node offers it until it hears that a server has it, or has proof if it insists. */
     CARGO,
     DELIVERED
   }
@@ -53,7 +53,7 @@ public final class HeldSet extends RoomHints {
   private HintSet hintSet = new HintSet();
   private HintSet sharedHints = new HintSet();
   private final ArrayDeque<Added> recent = new ArrayDeque<>();
-  private final Set<Integer> awaitingWord = new HashSet<>();
+  private final Set<Integer> insistedOn = new HashSet<>();
   private long[] middles = new long[0];
   private byte[] stages = new byte[0];
 
@@ -327,19 +327,24 @@ public final class HeldSet extends RoomHints {
     return raise(event, Stage.HELD) == Stage.DELIVERED;
   }
 
-  /** A server wants a second holder for it, so it is cargo although that server has it. */
-  public void carryForServer(Event event) {
-    awaitWordOf(event.id());
+  /** It is cargo whatever has been said of its delivery, and stays so until {@link #signedFor}. */
+  public void insistOn(Event event) {
     int index = indexOf(event);
     if (index < 0) return;
+    insistedOn.add(event.id().hint());
     stages[slot(index)] = (byte) Stage.HELD.ordinal();
     deliveredTo = Math.min(deliveredTo, index);
     raise(index, CARGO);
   }
 
-  /** It stays cargo until it is named as delivered. A digest may be its first holder's. */
-  public void awaitWordOf(EventId id) {
-    awaitingWord.add(id.hint());
+  public boolean insistsOn(EventId id) {
+    return insistedOn.contains(id.hint());
+  }
+
+  /** A server's signature proves that it has this very event. */
+  public void signedFor(Event event) {
+    insistedOn.remove(event.id().hint());
+    raise(event, Stage.DELIVERED);
   }
 
   /** Returns whether it had been neither cargo nor delivered. */
@@ -385,11 +390,10 @@ public final class HeldSet extends RoomHints {
     return found;
   }
 
-  /** A server has the cargo with these hints. */
+  /** A server is said to have the cargo with these hints. */
   public void deliver(List<Integer> delivered) {
     HintSet set = new HintSet();
-    delivered.forEach(set::add);
-    delivered.forEach(awaitingWord::remove);
+    for (int hint : delivered) if (!insistedOn.contains(hint)) set.add(hint);
     for (int i = firstCargo(); i < size; i++, stepCount++)
       if (stages[slot(i)] == CARGO && set.contains(hint(i))) raise(i, DELIVERED);
   }
@@ -398,7 +402,7 @@ public final class HeldSet extends RoomHints {
   public void deliver(Range range, int count) {
     int end = indexOf(range) + Math.min(count, count(range));
     for (int i = Math.max(firstUndelivered(), indexOf(range)); i < end; i++, stepCount++)
-      if (stages[slot(i)] != CARGO || !awaitingWord.contains(hint(i))) raise(i, DELIVERED);
+      if (stages[slot(i)] != CARGO || !insistedOn.contains(hint(i))) raise(i, DELIVERED);
   }
 
   /** How many of the first events of the range a server is known to have. */

@@ -50,6 +50,7 @@ class FrameTest {
     EventId id = Samples.numbered(1).id();
     return List.of(
         new Item.Asleep(),
+        new Item.Overdue(to, List.of(id.high())),
         new Item.Extension(300, new byte[] {1}),
         new Item.TimeQuery(to, 1),
         new Item.TimeAnswer(to, 1, 2),
