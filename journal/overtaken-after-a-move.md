@@ -27,6 +27,6 @@ The run also had what the steps need: newcomers who did not scroll back, many mo
 The last was logged. It had two pairs of messages, and in neither was the later one linked to the earlier: in one, both had the same `chat.harbor.previous`. That is what a host drafts for a sender who has moved there ahead of her last message.
 The order keys were right, so the earlier message is inserted where it belongs, as [the guarantees](../docs/guarantees.md) say. To hold the later one back would silence the sender until her old host returns.
 
-In the benchmarks whose senders move, a message now counts as overtaken only if the reader already has one that is linked to it. `bench clients` keeps the stricter check.
+In the benchmarks whose senders move, a message now counts as overtaken only if the reader already has one that is linked to it. `bench clients` keeps the stricter check. [KC17](bugs/kc17-overtaken-after-a-move.md) has since been fixed, and all have the stricter check again.
 
 No delivery was overtaken in [the later runs of the whole venue](where-the-time-goes.md#the-runs), of which three had only the first of these two changes.

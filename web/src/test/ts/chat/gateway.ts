@@ -110,6 +110,8 @@ export class Gateway {
   signed = (): [status: number, json: unknown] => [200, {}];
   /** The least time that each request for a draft has named. */
   readonly notBefores: number[] = [];
+  /** For each, whether it held the talk that the request named as its previous. */
+  readonly heldPrevious: boolean[] = [];
 
   constructor(private readonly name: string) {}
 
@@ -187,6 +189,7 @@ export class Gateway {
     if (!/^[0-9]{1,18}$/.test(asked)) return [400, { errcode: "M_INVALID_PARAM" }];
     const notBefore = Number(asked);
     this.notBefores.push(notBefore);
+    this.heldPrevious.push(this.uploaded.has(searchParams.get("chat.harbor.previous")!.slice(1)));
     const now = searchParams.has("chat.harbor.at") ? 0 : this.now();
     const time = Math.min(Math.max(notBefore, now), this.timeMax);
     const target = request["m.relates_to"]?.["m.in_reply_to"]?.event_id;

@@ -233,6 +233,20 @@ test("two tabs that get different drafts of one message sign only one", async (c
   assert.deepEqual([...east.events.values()], ["one", "two"]);
 });
 
+test("a draft is asked for after the last talk, which the host is given if another tab signed it", async (context) => {
+  const { east, log, openTab, pass } = venue(context);
+  const tab = openTab();
+  await pass(500);
+  const elsewhere = tab.hosts.signer.signed(fromBase64(bytesOf({ body: "one", time: 1 })), ROOM, 1);
+  await log.events.put([{ ...elsewhere, host: WEST }]);
+
+  tab.say("two");
+  await pass(500);
+
+  assert.deepEqual(east.heldPrevious, [true]);
+  assert.deepEqual(east.shownTexts(), ["one", "two"]);
+});
+
 test("with every host down the page keeps trying, and takes the first that is back", async (context) => {
   const { east, west, openTab, pass } = venue(context);
   const tab = openTab();

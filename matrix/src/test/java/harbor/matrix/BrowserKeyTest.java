@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A browser that keeps its device's key, at two gateways that never meet. */
 class BrowserKeyTest {
@@ -342,6 +344,49 @@ class BrowserKeyTest {
     upload(client, draft(client, room, "four", 0), ana);
 
     assertThat(client.texts(room)).containsExactly("one", "two", "three", "four");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, true"})
+  void aMessageWaitsBehindItsSendersLastAtAHostThatCannotPlaceThat(
+      boolean isNamed, boolean restarts) {
+    Client atEast = logIn(east, ana);
+    String room = createRoom(atEast);
+    west.receive(east.eventsIn(room));
+    upload(atEast, draft(atEast, room, "one", 0), ana);
+    JsonNode two = draft(atEast, room, "two", 0);
+    upload(atEast, two, ana);
+    Client atWest = logIn(west, ana);
+    String last = upload(atWest, two, ana).path("event_id").asText();
+    if (restarts) west.restart();
+
+    JsonNode three = draftAfter(atWest, room, two, isNamed ? "&chat.harbor.previous=" + last : "");
+
+    assertThat(upload(atWest, three, ana).path("verdict").asText()).isEqualTo("waiting");
+    assertThat(atWest.texts(room)).isEmpty();
+    west.receive(east.eventsIn(room));
+    assertThat(atWest.texts(room)).containsExactly("one", "two", "three");
+  }
+
+  @Test
+  void butNotBehindOneThatTheBrowserHasGivenUp() {
+    Client atEast = logIn(east, ana);
+    String room = createRoom(atEast);
+    west.receive(east.eventsIn(room));
+    upload(atEast, draft(atEast, room, "one", 0), ana);
+    JsonNode two = draft(atEast, room, "two", 0);
+    Client atWest = logIn(west, ana);
+    upload(atWest, two, ana);
+
+    upload(atWest, draftAfter(atWest, room, two, "&chat.harbor.previous=none"), ana);
+
+    assertThat(atWest.texts(room)).containsExactly("three");
+  }
+
+  private static JsonNode draftAfter(Client client, String room, JsonNode last, String query) {
+    long time = last.path("time").asLong() + 1;
+    String path = "/rooms/" + room + "/send/m.room.message/t?chat.harbor.not_before=" + time;
+    return client.call("PUT", path + query, Client.text("three")).json();
   }
 
   @Test

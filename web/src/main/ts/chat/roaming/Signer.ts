@@ -7,7 +7,7 @@ import { check, hexOf, type Intent, intentsOf, numberOf } from "./intents";
 import { type NeedsPage, newNeeds } from "./needs";
 import { type Ask, asking, FREE_TIME_MAX, type Place, placeAt, timeAfter } from "./places";
 import { Resender } from "./Resender";
-import { draftOf, type LogTables, type Need, type Signed, SignedLog } from "./SignedLog";
+import { draftOf, isInOrder, type LogTables, type Need, type Signed, SignedLog } from "./SignedLog";
 import { type DeviceKey, fromBase64, publicKeyOf, signAs, toBase64 } from "./signing";
 import { isTaken, Uploader } from "./Uploader";
 
@@ -99,7 +99,10 @@ export class Signer {
         this.whenSigned.get(body as object),
       );
     const kept = await this.log.placeOf(name);
-    const place = kept ? placeAt(kept, events) : { notBefore };
+    const place: Place = kept ? placeAt(kept, events) : { notBefore };
+    const last = lastTalkBefore(place, intent.room!, events);
+    if (last) await this.uploader.ensureGiven(send, last);
+    place.previous = last?.eventId;
     return { event_id: (await this.writeOnce(send, ask, intent, name, place)).eventId } as T;
   }
 
@@ -227,6 +230,13 @@ export class Signer {
     const held = await this.log.needsIn(signed.room);
     return { signed, needs: await newNeeds(send, held, signed.room, first) };
   }
+}
+
+function lastTalkBefore({ at = Infinity }: Place, room: string, events: Signed[]) {
+  return events
+    .filter((each) => each.room === room && each.time < at && each.upload && isInOrder(each))
+    .sort((a, b) => b.time - a.time)
+    .find((each) => chainOf(draftOf(each)) === "talk");
 }
 
 /**

@@ -28,6 +28,8 @@ export class Uploader {
   owesUpload = false;
   /** The events that a host has rejected, by id. */
   private readonly rejected = new Map<string, Signed>();
+  /** The ids of the events that this tab has given to the host in use. */
+  private readonly given = new Set<string>();
   private nextAsk = { at: 0, gap: ASK_GAP_MIN_MILLIS };
 
   constructor(private readonly log: SignedLog) {}
@@ -52,6 +54,7 @@ export class Uploader {
   /** Gives a host all that it might lack, and what no host but its drafter has vouched for. */
   async uploadAll(send: Request, host = this.host) {
     [this.owesUpload, this.host] = [false, host];
+    this.given.clear();
     this.nextAsk = { at: 0, gap: ASK_GAP_MIN_MILLIS };
     const events = await this.log.eventsOrNone();
     const isSafe = ({ delivery }: Signed, index: number) =>
@@ -75,6 +78,12 @@ export class Uploader {
     const ids = new Set(offered.map((each) => each.eventId));
     this.waiting.value = new Set([...this.waiting.value].filter((id) => ids.has(id)));
     await this.deliver(send, offered);
+  }
+
+  /** For an event that another tab may have signed at another host. */
+  async ensureGiven(send: Request, event: Signed) {
+    if (event.host !== this.host && !this.given.has(event.eventId))
+      await this.deliver(send, [event]);
   }
 
   /** Gives the host in use what it has missed, and asks again about the events that wait there. */
@@ -143,6 +152,7 @@ export class Uploader {
         const { name, eventId } = event;
         const { delivery, verdict } = outcomes[index]!;
         verdicts.set(name, verdict);
+        this.given.add(eventId);
         if (delivery) this.log.deliveries.note(eventId, delivery);
         if (isLacking(verdict) && isInOrder(event)) waiting.add(eventId);
         else waiting.delete(eventId);

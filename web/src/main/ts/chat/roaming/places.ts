@@ -8,6 +8,8 @@ export interface Place {
   notBefore: number;
   /** For one that was written before others that are signed already: the time kept for it. */
   at?: number;
+  /** The id of the user's talk that it is to follow, even if the host cannot place that yet. */
+  previous?: string;
 }
 
 /** An event, or a place that is kept for one. */
@@ -31,9 +33,8 @@ export type Ask<T = unknown> = (place: Place) => Promise<T>;
 
 export const asking =
   <T>(send: Request, method: string, path: string, body: unknown): Ask<T> =>
-  ({ notBefore, at }) =>
-    send<T>(
-      method,
-      `${path}?chat.harbor.${at === undefined ? `not_before=${notBefore}` : `at=${at}`}`,
-      body,
-    );
+  ({ notBefore, at, previous = "none" }) => {
+    const time = at === undefined ? `not_before=${notBefore}` : `at=${at}`;
+    const link = `previous=${encodeURIComponent(previous)}`;
+    return send<T>(method, `${path}?chat.harbor.${time}&chat.harbor.${link}`, body);
+  };

@@ -154,7 +154,8 @@ class MovingIT extends BrowserTest {
     east.toBrowsers().cut();
     ana.send("Three");
     ana.tab().awaitNotice("Now connected through West.");
-    assertThat(ana.message("Three")).isVisible();
+    assertThat(ana.page().getByText("3 messages of yours will show once").first()).isVisible();
+    assertThat(ana.message("Three")).hasCount(0);
 
     ana.tab().photograph("spoilt");
     ana.tab().button("^Send again$").click();

@@ -65,6 +65,9 @@ final class SigningApi {
   /** As {@link #NOT_BEFORE}, for a post that is to have just that time. */
   private static final String AT = "chat.harbor.at";
 
+  /** The id of the device's last talk in the room, or {@code none}. */
+  private static final String PREVIOUS = "chat.harbor.previous";
+
   /** In a request's body: the events that the user had before their eyes, and that it rests on. */
   private static final String SEEN = "chat.harbor.seen";
 
@@ -76,10 +79,11 @@ final class SigningApi {
   private record Draft(
       SuspendedRequest request, RoomEvent event, CompletableFuture<RoomEvent> signed) {}
 
-  private record Drafted(Placed placed, CarriedNeeds needs) {}
+  private record Drafted(RoomEvent event, long time, CarriedNeeds needs) {}
 
   private final Node node;
   final NeedsCursors cursors = new NeedsCursors();
+  private final WaitingTalk waitingTalk = new WaitingTalk();
   private final Map<UserId, Map<String, Draft>> drafts = new HashMap<>();
 
   SigningApi(Node node) {
@@ -169,7 +173,11 @@ final class SigningApi {
       outcomes.add(
           upload
               .outcome()
-              .thenCompose(outcome -> withMark(upload.event(), outcome))
+              .thenCompose(
+                  outcome -> {
+                    if (outcome.verdict() == null) waitingTalk.note(upload.event());
+                    return withMark(upload.event(), outcome);
+                  })
               .handle((outcome, failure) -> describe(upload.event(), outcome, failure)));
     }
     writes.addAll(outcomes);
@@ -406,8 +414,8 @@ final class SigningApi {
               drafted ->
                   offer(
                       request.room(),
-                      drafted.placed().roomEvent(),
-                      drafted.placed().time(),
+                      drafted.event(),
+                      drafted.time(),
                       drafted.needs(),
                       isSuspended),
               call.loop());
@@ -417,11 +425,15 @@ final class SigningApi {
     private CompletableFuture<Drafted> draft(Request request, List<EventId> tips) {
       CompletableFuture<Placed> composed = new CompletableFuture<>();
       CompletableFuture<Replica> asked = new CompletableFuture<>();
+      EventId last = lastTalkOf(request);
       CompletableFuture<Drafted> drafted =
           composed.thenCombine(
               asked,
-              (placed, replica) ->
-                  new Drafted(placed, CarriedNeeds.ofDraft(replica, placed.roomEvent())));
+              (placed, replica) -> {
+                RoomEvent event =
+                    WaitingTalk.linked(placed, last, request.author(), replica.history());
+                return new Drafted(event, placed.time(), CarriedNeeds.ofDraft(replica, event));
+              });
       Fields body = call.body();
       EventId share = body.has(SHARE) ? Ids.parseEvent(body.text(SHARE)) : null;
       DraftTerms terms = new DraftTerms(notBefore, isExact, tips, share);
@@ -431,6 +443,13 @@ final class SigningApi {
             replica.draft(request, terms, composed);
           });
       return drafted;
+    }
+
+    /** Only the browser knows which of its waiting events it has given up. */
+    private @Nullable EventId lastTalkOf(Request request) {
+      String named = call.query(PREVIOUS);
+      if (named == null) return waitingTalk.lastOf(request.author().id(), request.room());
+      return named.equals("none") ? null : Ids.parseEvent(named);
     }
 
     /** Completes with the event as the browser has signed it. */

@@ -39,7 +39,7 @@ final class Crowd implements AutoCloseable {
   private static final int LOOPS = Math.max(2, Runtime.getRuntime().availableProcessors() * 3 / 4);
   private static final long ANNOUNCEMENT_GAP_NANOS = 5_000_000_000L;
 
-  final Ledger ledger = new Ledger(false);
+  final Ledger ledger = new Ledger();
 
   /** On the server under test. */
   final List<Guest> here = new ArrayList<>();

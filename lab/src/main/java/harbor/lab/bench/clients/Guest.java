@@ -20,11 +20,13 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -90,6 +92,9 @@ final class Guest implements Roaming.Client {
 
   /** By id, what it has signed and no second server is known to hold, as a host takes it. */
   private final Map<String, String> atRisk = new LinkedHashMap<>();
+
+  /** By room, its last talk. A new host is given that too, so that the next links to it. */
+  private final Map<String, String> lastTalk = new ConcurrentHashMap<>();
 
   /** Of the stream, since its last whole line. */
   private int unreportedBytes;
@@ -262,12 +267,13 @@ final class Guest implements Roaming.Client {
         .thenCompose(
             reply ->
                 reply.status() == SIGNATURE_NEEDED
-                    ? upload(reply.json(), transaction)
+                    ? upload(room, reply.json(), transaction)
                     : completedFuture(reply));
   }
 
-  private CompletableFuture<Caller.Reply> upload(JsonNode draft, String transaction) {
+  private CompletableFuture<Caller.Reply> upload(String room, JsonNode draft, String transaction) {
     String event = signed(draft, signatureOf(draft), transaction);
+    if (roaming.canMove()) lastTalk.put(room, event);
     return roaming
         .call("POST", HARBOR + "/events", "{\"events\":[" + event + "]}")
         .thenApply(
@@ -280,9 +286,10 @@ final class Guest implements Roaming.Client {
 
   @Override
   public CompletableFuture<?> uploadTo(Roaming.Host host) {
-    if (atRisk.isEmpty()) return completedFuture(true);
-    return insist(
-        host, HARBOR + "/events", "{\"events\":[" + String.join(",", atRisk.values()) + "]}");
+    Set<String> events = new LinkedHashSet<>(atRisk.values());
+    events.addAll(lastTalk.values());
+    if (events.isEmpty()) return completedFuture(true);
+    return insist(host, HARBOR + "/events", "{\"events\":[" + String.join(",", events) + "]}");
   }
 
   /** Completes with the size of the next sync that starts afresh. */

@@ -2,12 +2,10 @@ package harbor.lab.bench.clients;
 
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -55,26 +53,6 @@ final class Ledger {
   private final Map<String, Integer> faults = new ConcurrentSkipListMap<>();
 
   private final Map<String, Integer> countByRoom = new HashMap<>();
-
-  private final Map<String, List<Message>> byPrevious = new ConcurrentHashMap<>();
-  final boolean doSendersMove;
-
-  /**
-   * @param doSendersMove to hosts that may be far behind
-   */
-  Ledger(boolean doSendersMove) {
-    this.doSendersMove = doSendersMove;
-  }
-
-  /** For a message whose link leads to the event with this id. */
-  void noteLink(Message message, String previous) {
-    if (doSendersMove && !previous.isEmpty())
-      byPrevious.computeIfAbsent(previous, first -> new CopyOnWriteArrayList<>()).add(message);
-  }
-
-  List<Message> linkedTo(String id) {
-    return byPrevious.getOrDefault(id, List.of());
-  }
 
   synchronized Message enter(String room, String words, long dueNanos, Latencies latencies) {
     Message message =

@@ -54,20 +54,9 @@ final class Reading {
       if (limited || isRepeat) continue;
       String before = latestBySender.put(event.path("sender").asText(), order);
       if (synced.get(message.place)) ledger.fault("given twice", 1);
-      else if (before != null && order.compareTo(before) < 0 && isOvertaken(event))
-        ledger.fault("overtaken", 1);
+      else if (before != null && order.compareTo(before) < 0) ledger.fault("overtaken", 1);
       synced.set(message.place);
     }
-  }
-
-  /**
-   * A sender who has moved to a host that lacks her last message has the next one drafted with no
-   * link to it. No node can then hold that one back, and the earlier is inserted when it comes.
-   */
-  private boolean isOvertaken(JsonNode event) {
-    return !ledger.doSendersMove
-        || ledger.linkedTo(event.path("event_id").asText()).stream()
-            .anyMatch(next -> held.get(next.place));
   }
 
   synchronized boolean isLong() {
@@ -101,8 +90,6 @@ final class Reading {
     }
     String order = event.path("unsigned").path("chat.harbor.order").asText();
     String first = message.order.compareAndExchange(null, order);
-    if (first == null)
-      ledger.noteLink(message, event.at("/unsigned/chat.harbor.previous").asText());
     if (first != null && !first.equals(order)) ledger.fault("in two places", 1);
     if (timed && !held.get(message.place)) message.latencies.addSince(message.dueNanos);
     held.set(message.place);

@@ -67,7 +67,7 @@ final class ShareCrowd implements AutoCloseable {
   private final @Nullable SslContext tls;
   private final @Nullable InetAddress from;
   private final PrintWriter out;
-  private final Ledger ledger = new Ledger(true);
+  private final Ledger ledger = new Ledger();
   private final List<Stage> stages = new ArrayList<>();
   private final Map<Integer, Guest> guests = new TreeMap<>();
   private final EventLoopGroup loops =

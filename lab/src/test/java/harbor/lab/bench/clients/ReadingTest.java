@@ -6,12 +6,10 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The benchmark's checks can fail. */
 class ReadingTest {
-  private final Ledger ledger = new Ledger(true);
+  private final Ledger ledger = new Ledger();
   private final Latencies latencies = new Latencies();
   private final Reading reading = new Reading(ledger, "room", true);
   private final Ledger.Message first = confirmed();
@@ -59,10 +57,9 @@ class ReadingTest {
     assertThat(ledger.faults()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aMessageWithNoLinkMayComeFirstOnlyWhereSendersMove(boolean doSendersMove) {
-    Ledger other = new Ledger(doSendersMove);
+  @Test
+  void aMessageMustNotComeFirstThoughItHasNoLink() {
+    Ledger other = new Ledger();
     Reading reader = new Reading(other, "room", false);
     Ledger.Message earlier = other.enter("room", "hello", 0, latencies);
     ArrayNode unlinked = timeline(other.enter("room", "again", 0, latencies));
@@ -71,7 +68,7 @@ class ReadingTest {
     reader.takeTimeline(unlinked, false);
     reader.takeTimeline(timeline(earlier), false);
 
-    assertThat(other.faults().containsKey("overtaken")).isEqualTo(!doSendersMove);
+    assertThat(other.faults()).containsKey("overtaken");
   }
 
   @Test
