@@ -117,11 +117,11 @@ final class BodyBuilder {
   private Cut closingCut(UserId author, RoomState room) {
     Set<EventId> tips = new TreeSet<>(room.rejoins().tips());
     Set<EventId> talkTips = new TreeSet<>();
-    Set<UserId> kicked = room.everKicked();
-    Cut ofKicked = chainsOf(kicked, room).keepingAll(tipsAffordable(author, kicked.size()));
-    for (EventId tip : ofKicked.all()) {
+    Set<UserId> users = room.relyingOnAnOpenRoom();
+    Cut ofUsers = chainsOf(users, room).keepingAll(tipsAffordable(author, users.size()));
+    for (EventId tip : ofUsers.all()) {
       if (tips.size() + talkTips.size() == Cut.TIPS_MAX) break;
-      (ofKicked.talkTips().contains(tip) ? talkTips : tips).add(tip);
+      (ofUsers.talkTips().contains(tip) ? talkTips : tips).add(tip);
     }
     return Cut.at(tips, talkTips);
   }

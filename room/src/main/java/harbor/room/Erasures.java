@@ -156,19 +156,25 @@ public final class Erasures {
     Room room = placed == null ? null : rooms.get(placed.room());
     if (placed == null || room == null) return false;
     if (room.entry(placed).redaction() != null) return true;
-    if (!rooms.revocations().banned().contains(id.author())) return false;
+    if (!isRevokedForGood(placed)) return false;
     Placed order = redactionOrdering(id);
     if (order == null && placed.kind() == Kind.EDIT)
       order = redactionOrdering(requireNonNull(placed.target()));
-    return order != null && outlastsVenueBan(order);
+    return order != null && outlastsRevocation(order);
   }
 
-  /** Such a ban withdraws its subject's own deletions with her talk, but must save no text. */
-  private boolean outlastsVenueBan(Placed order) {
-    return order.kind() == Kind.REDACTION
-        && hasOwnTarget(order.roomEvent())
-        && rooms.revocations().banned().contains(order.roomEvent().sender())
-        && !rooms.revocations().revokesByKey(order);
+  /** What withdraws an author's deletion along with its target must not save the text. */
+  private boolean outlastsRevocation(Placed order) {
+    if (order.kind() != Kind.REDACTION || !hasOwnTarget(order.roomEvent())) return false;
+    Placed target = store.placed(requireNonNull(order.target()));
+    return target != null
+        && isRevokedForGood(target)
+        && (!rooms.revocations().revokesByKey(order) || rooms.revocations().revokesByKey(target));
+  }
+
+  /** What is void can come to count again. */
+  private boolean isRevokedForGood(Placed placed) {
+    return !rooms.revocations().voids(placed) && rooms.revocations().revokesBeyondRestoring(placed);
   }
 
   /** The held events that an order is about, or null if it is not in force. */
@@ -218,7 +224,7 @@ public final class Erasures {
   /** A phone that only carries a message can judge neither it nor its deletion. */
   private boolean isInForce(Event order, Predicate<EventId> isFetched) {
     Placed placed = store.placed(order.id());
-    if (placed != null) return rooms.verdict(placed).amends() || outlastsVenueBan(placed);
+    if (placed != null) return rooms.verdict(placed).amends() || outlastsRevocation(placed);
     if (!(order instanceof RoomEvent redaction) || order.kind() != Kind.REDACTION) return false;
     EventId target = requireNonNull(redaction.target());
     Placed shown = store.placed(target);

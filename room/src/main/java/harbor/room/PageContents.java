@@ -82,6 +82,8 @@ final class PageContents {
     add(room.creation());
     for (Placed each : room.state().contenders())
       if (isFull() || !addWithNeeds(each, EVENTS_MAX)) return false;
+    for (Placed each : room.state().keepsOfJoins())
+      if (isFull() || !addWithNeeds(each, EVENTS_MAX)) return false;
     for (Placed setting : room.state().settings().values()) {
       if (isFull()) return false;
       add(setting);

@@ -1,5 +1,8 @@
 package harbor.room;
 
+import harbor.room.graph.OrderKey;
+import java.util.Map;
+import java.util.TreeMap;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
@@ -25,11 +28,16 @@ import org.jspecify.annotations.Nullable;
  * what withdraws it. It is good until the next event.
  */
 public final class WithdrawnTalk {
-  /** Of one author's events in the room, the last so many are looked at. */
+  /** Of one author's events in the room, so many are looked at in one call. */
   public static final int EVENTS_READ_MAX = 1_024;
 
   /** One or two deletions are of abuse, and say nothing of what else its author wrote. */
   private static final int SPAM_FROM = 3;
+
+  /**
+   * @param end the place from which to read on, or null if the author has no more events
+   */
+  public record Slice(List<Placed> talk, @Nullable OrderKey end) {}
 
   private final History history;
   private final EventStore store;
@@ -70,14 +78,32 @@ public final class WithdrawnTalk {
   }
 
   /**
-   * What a server's or a moderator's {@code KEEP} would restore or unfold, the earliest first. A
-   * deletion that counts without one is left out.
+   * Of the author's last events, what a server's or a moderator's {@code KEEP} would restore or
+   * unfold, the earliest first. A deletion that counts without one is left out.
    */
   public List<Placed> of(UserId author) {
     List<Placed> talk = new ArrayList<>(store.lastOfSender(room, author, EVENTS_READ_MAX));
     talk.removeIf(each -> !needsAWitness(each));
     Collections.reverse(talk);
     return talk;
+  }
+
+  /** As {@link #of}, of the author's next events after a place in the order. */
+  public Slice after(@Nullable OrderKey key, UserId author) {
+    List<Placed> talk = new ArrayList<>(store.pageOfSender(room, author, key, EVENTS_READ_MAX));
+    OrderKey end = talk.size() < EVENTS_READ_MAX ? null : talk.get(EVENTS_READ_MAX - 1).key();
+    talk.removeIf(each -> !needsAWitness(each));
+    return new Slice(talk, end);
+  }
+
+  /** The joins that only closings keep out, each with those closings. */
+  public Map<Placed, List<Placed>> joinsLeftOut() {
+    Map<Placed, List<Placed>> joins = new TreeMap<>(Comparator.comparing(Placed::key));
+    for (Placed each : state.stateEvents()) {
+      List<Placed> closings = each.kind() == Kind.JOIN ? state.closingsAgainst(each) : List.of();
+      if (!closings.isEmpty()) joins.put(each, closings);
+    }
+    return joins;
   }
 
   private boolean needsAWitness(Placed talk) {
@@ -133,8 +159,9 @@ public final class WithdrawnTalk {
     Room live = history.room(room);
     if (ban == null || live == null) return null;
     int deleted = 0;
-    for (Placed each : store.lastOfSender(room, author, EVENTS_READ_MAX)) {
-      if (each.kind() != Kind.MESSAGE || each.time() > ban.time()) continue;
+    for (Placed each : Pages.ofSender(store, room, author)) {
+      if (each.time() > ban.time()) break;
+      if (each.kind() != Kind.MESSAGE) continue;
       Entry entry = live.entry(each);
       Placed deletion = entry.redaction();
       if (deletion == null && entry.verdict().isAccepted()) return null;

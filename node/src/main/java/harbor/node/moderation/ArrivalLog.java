@@ -1,5 +1,7 @@
 package harbor.node.moderation;
 
+import harbor.node.time.Clock;
+import static java.util.Objects.requireNonNull;
 import harbor.node.commit.StoredHistory;
 import harbor.node.store.Codec;
 import harbor.node.store.Note;
@@ -23,6 +25,7 @@ final class ArrivalLog {
   private static final Note<Integer> PAGES_NOTE = new Note<>("arrivals.pages", Codec.INT);
   private static final Note<List<Entry>> PAGE_NOTE =
       new Note<>("arrivals.", new Codec<>(ArrivalLog::readPage, ArrivalLog::writePage));
+  private static final Note<Doubt> DOUBT_NOTE = new Note<>("arrivals.doubt", Doubt.CODEC);
   private static final int PAGE_ENTRIES = 16;
   private static final int PAGES_CACHED = 256;
   private static final int RADIX = Character.MAX_RADIX;
@@ -34,20 +37,43 @@ final class ArrivalLog {
    */
   record Entry(long upTo, long atMillis, boolean catchingUp, boolean fromHome) {}
 
+  /**
+   * The pages that were written by a time which nobody has borne out.
+   *
+   * @param bootFrom the first of them that the steady clock ties to the present
+   * @param epoch that clock's
+   * @param offset the venue time by which those pages are dated, less that clock
+   * @param error how far those pages have been moved so far
+   * @param wentBack a start has found the clock behind the log, so it does not keep time while off
+   */
+  private record Doubt(
+      int from, int bootFrom, long epoch, long offset, long error, boolean wentBack) {
+    static final Codec<Doubt> CODEC =
+        Codec.fields(
+            " ",
+            fields ->
+                new Doubt(
+                    Integer.parseInt(fields[0]),
+                    Integer.parseInt(fields[1]),
+                    Long.parseLong(fields[2]),
+                    Long.parseLong(fields[3]),
+                    Long.parseLong(fields[4]),
+                    Boolean.parseBoolean(fields[5])),
+            it -> List.of(it.from, it.bootFrom, it.epoch, it.offset, it.error, it.wentBack));
+  }
+
   private static final Entry ORIGIN = new Entry(ArrivalOrder.START, 0, false, false);
 
   private final StoredHistory storage;
   private final Store store;
+  private final Clock clock;
   private final Map<Integer, List<Entry>> cached = new BoundedMap<>(PAGES_CACHED);
   private int pageCount;
-
-  /** The first page of this run, until others have borne out the time by which it was written. */
-  private @Nullable Integer firstUnconfirmedPage;
-
-  private long unconfirmedOffset;
+  private @Nullable Doubt doubt;
   private boolean begun;
 
-  ArrivalLog(StoredHistory storage) {
+  ArrivalLog(StoredHistory storage, Clock clock) {
+    this.clock = clock;
     this.storage = storage;
     this.store = storage.store;
     reload();
@@ -58,6 +84,17 @@ final class ArrivalLog {
     pageCount = PAGES_NOTE.readOr(store, 0);
     // A salvage numbers the events anew.
     if (!store.events().hasArrival(last().upTo())) pageCount = 0;
+    doubt = pageCount == 0 ? null : DOUBT_NOTE.read(store);
+  }
+
+  /** Whether its latest times may yet be corrected. */
+  boolean isInDoubt() {
+    return doubt != null;
+  }
+
+  /** Whether they are also known to come from a clock that loses time. */
+  boolean mayBeSlow() {
+    return doubt != null && doubt.wentBack;
   }
 
   boolean hasBegun() {
@@ -71,7 +108,6 @@ final class ArrivalLog {
 
   /** Covers all that has been placed so far. With talk that waits, it always adds an entry. */
   void write(boolean catchingUp, boolean hasWaitingTalk) {
-    correctOnceConfirmed();
     long upTo = store.events().latestArrival();
     if (begun && upTo == last().upTo() && !hasWaitingTalk) return;
     List<Arrival> stored = storage.group().stored;
@@ -79,39 +115,80 @@ final class ArrivalLog {
         !storage.isHome
             && !stored.isEmpty()
             && stored.stream().allMatch(each -> each.cameBy(Link.Medium.INTERNET));
-    if (!begun || pageCount == 0 || page(pageCount - 1).size() == PAGE_ENTRIES) beginPage();
+    if (doubt == null && !storage.time.agreesWithOthers()) beginDoubt(pageCount);
+    else if (pageCount == 0) note(null);
+    boolean beginsBoot = doubt != null && doubt.bootFrom == pageCount;
+    if (!begun || beginsBoot || pageCount == 0 || page(pageCount - 1).size() == PAGE_ENTRIES)
+      beginPage();
     List<Entry> page = page(pageCount - 1);
     page.add(new Entry(upTo, storage.time.venueMillis(), catchingUp, fromHome));
     save(pageCount - 1, page);
   }
 
   private void beginPage() {
-    if (!begun && !storage.time.agreesWithOthers()) {
-      firstUnconfirmedPage = pageCount;
-      unconfirmedOffset = offset();
-    }
     begun = true;
     cached.put(pageCount, new ArrayList<>());
     PAGES_NOTE.write(store, ++pageCount);
   }
 
-  /** A server that started offline with a wrong clock learns its error only afterwards. */
-  private void correctOnceConfirmed() {
-    Integer first = firstUnconfirmedPage;
-    if (first == null || !storage.time.agreesWithOthers()) return;
-    long error = offset() - unconfirmedOffset;
-    storage.group().answers.add(() -> firstUnconfirmedPage = null);
-    if (Math.abs(error) <= CLOCK_ERROR_MILLIS) return;
-    for (int index = first; index < pageCount; index++) {
+  /**
+   * A server that starts offline with a wrong clock learns its error only afterwards. Until then
+   * its entries move with each correction of that clock. Call it in every turn, before the rest.
+   */
+  void followClock() {
+    if (doubt == null) return;
+    long step = offset() - doubt.offset;
+    if (!begun || Math.abs(step) > CLOCK_ERROR_MILLIS) {
+      long epoch = clock.steadyEpoch();
+      if (epoch == doubt.epoch && (begun || epoch != Clock.UNKNOWN_EPOCH)) takeStep(doubt, step);
+      else beginDoubt(doubt.from);
+    }
+    if (!storage.time.agreesWithOthers()) return;
+    correctEarlierBoots(requireNonNull(doubt));
+    note(null);
+  }
+
+  private void beginDoubt(int from) {
+    boolean wentBack = storage.time.venueMillis() < last().atMillis() - CLOCK_ERROR_MILLIS;
+    note(new Doubt(from, pageCount, clock.steadyEpoch(), offset(), 0, wentBack || mayBeSlow()));
+  }
+
+  private void takeStep(Doubt it, long step) {
+    if (Math.abs(step) <= CLOCK_ERROR_MILLIS) return;
+    move(it.bootFrom, pageCount, step);
+    note(new Doubt(it.from, it.bootFrom, it.epoch, it.offset + step, it.error + step, it.wentBack));
+  }
+
+  /**
+   * Nothing has timed the stop, so their error can only be bounded: they end before this boot
+   * began. Of the readings that are left it takes the later, which vouches for less.
+   */
+  private void correctEarlierBoots(Doubt it) {
+    if (it.from == it.bootFrom) return;
+    long bootedAt =
+        it.bootFrom < pageCount ? page(it.bootFrom).get(0).atMillis() : storage.time.venueMillis();
+    List<Entry> lastPage = page(it.bootFrom - 1);
+    long most = bootedAt - lastPage.get(lastPage.size() - 1).atMillis();
+    long error = it.error > 0 || most < -CLOCK_ERROR_MILLIS ? it.error : it.wentBack ? most : 0;
+    move(it.from, it.bootFrom, Math.min(error, most));
+  }
+
+  private void move(int fromPage, int toPage, long millis) {
+    for (int index = fromPage; index < toPage && millis != 0; index++) {
       List<Entry> page = page(index);
       page.replaceAll(
-          old -> new Entry(old.upTo(), old.atMillis() + error, old.catchingUp(), old.fromHome()));
+          old -> new Entry(old.upTo(), old.atMillis() + millis, old.catchingUp(), old.fromHome()));
       save(index, page);
     }
   }
 
+  private void note(@Nullable Doubt next) {
+    doubt = next;
+    DOUBT_NOTE.write(store, next);
+  }
+
   private long offset() {
-    return storage.time.venueMillis() - storage.time.elapsedMillis();
+    return storage.time.venueMillis() - clock.steadyMillis();
   }
 
   /**

@@ -1,5 +1,7 @@
 package harbor.node.moderation;
 
+import harbor.room.graph.Placed;
+import org.jspecify.annotations.Nullable;
 import harbor.node.commit.StoredHistory;
 import harbor.node.store.Codec;
 import harbor.node.store.Note;
@@ -65,13 +67,27 @@ final class EarlyArrivals {
     NOTE.of(talk.author()).write(storage.store, marks);
   }
 
-  Map<EventId, ArrivalLog.Entry> of(UserId author) {
-    Map<EventId, ArrivalLog.Entry> entries = new HashMap<>();
+  /** The author's talk that waited here, and the later-coming talk that its links prove older. */
+  Map<EventId, ArrivalLog.Entry> signsOf(UserId author) {
+    Map<EventId, ArrivalLog.Entry> signs = new HashMap<>();
     for (Early each : marksOf(author)) {
-      ArrivalLog.Entry entry = log.at(each.mark);
-      if (entry != null) entries.put(each.talk, entry);
+      ArrivalLog.Entry sign = log.at(each.mark);
+      // The marks are in the order in which they were made, so the first to reach an event stays.
+      for (EventId id = each.talk; sign != null && id != null && !signs.containsKey(id); ) {
+        Placed placed = storage.history().placed(id);
+        ArrivalLog.Entry placedAt = placed == null ? null : log.of(id);
+        if (placedAt != null && placedAt.upTo() <= sign.upTo()) break;
+        signs.put(id, sign);
+        id = placed == null ? null : placed.previous();
+      }
     }
-    return entries;
+    return signs;
+  }
+
+  /** When this server first held the talk, or later talk whose links prove that it was said. */
+  ArrivalLog.@Nullable Entry firstSignOf(Placed talk, Map<EventId, ArrivalLog.Entry> signs) {
+    ArrivalLog.Entry sign = signs.get(talk.id());
+    return sign != null ? sign : log.of(talk.id());
   }
 
   private List<Early> marksOf(UserId author) {

@@ -35,7 +35,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Signs a server's {@code KEEP}s, and sees that no one person uses up its allowance.
  *
- * <p>A person has five accounts, so that what can be spent at will takes nothing from the rest.
+ * <p>It signs all that is asked for, until only a reserve of that allowance is left. That is shared
+ * out by accounts. A person has five, so that what can be spent at will takes nothing from the rest.
  * Whoever makes a room can withdraw its members' talk again and again, and a moderator who is about
  * to overdraw can have her own talk kept first.
  */
@@ -103,7 +104,7 @@ public final class KeepSigner {
   void restore(EventId room, UserId author, List<EventId> talk, List<EventId> sanctions) {
     rules.announce();
     List<EventId> listed = sanctions.subList(0, Math.min(sanctions.size(), SANCTIONS_LISTED_MAX));
-    Function<List<EventId>, List<Action.Keep>> listing = ids -> listing(ids, listed);
+    Function<List<EventId>, List<Action.Keep>> listing = ids -> listing(ids, listed, Body.Keep.MARK);
     Set<EventId> listedBefore = listedBefore(room, author);
     Map<Boolean, List<EventId>> byIsRepeat =
         talk.stream().collect(Collectors.partitioningBy(listedBefore::contains));
@@ -122,7 +123,16 @@ public final class KeepSigner {
     }
     if (paid.events() + more.events() < talk.size()) warn(author, SPENT);
     restsUntil.put(
-        new Resting(room, author), clock.steadyMillis() + paid.keepsBefore() * REST_MILLIS);
+        new Resting(room, author), clock.steadyMillis() + Math.min(paid.keepsBefore(), KEEPS_MAX) * REST_MILLIS);
+  }
+
+  /** Says that this server had the joins before the closings were made. */
+  void readmit(EventId room, List<EventId> joins, List<EventId> closings) {
+    rules.announce();
+    UserId creator = room.author();
+    Paid paid =
+        sign(room, IN_OWN_ROOMS, creator, joins, ids -> listing(ids, closings, Body.Keep.JOINS_MARK));
+    if (paid.events() < joins.size()) warn(creator, SPENT);
   }
 
   private Set<EventId> listedBefore(EventId room, UserId author) {
@@ -136,12 +146,12 @@ public final class KeepSigner {
   }
 
   /** As many as it takes, each with all the grounds. */
-  private static List<Action.Keep> listing(List<EventId> talk, List<EventId> grounds) {
+  private static List<Action.Keep> listing(List<EventId> talk, List<EventId> grounds, EventId mark) {
     List<Action.Keep> keeps = new ArrayList<>();
     int fitting = Body.Keep.COUNT_MAX - grounds.size() - 1;
     for (int from = 0; from < talk.size(); from += fitting) {
       List<EventId> listed = new ArrayList<>(grounds);
-      listed.add(Body.Keep.MARK);
+      listed.add(mark);
       listed.addAll(talk.subList(from, Math.min(talk.size(), from + fitting)));
       keeps.add(new Action.Keep(listed, List.of()));
     }
@@ -168,13 +178,21 @@ public final class KeepSigner {
     if (paid.events() < listed.size()) warn(waiter, SPENT);
   }
 
-  /** A badge overdraws only once, so its account binds only once half of the share is spent. */
+  /** A badge overdraws only once, so its account is not charged until half the share is spent. */
   void retain(EventId room, UserId moderator, List<EventId> acts) {
-    long share =
-        storage.isHome ? Allowance.USUAL.honestStaffShare() : Allowance.USUAL.honestShare();
-    if (storage.history().affords(device.user(), share / 2))
+    if (storage.history().affords(device.user(), share() / 2))
       MODERATION.of(moderator).remove(storage.store);
     sign(room, MODERATION, moderator, List.of(), none -> List.of(new Action.Keep(none, acts)));
+  }
+
+  private long share() {
+    return storage.isHome ? Allowance.USUAL.honestStaffShare() : Allowance.USUAL.honestShare();
+  }
+
+  /** Anyone can make a room and withdraw talk there, so those rooms reach the reserve sooner. */
+  private boolean isDownToReserve(EventId room) {
+    long reserve = accountFor(room).equals(IN_STAFF_ROOMS) ? share() / 2 : share() / 4 * 3;
+    return !storage.history().affords(device.user(), reserve);
   }
 
   private Note<Account> accountFor(EventId room) {
@@ -197,8 +215,10 @@ public final class KeepSigner {
     Account spent = account.of(charged).readOr(storage.store, new Account(0, 0));
     int keeps = spent.keeps;
     int listed = spent.listed;
-    int count = keeps < KEEPS_MAX ? Math.min(talk.size(), LISTED_MAX - listed) : 0;
-    if (keeps >= KEEPS_MAX || (count == 0 && !talk.isEmpty())) return new Paid(keeps, 0);
+    boolean isRationed = isDownToReserve(room);
+    int count = isRationed ? Math.min(talk.size(), Math.max(0, LISTED_MAX - listed)) : talk.size();
+    if ((isRationed && keeps >= KEEPS_MAX) || (count == 0 && !talk.isEmpty()))
+      return new Paid(keeps, 0);
     int signed = keeps;
     try {
       for (Action.Keep keep : listing.apply(talk.subList(0, count))) {

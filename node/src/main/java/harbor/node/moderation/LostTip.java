@@ -1,5 +1,6 @@
 package harbor.node.moderation;
 
+import harbor.room.graph.OrderKey;
 import harbor.node.commit.StoredHistory;
 import harbor.room.History;
 import harbor.room.WithdrawnTalk;
@@ -47,14 +48,17 @@ record LostTip(
     History history = storage.history();
     long since = Math.min(cameAt(act), act.time());
     long left = STRANDED_MAX;
-    for (Placed each : history.lastOfSender(room, author, WithdrawnTalk.EVENTS_READ_MAX))
+    List<Placed> latest = history.lastOfSender(room, author, WithdrawnTalk.EVENTS_READ_MAX);
+    OrderKey counted = latest.get(latest.size() - 1).key();
+    for (Placed each : latest)
       if (history.isRestored(each) && cameAt(each) >= since) left--;
     for (Candidate candidate : late) {
       if (chosen.size() >= left) break;
       Placed talk = candidate.talk();
       Predicate<Placed> isLater =
           candidate.isLater().or(each -> each.equals(act) && act.time() > talk.time());
-      if (cameAt(talk) - knownSince(act) < TIPS_FOLLOW_MILLIS
+      if (talk.key().compareTo(counted) >= 0
+          && cameAt(talk) - knownSince(act) < TIPS_FOLLOW_MILLIS
           && !rewritesOlderTalk(talk, chosen)
           && withdrawn.cameBefore(talk, isLater)) chosen.add(talk);
     }

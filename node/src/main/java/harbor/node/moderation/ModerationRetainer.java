@@ -102,7 +102,7 @@ public final class ModerationRetainer implements BackgroundWriter {
 
   /** That server retains it, or every gateway would sign too. */
   private boolean cameFromHome(EventId act) {
-    ArrivalLog.Entry came = new ArrivalLog(storage).of(act);
+    ArrivalLog.Entry came = new ArrivalLog(storage, clock).of(act);
     return came != null && came.fromHome();
   }
 

@@ -1,5 +1,6 @@
 package harbor.node.story;
 
+import harbor.room.limit.Allowance;
 import static harbor.node.store.Delivery.REACHED_HOME;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -132,6 +133,80 @@ class KeepTest {
     heal();
 
     assertThat(home.timeline()).containsExactly(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"600000, false", "-600000, false", "600000, true", "-600000, true"})
+  void orThatStartedOnceMoreBeforeItLearntTheTime(long skewMillis, boolean reboots) {
+    rebootTheGatewayWith(skewMillis);
+    Event before = sayAt(gateway, "Before");
+    venue.pass(10_000);
+    takeAnasRight(Loss.BAN);
+    venue.pass(10_000);
+    sayAt(gateway, "After");
+    if (reboots) gateway.reboot();
+    else gateway.restart();
+    venue.pass(MINUTE);
+
+    heal();
+
+    assertThat(home.timeline()).containsExactly(before);
+  }
+
+  @Test
+  void aSlowClockThatARebootSetRightRestoresNothingFromAfterABan() {
+    rebootTheGatewayWith(-10 * MINUTE);
+    takeAnasRight(Loss.BAN);
+    venue.pass(10_000);
+    sayAt(gateway, "After");
+    gateway.skewMillis = 0;
+    gateway.reboot();
+
+    heal();
+
+    assertThat(home.timeline()).isEmpty();
+  }
+
+  @Test
+  void aClockThatWentFastOnlyAtTheSecondRebootMovesNothingFromBeforeIt() {
+    rebootTheGatewayWith(0);
+    Event before = sayAt(gateway, "Before");
+    venue.pass(10_000);
+    takeAnasRight(Loss.BAN);
+    venue.pass(10_000);
+    sayAt(gateway, "After");
+    gateway.skewMillis = 10 * MINUTE;
+    gateway.reboot();
+    venue.pass(MINUTE);
+
+    heal();
+
+    assertThat(home.timeline()).containsExactly(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {600_000, -600_000})
+  void aBanThatComesBeforeTheTimeIsJudgedAgainWithIt(long skewMillis) {
+    rebootTheGatewayWith(skewMillis);
+    Event before = sayAt(gateway, "Before");
+    venue.pass(10_000);
+    Event ban = takeAnasRight(Loss.BAN);
+    venue.pass(10_000);
+    sayAt(gateway, "After");
+    gateway.publish(ban);
+    venue.pass(3 * MINUTE);
+
+    heal();
+
+    assertThat(home.timeline()).containsExactly(before);
+  }
+
+  private void rebootTheGatewayWith(long skewMillis) {
+    split();
+    gateway.switchOff();
+    gateway.skewMillis = skewMillis;
+    gateway.reboot();
+    venue.pass(MINUTE);
   }
 
   @Test
@@ -298,7 +373,8 @@ class KeepTest {
   }
 
   @Test
-  void onePersonGetsOnlySoMuchOfAServer() {
+  void onePersonGetsOnlySoMuchOfAServersReserve() {
+    spendHalfOfTheHomeServersShare();
     venue.meet(home, olga, ana);
 
     for (int i = 0; i < 40; i++) {
@@ -311,6 +387,14 @@ class KeepTest {
     }
 
     assertThat(keeps()).hasSize(16);
+  }
+
+  private void spendHalfOfTheHomeServersShare() {
+    long half = Allowance.USUAL.honestStaffShare() / 2;
+    for (long i = 0; home.replica().history().affords(home.device.user(), half); i++) {
+      Body heavy = new Body.Setting("", "x".repeat(8_000));
+      home.publish(raw.sign(home.device, null, venue.wallMillis() + i, 0, heavy));
+    }
   }
 
   @Test
@@ -400,7 +484,7 @@ class KeepTest {
     assertThat(olga.disk.events().pageAfter(EventId.VENUE, null, 99))
         .filteredOn(each -> each.kind() == Kind.RULES)
         .extracting(each -> each.roomEvent().body())
-        .containsExactly(new Body.Rules(5));
+        .containsExactly(new Body.Rules(6));
     assertThat(olga.replica().status().needsUpgrade()).isFalse();
   }
 
@@ -481,7 +565,7 @@ class KeepTest {
         Revocation.ofDevice(venue.venueKey, nobody, Revocation.Reason.ENDED, Cut.KEEPS_NOTHING, 0));
     venue.pass(MINUTE);
 
-    assertVersion5IsAnnounced();
+    assertVersion6IsAnnounced();
   }
 
   @Test
@@ -491,14 +575,14 @@ class KeepTest {
     takeAnasRight(Loss.DEMOTION);
     venue.pass(MINUTE);
 
-    assertVersion5IsAnnounced();
+    assertVersion6IsAnnounced();
   }
 
-  private void assertVersion5IsAnnounced() {
+  private void assertVersion6IsAnnounced() {
     assertThat(home.disk.events().pageAfter(EventId.VENUE, null, 99))
         .filteredOn(each -> each.kind() == Kind.RULES)
         .extracting(each -> each.roomEvent().body())
-        .containsExactly(new Body.Rules(5));
+        .containsExactly(new Body.Rules(6));
   }
 
   /** He is offline. */

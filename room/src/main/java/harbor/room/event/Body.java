@@ -334,6 +334,9 @@ public sealed interface Body {
     /** No event has this id. One that lists it is <em>marked</em>, and judged by version 4. */
     public static final EventId MARK = new EventId(-1, -1, -1);
 
+    /** Nor this one. A server's that lists it vouches for joins, against the closings it lists. */
+    public static final EventId JOINS_MARK = new EventId(-1, -1, -2);
+
     public Keep {
       talk = Limits.ascending(talk, COUNT_MAX);
     }
@@ -374,7 +377,7 @@ public sealed interface Body {
   /** A server's word on the version of the rules that it follows. Its form never changes. */
   record Rules(int version) implements Body {
     /** Rules can change while the form of events, {@link Event#VERSION}, does not. */
-    public static final int LATEST = 5;
+    public static final int LATEST = 6;
 
     @Override
     public Kind kind() {

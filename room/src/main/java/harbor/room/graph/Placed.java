@@ -56,6 +56,11 @@ public record Placed(
     return kind() == Kind.KEEP && roomEvent().isServersKeep();
   }
 
+  /** Whether it is a {@code KEEP} on which its room's state can depend. */
+  public boolean vouchesForJoins() {
+    return isServersKeep() && ((Body.Keep) roomEvent().body()).lists(Body.Keep.JOINS_MARK);
+  }
+
   /** The power that the next event of its chain inherits. */
   public EventId powerHandedOn() {
     return kind() == Kind.SET_POWER ? id() : power;

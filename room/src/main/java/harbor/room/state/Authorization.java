@@ -264,6 +264,7 @@ final class Authorization {
   }
 
   private boolean keeps(Closing closing, Placed join) {
+    if (closing.keepsAsWitnessed(join)) return true;
     Placed membership = graph.membershipOf(join);
     return walk.footing(membership).position() > 0
         ? closing.cutKeeps(join, cuts)

@@ -12,7 +12,12 @@ import java.util.Collections;
  * @param levels those in force at its position
  * @param rank its sender's level under those
  */
-record Closing(Step step, Levels levels, long rank) {
+record Closing(Step step, Levels levels, long rank, WitnessedJoins witnessed) {
+  /** Whether a server had the join before this closing was made, and has said so. */
+  boolean keepsAsWitnessed(Placed join) {
+    return witnessed.cameBefore(join, step.event());
+  }
+
   /** For a join with no kick, ban or unban behind it. */
   boolean keepsFirstJoin(Placed join, boolean isFresh) {
     UserId user = join.roomEvent().sender();

@@ -1,5 +1,6 @@
 package harbor.room.state;
 
+import harbor.room.graph.Cuts;
 import static java.util.Objects.requireNonNull;
 
 import harbor.room.event.Kind;
@@ -29,6 +30,7 @@ final class DatedTalk {
       StateGraph graph,
       Contenders contenders,
       Walk walk,
+      Cuts cuts,
       Authorization authorization,
       Revocations revocations,
       Predicate<Placed> isAccepted) {
@@ -37,7 +39,7 @@ final class DatedTalk {
     this.authorization = authorization;
     this.revocations = revocations;
     this.isAccepted = isAccepted;
-    liftings = new Liftings(graph, walk);
+    liftings = new Liftings(graph, walk, cuts);
     falls = new Falls(graph, contenders, walk, authorization, revocations, isAccepted);
   }
 
@@ -68,26 +70,41 @@ final class DatedTalk {
     List<Placed> acts = new ArrayList<>(revocations.actsRevoking(talk));
     // Nothing else speaks against an author's deletion of her own post.
     if (talk.kind() == Kind.REDACTION) return new Objections(acts, false, false);
-    for (Step cut : authorization.removalsAgainst(talk))
-      if (!liftings.liftsRemoval(cut, author) || wasSaidUnder(cut, talk)) acts.add(cut.event());
+    for (Step cut : authorization.removalsAgainst(talk)) {
+      Step removal = liftings.removalBehind(cut, author);
+      if (wasSaidUnder(cut, talk)) acts.add(cut.event());
+      else if (!liftings.isBackSince(removal, talk))
+        acts.add(orItsRenewal(cut.event(), removal, talk));
+    }
     for (Step cut : authorization.demotionsAgainst(talk))
       if (!liftings.liftsDemotion(cut, author)) acts.add(cut.event());
 
-    List<Placed> lostGrants = new ArrayList<>();
     Placed join = requireNonNull(graph.membershipOf(talk));
     Step anchor = walk.footing(join);
-    if (!isAccepted.test(join)
-        && (!liftings.isBackSince(anchor, author) || wasSaidUnder(anchor, talk)))
-      lostGrants.add(join);
+    boolean lacksJoin =
+        !isAccepted.test(join)
+            && (wasSaidUnder(anchor, talk) || !liftings.isBackSince(anchor, talk));
+    if (lacksJoin)
+      for (Placed act : falls.behind(join))
+        acts.add(wasSaidUnder(anchor, talk) ? act : orItsRenewal(act, anchor, talk));
+    List<Placed> lostLevels = new ArrayList<>();
     boolean isFinal = false;
     if (authorization.isTooLow(talk)) {
       List<Placed> levels = falls.fallenLevelsOf(talk);
       isFinal = levels.isEmpty();
-      if (!liftings.mayPost(author)) lostGrants.addAll(levels);
+      if (!liftings.mayPost(author)) lostLevels.addAll(levels);
     }
-    boolean isLifted = acts.isEmpty() && lostGrants.isEmpty() && !isFinal;
-    for (Placed grant : lostGrants) acts.addAll(falls.behind(grant));
+    boolean isLifted = acts.isEmpty() && !lacksJoin && lostLevels.isEmpty() && !isFinal;
+    for (Placed levels : lostLevels) acts.addAll(falls.behind(levels));
     return new Objections(acts, isLifted, isFinal);
+  }
+
+  /** An act that an open room had lifted binds again from that room's closing, and no earlier. */
+  private Placed orItsRenewal(Placed act, Step since, Placed talk) {
+    Placed closing = liftings.shutOutAgainBy(since, talk.roomEvent().sender());
+    boolean renews =
+        closing != null && closing.time() > act.time() && Objections.isDatedBefore(talk, closing);
+    return renews ? requireNonNull(closing) : act;
   }
 
   /** An unban lets its subject speak again. It does not publish what was written meanwhile. */

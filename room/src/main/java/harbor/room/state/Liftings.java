@@ -1,5 +1,9 @@
 package harbor.room.state;
 
+import harbor.room.graph.Cuts;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import harbor.room.event.JoinRule;
@@ -17,10 +21,16 @@ import org.jspecify.annotations.Nullable;
 /** Which of the cuts against a user have been lifted: section 5.5 of the protocol. */
 final class Liftings {
   /** All that decides it for one user, in a form by which two resolutions can be compared. */
-  record Summary(@Nullable Placed admittedAt, boolean mayWalkIn, long demotions, boolean mayPost) {}
+  record Summary(
+      @Nullable Placed admittedAt,
+      boolean mayWalkIn,
+      List<Placed> closingsAndSanctions,
+      long demotions,
+      boolean mayPost) {}
 
   private final StateGraph graph;
   private final Walk walk;
+  private final Cuts cuts;
 
   /** For each user, the accepted creation, join or invitation with the latest anchor. */
   private final Map<UserId, Placed> admissions = new HashMap<>();
@@ -28,7 +38,8 @@ final class Liftings {
   private final Set<UserId> withRejectedJoins = new HashSet<>();
   private final Map<UserId, Integer> mayPostUpTo = new HashMap<>();
 
-  Liftings(StateGraph graph, Walk walk) {
+  Liftings(StateGraph graph, Walk walk, Cuts cuts) {
+    this.cuts = cuts;
     this.graph = graph;
     this.walk = walk;
   }
@@ -69,17 +80,35 @@ final class Liftings {
     return wasEverOut(user) ? admissions.get(user) : null;
   }
 
-  /** Whether the user is let back in since a step, which is the creation or about that user. */
-  boolean isBackSince(Step step, UserId user) {
-    return isAdmittedSince(step, user)
-        || (walk.rule() == JoinRule.PUBLIC && (!step.banned() || unbanAfter(step, user) != null));
+  /**
+   * Whether the talk's sender is let back in since a step, which is the creation or about her. An
+   * open room lets her in only until it is closed, so a closing's cut says which talk that covers.
+   */
+  boolean isBackSince(Step step, Placed talk) {
+    UserId user = talk.roomEvent().sender();
+    if (isAdmittedSince(step, user)) return true;
+    Step free = freeFrom(step, user);
+    return free != null
+        && (walk.rule() == JoinRule.PUBLIC
+            || walk.closingsAfter(free).stream().anyMatch(each -> each.cutKeeps(talk, cuts)));
   }
 
-  /** For a removal, or a closing that shuts out someone who was kicked before it. */
-  boolean liftsRemoval(Step cut, UserId user) {
-    if (cut.event().kind() != Kind.SET_JOIN_RULE) return isBackSince(cut, user);
+  /** The last closing of a room that the user could have walked into since that step. */
+  @Nullable Placed shutOutAgainBy(Step step, UserId user) {
+    Step free = freeFrom(step, user);
+    List<Closing> closings = free == null ? List.of() : walk.closingsAfter(free);
+    return closings.isEmpty() ? null : closings.get(closings.size() - 1).step().event();
+  }
+
+  private @Nullable Step freeFrom(Step step, UserId user) {
+    return step.banned() ? unbanAfter(step, user) : step;
+  }
+
+  /** A removal itself, or for a closing the user's last public kick before it. */
+  Step removalBehind(Step cut, UserId user) {
+    if (cut.event().kind() != Kind.SET_JOIN_RULE) return cut;
     List<Step> kicks = walk.publicKicksOf(user);
-    return isBackSince(kicks.get(kicks.size() - cut.laterOf(kicks).size() - 1), user);
+    return kicks.get(kicks.size() - cut.laterOf(kicks).size() - 1);
   }
 
   @Nullable Step unbanAfter(Step step, UserId user) {
@@ -100,7 +129,16 @@ final class Liftings {
     return new Summary(
         admission == null ? null : anchorOf(admission).event(),
         walk.rule() == JoinRule.PUBLIC,
+        closingsAndSanctionsOf(user),
         walk.demotionsOf(user).stream().filter(each -> liftsDemotion(each, user)).count(),
         mayPost(user));
+  }
+
+  private List<Placed> closingsAndSanctionsOf(UserId user) {
+    if (walk.closings().isEmpty()) return List.of();
+    return Stream.concat(walk.closings().stream().map(Closing::step), walk.sanctionsOf(user).stream())
+        .sorted(Comparator.comparingInt(Step::position))
+        .map(Step::event)
+        .collect(Collectors.toList());
   }
 }

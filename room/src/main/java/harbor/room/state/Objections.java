@@ -1,5 +1,6 @@
 package harbor.room.state;
 
+import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
 import java.util.List;
 
@@ -18,10 +19,11 @@ record Objections(List<Placed> acts, boolean isLifted, boolean isFinal) {
 
   /**
    * Times alone will not do: one message from the future, on the act's side of a split, would put
-   * the act off. An author whose clock is known to be fast says so by an earlier time.
+   * the act off. An author whose clock is known to be fast says so by an earlier time. An act on
+   * the whole venue has no place in the room's order, which may run ahead, so it has only its date.
    */
   static boolean isDatedBefore(Placed talk, Placed act) {
-    return talk.time() < act.time()
+    return (talk.time() < act.time() || act.room().equals(EventId.VENUE))
         && Math.min(talk.time(), talk.event().clock()) < act.event().clock();
   }
 }

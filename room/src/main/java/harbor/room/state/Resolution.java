@@ -38,7 +38,8 @@ final class Resolution {
       Contenders contenders,
       Precedence precedence,
       Cuts cuts,
-      Revocations revocations) {}
+      Revocations revocations,
+      WitnessedJoins witnessed) {}
 
   private final Input input;
   private final List<Placed> order;
@@ -52,7 +53,7 @@ final class Resolution {
   private Resolution(Input input, List<Placed> order, Map<EventId, Verdict> struck) {
     this.input = input;
     this.order = order;
-    walk = new Walk(input.graph());
+    walk = new Walk(input.graph(), input.witnessed());
     rejections = new HashMap<>(struck);
     admissions = new Admissions(input.graph(), walk, input.cuts(), input.revocations());
     authorization = admissions.authorization();
@@ -60,9 +61,9 @@ final class Resolution {
   }
 
   static Resolution of(
-      StateGraph graph, Contenders contenders, Cuts cuts, Revocations revocations) {
+      StateGraph graph, Contenders contenders, Cuts cuts, Revocations revocations, WitnessedJoins witnessed) {
     Input input =
-        new Input(graph, contenders, new Precedence(graph, contenders), cuts, revocations);
+        new Input(graph, contenders, new Precedence(graph, contenders), cuts, revocations, witnessed);
     Map<EventId, Long> lowered = Map.of();
     for (int round = 1; ; round++) {
       Map<EventId, Long> ranks = lowered;

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** What the power events that stand have done so far. Every list is in the resolved order. */
 final class Walk {
   private final StateGraph graph;
+  private final WitnessedJoins witnessed;
   private final Step start;
   private final Map<EventId, Step> footings = new HashMap<>();
   private final List<Step> powers = new ArrayList<>();
@@ -50,8 +51,9 @@ final class Walk {
   private Placed ruleEvent;
   private int position;
 
-  Walk(StateGraph graph) {
+  Walk(StateGraph graph, WitnessedJoins witnessed) {
     this.graph = graph;
+    this.witnessed = witnessed;
     start = new Step(graph.creation(), 0, false);
     powers.add(start);
     rightsSetAt.put(graph.creation().id(), new int[Right.values().length]);
@@ -100,7 +102,7 @@ final class Walk {
       return demoted;
     }
     if (rule() == JoinRule.PUBLIC && StateGraph.ruleSetBy(event) == JoinRule.INVITE) {
-      closings.add(new Closing(step, levels, graph.levelOfSender(event, levels)));
+      closings.add(new Closing(step, levels, graph.levelOfSender(event, levels), witnessed));
     }
     ruleEvent = event;
     return Set.of();

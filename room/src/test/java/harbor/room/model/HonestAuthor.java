@@ -88,6 +88,9 @@ final class HonestAuthor {
       if (joinsFirst && !(action instanceof Action.Join || action instanceof Action.Leave))
         perform(replica, device, room, new Action.Join());
       RoomEvent event = history.compose(device, room, action, habits.nextClock());
+      // The stories are of members. UnwitnessedTalkTest has the deletions of someone who is out.
+      if (action instanceof Action.Redact && !isMembersAndAccepted(event, history, room))
+        return false;
       if (!replica.isUpgraded()) {
         event = OldAuthor.insteadOf(event, device, replica);
         // An organiser had no more rights than the levels gave.
@@ -104,6 +107,11 @@ final class HonestAuthor {
       }
       return false;
     }
+  }
+
+  private static boolean isMembersAndAccepted(RoomEvent event, History history, EventId room) {
+    return requireNonNull(history.room(room)).membership(event.sender()) == Membership.JOINED
+        && history.verdict(history.placeOf(event)).isAccepted();
   }
 
   /** However the levels in force came about, whoever they allow to act must be able to. */

@@ -1,5 +1,8 @@
 package harbor.room.model;
 
+import harbor.room.event.Body;
+import harbor.room.event.EventId;
+import java.util.stream.Stream;
 import static harbor.room.event.Kind.BAN;
 import static harbor.room.event.Kind.CREATE;
 import static harbor.room.event.Kind.EDIT;
@@ -9,7 +12,6 @@ import static harbor.room.event.Kind.KICK;
 import static harbor.room.event.Kind.MESSAGE;
 import static harbor.room.event.Kind.REACTION;
 import static harbor.room.event.Kind.REDACTION;
-import static harbor.room.event.Kind.REVOCATION;
 import static harbor.room.event.Kind.SET_JOIN_RULE;
 import static harbor.room.event.Kind.SET_POWER;
 import static harbor.room.event.Kind.UNBAN;
@@ -56,7 +58,11 @@ final class TalkByDate {
     List<Placed> acts = actsAgainst(event);
     List<Placed> grants = fallenGrants(event);
     if (acts.isEmpty() && grants.isEmpty()) return ACCEPTED;
-    for (Placed grant : grants) acts.addAll(behind(grant));
+    int anchor = walk.anchor(room.membership(event));
+    for (Placed grant : grants) {
+      boolean mayBeRenewed = is(grant, JOIN) && !wasSaidUnder(event, anchor);
+      for (Placed act : behind(grant)) acts.add(mayBeRenewed ? renewed(act, anchor, event) : act);
+    }
     return !is(event, REACTION)
             && walk.banInForce(sender(event)) == null
             && acts.stream().allMatch(act -> isDatedBefore(event, act))
@@ -77,7 +83,9 @@ final class TalkByDate {
   private List<Placed> actsAgainst(Placed talk) {
     List<Placed> acts = new ArrayList<>(room.sanctions.actsThatRevoke(talk));
     for (Placed cut : walk.cutsAgainst(talk)) {
-      if (!isLifted(cut, sender(talk)) || wasSaidUnder(talk, position(cut))) acts.add(cut);
+      if (wasSaidUnder(talk, position(cut))) acts.add(cut);
+      else if (!isLifted(cut, talk))
+        acts.add(is(cut, SET_POWER) ? cut : renewed(cut, removal(cut, sender(talk)), talk));
     }
     return acts;
   }
@@ -87,7 +95,7 @@ final class TalkByDate {
     List<Placed> grants = new ArrayList<>();
     Placed join = requireNonNull(room.membership(talk));
     int anchor = walk.anchor(join);
-    boolean isBack = isBackSince(sender(talk), anchor) && !wasSaidUnder(talk, anchor);
+    boolean isBack = isBackSince(talk, anchor) && !wasSaidUnder(talk, anchor);
     if (walk.verdict(join) != ACCEPTED && !isBack) grants.add(join);
     if (walk.isTooLow(talk) && !mayPost(sender(talk), walk.levelsNow()))
       grants.addAll(walk.fallenLevels(talk));
@@ -96,14 +104,30 @@ final class TalkByDate {
 
   private static boolean isDatedBefore(Placed talk, Placed act) {
     long clock = act.event().clock();
-    return talk.time() < (is(act, REVOCATION) ? clock : act.time())
+    return (talk.time() < act.time() || act.room().equals(EventId.VENUE))
         && Math.min(talk.time(), talk.event().clock()) < clock;
   }
 
-  private boolean isLifted(Placed cut, UserId user) {
-    if (is(cut, BAN, KICK)) return isBackSince(user, position(cut));
-    if (is(cut, SET_JOIN_RULE))
-      return isBackSince(user, position(walk.lastPublicKickBefore(cut, user)));
+  private int removal(Placed cut, UserId user) {
+    return position(is(cut, SET_JOIN_RULE) ? walk.lastPublicKickBefore(cut, user) : cut);
+  }
+
+  private Placed renewed(Placed act, int since, Placed talk) {
+    return closingsWhileFree(sender(talk), since)
+        .reduce((earlier, later) -> later)
+        .filter(last -> last.time() > act.time() && isDatedBefore(talk, last))
+        .orElse(act);
+  }
+
+  private Stream<Placed> closingsWhileFree(UserId user, int position) {
+    if (!walk.isBannedAfter(user, position)) return walk.closingsAfter(position);
+    Placed unban = firstUnbanAfter(user, position);
+    return unban == null ? Stream.empty() : walk.closingsAfter(position(unban));
+  }
+
+  private boolean isLifted(Placed cut, Placed talk) {
+    UserId user = sender(talk);
+    if (!is(cut, SET_POWER)) return isBackSince(talk, removal(cut, user));
     return IntStream.range(position(cut), walk.standing.size())
         .anyMatch(at -> mayPost(user, walk.levelsAfter(at)));
   }
@@ -112,7 +136,11 @@ final class TalkByDate {
     return room.level(user, levels) >= levels.neededFor(Right.POST);
   }
 
-  private boolean isBackSince(UserId user, int position) {
+  private boolean isBackSince(Placed talk, int position) {
+    UserId user = sender(talk);
+    if (closingsWhileFree(user, position)
+        .map(closing -> ((Body.SetJoinRule) Terms.body(closing)).rejoins())
+        .anyMatch(cut -> room.placement.keeps(cut, talk))) return true;
     for (Placed event : room.events) {
       if (walk.isAccepted(event, CREATE, JOIN, INVITE)
           && subject(event).equals(user)

@@ -1,5 +1,8 @@
 package harbor.room.story;
 
+import harbor.room.event.Kind;
+import harbor.room.event.Body;
+import org.junit.jupiter.params.provider.ValueSource;
 import static harbor.room.state.Verdict.ACCEPTED;
 import static harbor.room.state.Verdict.BANNED;
 import static harbor.room.state.Verdict.DEMOTED;
@@ -232,6 +235,125 @@ class UnwitnessedTalkTest extends Story {
     hall.meet(garden);
 
     assertThat(hall.verdict(intrusion)).isEqualTo(KICKED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClosingKeepsWhatAnUnbanHadBroughtBack(boolean isBannedAgain) throws Refused {
+    openAgain();
+    garden.post(ben, "honest");
+    hall.act(mod, new Action.Ban(ben.user()));
+    hall.act(mod, new Action.Unban(ben.user()));
+    hall.meet(garden);
+    if (isBannedAgain) hall.act(mod, new Action.Ban(ben.user()));
+
+    hall.act(ana, new Action.SetJoinRule(JoinRule.INVITE));
+
+    assertThat(hall.texts()).containsExactly("honest");
+  }
+
+  @Test
+  void andWhatAnOpeningHad() throws Refused {
+    garden.post(ben, "before the kick");
+    take(Loss.KICK);
+    Site annexe = hall.split();
+    annexe.act(ana, new Action.SetJoinRule(JoinRule.PUBLIC));
+    annexe.meet(garden);
+
+    annexe.act(ana, new Action.SetJoinRule(JoinRule.INVITE));
+
+    assertThat(annexe.texts()).containsExactly("before the kick");
+  }
+
+  @Test
+  void soDoesASecondClosingForSomeoneWhomTheFirstHadLeftOut() throws Refused {
+    openAgain();
+    garden.join(stranger);
+    garden.post(stranger, "hello");
+    hall.act(ana, new Action.SetJoinRule(JoinRule.INVITE));
+    hall.act(ana, new Action.SetJoinRule(JoinRule.PUBLIC));
+    hall.meet(garden);
+
+    hall.act(ana, new Action.SetJoinRule(JoinRule.INVITE));
+
+    assertThat(hall.texts()).containsExactly("hello");
+  }
+
+  @Test
+  void whatThatClosingHadNotSeenIsJudgedByItsDateAndNoBackdaterIsShownPlainly() throws Refused {
+    openAgain();
+    hall.act(mod, new Action.Ban(ben.user()));
+    garden.post(ben, "under the ban");
+    hall.act(mod, new Action.Unban(ben.user()));
+    Event whileOpen = garden.post(ben, "while he could have come back");
+    hall.act(ana, new Action.SetJoinRule(JoinRule.INVITE));
+    Event backdated = garden.actAt(whileOpen.clock(), ben, new Action.Post("backdated", null));
+    garden.post(ben, "after the closing");
+
+    hall.meet(garden);
+
+    assertThat(hall.texts()).isEmpty();
+    assertThat(folded(hall)).containsExactly(whileOpen, backdated);
+  }
+
+  private void openAgain() throws Refused {
+    hall.act(ana, new Action.SetJoinRule(JoinRule.PUBLIC));
+    hall.meet(garden);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOST_BADGE", "RETIREMENT"})
+  void aLostBadgesLastTalkIsFoldedThoughTheRoomsOrderRunsAhead(Loss loss) throws Refused {
+    garden.actAt(conference.nowMillis() + 3_600_000, cy, new Action.Post("push", null));
+    Event before = garden.post(ben, "before");
+    take(loss);
+    garden.post(ben, "after");
+
+    hall.meet(garden);
+
+    assertThat(folded(hall)).containsExactly(before);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LEAVE", "KICK", "BAN"})
+  void whoeverIsOutCanDeleteHisOwnTalkAndDoNothingElse(Kind exit) throws Refused {
+    Event own = hall.post(ben, "my number");
+    Event other = hall.post(cy, "hello");
+    switch (exit) {
+      case LEAVE -> hall.act(ben, new Action.Leave());
+      case KICK -> hall.act(mod, new Action.Kick(ben.user()));
+      default -> hall.act(mod, new Action.Ban(ben.user()));
+    }
+
+    RoomEvent deletion = hall.act(ben, new Action.Redact(own.id(), "a last word"));
+
+    assertThat(hall.texts()).containsExactly("(redacted)", "hello");
+    assertThat(deletion.body()).isEqualTo(new Body.Redaction(""));
+    assertRefused(Refused.Reason.FORBIDDEN, () -> hall.act(ben, new Action.Redact(other.id())));
+    assertRefused(Refused.Reason.FORBIDDEN, () -> hall.act(ben, new Action.Edit(own.id(), "x")));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STOLEN", "ENDED"})
+  void aRevocationThatKeepsNothingSavesNoDeletedText(Revocation.Reason reason) throws Refused {
+    Event said = hall.post(ben, "my address");
+    Event deletion = hall.act(ben, new Action.Redact(said.id()));
+
+    long now = conference.nowMillis();
+    hall.add(Revocation.ofBadge(conference.organiser, ben.user(), reason, Cut.KEEPS_NOTHING, now));
+
+    assertThat(hall.history.erasures().orderedBy(deletion)).containsExactly(said.id());
+    assertThat(hall.history.erasures().isDeleted(said.id())).isTrue();
+  }
+
+  @Test
+  void butAThiefErasesNothingThatTheRevocationKeeps() throws Refused {
+    Event said = hall.add(garden.post(ben, "seen"));
+    revoke(Revocation.Reason.STOLEN);
+
+    Event deletion = hall.add(garden.act(ben, new Action.Redact(said.id())));
+
+    assertThat(hall.history.erasures().orderedBy(deletion)).isNull();
   }
 
   @Test
