@@ -3,11 +3,8 @@ package harbor.node.link;
 import harbor.node.Listener;
 import harbor.node.Node;
 import harbor.node.Replica;
-import harbor.room.event.Device;
 import harbor.room.event.Revocation;
 import harbor.room.identity.DeviceId;
-import harbor.sync.frame.Frame;
-import harbor.sync.frame.Item;
 import harbor.sync.link.Link;
 import java.util.HashMap;
 import java.util.List;
@@ -18,12 +15,12 @@ import java.util.Map;
  * the node's thread, where the history is, and before sync hears of the peer.
  */
 final class NodeInbox implements Inbox {
-  private record Stream(Link link, long peer) {}
-
   private final Node node;
 
   /** On the node's thread only. */
-  private final Map<Stream, DeviceId> admitted = new HashMap<>();
+  private final Map<PeerStream, DeviceId> admitted = new HashMap<>();
+
+  private final LostBadgeUpload upload = new LostBadgeUpload();
 
   NodeInbox(Node node) {
     this.node = node;
@@ -37,7 +34,7 @@ final class NodeInbox implements Inbox {
 
   @Override
   public void streamOpened(Link link, long peer, DeviceId device) {
-    Stream stream = new Stream(link, peer);
+    PeerStream stream = new PeerStream(link, peer);
     node.tell(
         link,
         peer,
@@ -46,6 +43,7 @@ final class NodeInbox implements Inbox {
           admitted.put(stream, device);
           tellOfTheEnd(replica, stream);
           replica.peerCame(link, peer);
+          upload.sendIfLost(replica, stream);
         });
   }
 
@@ -60,7 +58,8 @@ final class NodeInbox implements Inbox {
         link,
         peer,
         replica -> {
-          admitted.remove(new Stream(link, peer));
+          admitted.remove(new PeerStream(link, peer));
+          upload.closed(new PeerStream(link, peer));
           replica.peerLeft(link, peer);
         });
   }
@@ -76,12 +75,18 @@ final class NodeInbox implements Inbox {
         link,
         peer,
         replica -> {
-          if (admitted.containsKey(new Stream(link, peer))) replica.heard(link, peer, frame);
-          whenTaken.run();
+          PeerStream stream = new PeerStream(link, peer);
+          if (admitted.containsKey(stream)) {
+            replica.heard(link, peer, frame);
+            whenTaken.run();
+          } else {
+            upload.take(replica, stream, frame, whenTaken);
+          }
         });
   }
 
   private void watchForRevocations(Replica replica) {
+    node.watch(upload::hangUpOnTheQuiet);
     replica.listen(
         new Listener() {
           @Override
@@ -89,33 +94,29 @@ final class NodeInbox implements Inbox {
             admitted
                 .entrySet()
                 .removeIf(each -> dismissIfRevoked(replica, each.getKey(), each.getValue()));
-            for (Stream each : admitted.keySet()) tellOfTheEnd(replica, each);
+            for (PeerStream each : admitted.keySet()) {
+              tellOfTheEnd(replica, each);
+              upload.sendIfLost(replica, each);
+            }
           }
         });
   }
 
   /** The device is sent its revocation and nothing else, or its user would never learn why. */
-  private static boolean dismissIfRevoked(Replica replica, Stream stream, DeviceId device) {
+  private boolean dismissIfRevoked(Replica replica, PeerStream stream, DeviceId device) {
     Revocation revocation = replica.history().revocationOf(device);
     if (revocation == null) return false;
 
-    send(replica, stream, revocation);
-    stream.link.hangUp(stream.peer);
+    stream.send(replica.device(), List.of(revocation));
+    if (!upload.await(replica, stream, revocation)) stream.hangUp();
     return true;
   }
 
   /**
    * An ended node has only moments before it empties its store, too few to wait for a comparison.
    */
-  private static void tellOfTheEnd(Replica replica, Stream stream) {
+  private static void tellOfTheEnd(Replica replica, PeerStream stream) {
     Revocation end = replica.history().end();
-    if (end != null) send(replica, stream, end);
-  }
-
-  private static void send(Replica replica, Stream stream, Revocation revocation) {
-    Device self = replica.device();
-    Item notice = new Item.Slice(null, revocation.bytes(), false, false, 0);
-    Frame frame = new Frame(Frame.tagOf(self.venue()), self.id(), false, List.of(notice));
-    stream.link.send(stream.peer, frame.encode());
+    if (end != null) stream.send(replica.device(), List.of(end));
   }
 }

@@ -36,6 +36,10 @@ public final class Organiser {
     return Revocation.ofBadge(key, device.user(), Revocation.Reason.STOLEN, Cut.KEEPS_NOTHING, 0);
   }
 
+  public Revocation giveUpAsLost(Device device, long clock) {
+    return Revocation.ofBadge(key, device.user(), Revocation.Reason.LOST, Cut.KEEPS_NOTHING, clock);
+  }
+
   public Revocation revoke(Device device) {
     return Revocation.ofDevice(key, device.id(), Revocation.Reason.STOLEN, Cut.KEEPS_NOTHING, 0);
   }

@@ -251,6 +251,21 @@ class KeepTest {
   }
 
   @Test
+  void aLostPhoneThatKnowsOfItsRevocationStillBringsItsEarlierTalkToAHall() {
+    split();
+    Event said = ana.post("Only on her phone");
+    venue.pass(MINUTE);
+    Event revocation = takeAnasRight(Loss.LOST_BADGE);
+    for (Peer each : List.of(ana, gateway)) each.publish(revocation);
+    venue.pass(10 * MINUTE);
+    ana.restart();
+
+    venue.air.hall(ana, gateway);
+
+    venue.within(2 * MINUTE, () -> foldedAt(gateway).contains(said));
+  }
+
+  @Test
   void aStolenBadgesRevocationIsNotSoftened() {
     split();
     sayAt(gateway, "Before");

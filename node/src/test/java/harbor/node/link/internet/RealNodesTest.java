@@ -1,5 +1,8 @@
 package harbor.node.link.internet;
 
+import harbor.node.signing.Answer;
+import harbor.node.commit.Request;
+import harbor.room.event.RoomEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Node;
@@ -83,6 +86,32 @@ class RealNodesTest {
     dial(node(sibling, new MemoryStore()), sibling, port);
     await(home, replica -> !replica.history().enrolments(sibling.id()).isEmpty());
     assertThat(home.ask(replica -> replica.history().enrolments(stolen.id())).get()).isEmpty();
+  }
+
+  @Test
+  void whatALostBadgeHadSaidStillComesHomeAndItIsGivenNothing() throws Exception {
+    Device device = organiser.device(Role.ATTENDEE);
+    MemoryStore shared = new MemoryStore();
+    EventId othersTalk = talk(shared, 100, "Not for a lost badge").get(0);
+    Node home = node(homeDevice, shared);
+    Node phone = node(device, new MemoryStore());
+    Action create = new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL);
+    List<EventId> said = new ArrayList<>(List.of(sign(phone, EventId.VENUE, create)));
+    for (int i = 0; i < 20; i++)
+      said.add(sign(phone, said.get(0), new Action.Post(i + "x".repeat(4_000), null)));
+    publish(home, organiser.giveUpAsLost(device, Clock.SYSTEM.wallMillis() + 60_000));
+
+    dial(phone, device, listen(home).port());
+
+    await(home, replica -> said.stream().allMatch(id -> replica.history().placed(id) != null));
+    assertThat(phone.ask(replica -> replica.history().placed(othersTalk) == null).get()).isTrue();
+  }
+
+  private static EventId sign(Node node, EventId room, Action action) throws Exception {
+    CompletableFuture<RoomEvent> signed = new CompletableFuture<>();
+    Answer answer = Answer.completing(signed);
+    node.tell(replica -> replica.submit(new Request(replica.device(), room, action, null), answer));
+    return signed.get().id();
   }
 
   @Test
