@@ -1,5 +1,6 @@
 package harbor.matrix;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 /** How clients are told of what Ben said beyond a split, before Olga muted him. */
 class FoldTest {
   private static final String UNWITNESSED = "/unsigned/chat.harbor.unwitnessed";
+  private static final String FOLDED_EDIT = "/unsigned/chat.harbor.unwitnessed_edit";
 
   private final Phone phone = new Phone(17, "Ana");
   private final Client ana = phone.owner();
@@ -135,18 +137,35 @@ class FoldTest {
   }
 
   @Test
-  void noUnwitnessedEditOrReactionReachesAMessageThatCounts() {
+  void anUnwitnessedEditLiesFoldedBesideAMessageThatCountsAndAReactionIsOffered() {
     String seen = ben.says(room, "seen");
     olga.hears(ben);
-    ben.does(room, new Action.Edit(Ids.parseEvent(seen), "rewritten"));
-    ben.does(room, new Action.React(Ids.parseEvent(seen), "rewritten"));
+    String edit = ben.does(room, new Action.Edit(Ids.parseEvent(seen), "rewritten"));
+    String reaction = ben.does(room, new Action.React(Ids.parseEvent(seen), "rewritten"));
     mute();
     Follower app = new Follower(ana, 10);
     app.sync();
 
     ben.tells(phone);
 
-    assertThat(app.sync() + "" + ana.history(room, "f", 100)).doesNotContain("rewritten");
+    JsonNode sync = app.sync();
+    for (JsonNode copy : List.of(copyOf(seen, Follower.joined(sync, room)), messages().get(0)))
+      assertThat(copy.at(FOLDED_EDIT + "/content/m.new_content/body").asText())
+          .isEqualTo("rewritten");
+    List<JsonNode> all = new ArrayList<>(ana.history(room, "f", 100));
+    all.add(sync);
+    for (JsonNode each : all)
+      for (JsonNode unsigned : each.findParents("chat.harbor.unwitnessed_edit"))
+        ((ObjectNode) unsigned).remove("chat.harbor.unwitnessed_edit");
+    assertThat(all.toString()).doesNotContain("rewritten");
+    assertThat(ana.get(path + "/restorable").findValuesAsText("event_id"))
+        .containsExactly(edit, reaction);
+
+    ben.does(room, new Action.Redact(Ids.parseEvent(edit)));
+    ben.tells(phone);
+
+    assertThat(app.sync().findValuesAsText("redacts")).contains(edit);
+    assertThat(messages().get(0).at(FOLDED_EDIT).isMissingNode()).isTrue();
   }
 
   @Test

@@ -197,6 +197,8 @@ class StageTest {
     assertThat(east.stage(TALK).findValuesAsText("status")).containsExactly("waiting");
 
     east.does(east.chair(), new Action.Configure("speaker." + TALK + "." + ana.id(), "true"));
+    assertThat(east.stage(TALK).findValuesAsText("status")).containsExactly("waiting");
+    for (String each : List.of(hers, other)) east.reacts(ana, each, "🆗");
 
     assertThat(east.stage(TALK).findValuesAsText("status")).containsExactly("approved");
     assertThat(east.stage("").findValuesAsText("status")).containsExactly("waiting");
@@ -263,6 +265,44 @@ class StageTest {
     JsonNode told = reader.get("/rooms/" + room + "/state/m.room.power_levels");
     assertThat(told.path("chat.harbor.moderated_until").path(sam.id()).asText())
         .isGreaterThan(reader.event(room, closing).at("/unsigned/chat.harbor.order").asText());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"moderator", "speaker", "everyone"})
+  void onlyWhatSheDidWithinATermCounts(String office) {
+    Attendee sam = new Attendee(30, Role.ATTENDEE, "Sam");
+    String key = "speaker.." + sam.id();
+    PowerLevels levels = chairs().with(west.chair().user(), 50);
+    PowerLevels with =
+        office.equals("everyone")
+            ? new PowerLevels(levels.needed(), 50, levels.users())
+            : levels.with(sam.user(), 50);
+    boolean isSpeaker = office.equals("speaker");
+    east.does(sam, new Action.Join());
+    String poll = east.says(east.chair(), POLL);
+    east.reacts(sam, poll, "🔒");
+    east.reacts(ana, poll, "1️⃣");
+    for (int term = 1; term <= 2; term++) {
+      east.reacts(sam, east.says(ana, "❓ Before " + term), "🆗");
+      east.does(olga, isSpeaker ? new Action.Configure(key, "true") : new Action.SetPower(with));
+      east.reacts(sam, east.says(ana, "❓ Within " + term), "🆗");
+      assertThat(east.projected()).hasSize(term);
+      east.does(olga, isSpeaker ? new Action.Configure(key, "") : new Action.SetPower(levels));
+    }
+    heal();
+
+    for (Hall hall : List.of(east, west)) {
+      assertThat(hall.projected()).containsExactlyInAnyOrder("Within 1", "Within 2");
+      assertThat(resultOn(hall)).startsWith("[1,0,0]").doesNotContain("closed");
+    }
+    List<String> told = new ArrayList<>();
+    for (JsonNode each : west.node.owner().get("/rooms/" + room + "/state"))
+      if (each.path("state_key").asText().equals(isSpeaker ? key : ""))
+        each.at("/unsigned/chat.harbor.terms")
+            .path(office.equals("moderator") ? sam.id() : "default")
+            .forEach(change -> told.add(change.asText()));
+    assertThat(told).filteredOn("held"::equals).hasSize(2);
+    assertThat(told).last().isNotEqualTo("held");
   }
 
   @Test

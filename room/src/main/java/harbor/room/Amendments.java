@@ -1,5 +1,6 @@
 package harbor.room;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import harbor.room.event.EventId;
@@ -53,7 +54,10 @@ final class Amendments {
       redaction = outcomeOf(requireNonNull(placed.target())).redaction();
     }
     EventId edit = verdict == Verdict.UNWITNESSED ? outcome.editIfUnwitnessed() : outcome.edit();
-    return new Entry(placed, verdict, redaction == null ? load(edit) : null, load(redaction));
+    if (redaction != null) return new Entry(placed, verdict, null, load(redaction));
+    EventId latest = outcome.editIfUnwitnessed();
+    boolean isFolded = verdict.isAccepted() && !Objects.equals(latest, edit);
+    return new Entry(placed, verdict, load(edit), null, isFolded ? load(latest) : null);
   }
 
   /** No state depends on talk, so a redaction that is talk only hides a setting's line. */

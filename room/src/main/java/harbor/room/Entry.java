@@ -11,9 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param edit the latest edit that applies and is not itself redacted; none once the event is
  * @param redaction the earliest redaction of it that counts, or else of the message that it edits;
  *     the content is then not to be shown
+ * @param foldedEdit of an accepted message: a later edit that is unwitnessed, and so does not apply
  */
 public record Entry(
-    Placed placed, Verdict verdict, @Nullable Placed edit, @Nullable Placed redaction) {
+    Placed placed,
+    Verdict verdict,
+    @Nullable Placed edit,
+    @Nullable Placed redaction,
+    @Nullable Placed foldedEdit) {
+  public Entry(Placed placed, Verdict verdict, @Nullable Placed edit, @Nullable Placed redaction) {
+    this(placed, verdict, edit, redaction, null);
+  }
+
   /** Whether it is a message that stands in its place folded and labelled. */
   public boolean isUnwitnessed() {
     return verdict == Verdict.UNWITNESSED && placed.kind() == Kind.MESSAGE;

@@ -244,7 +244,7 @@ final class PageContents {
   private void addUnwitnessedAmendmentsOf(Placed placed) {
     reads++;
     Entry entry = room.entry(placed);
-    for (Placed each : Arrays.asList(entry.edit(), entry.redaction()))
+    for (Placed each : Arrays.asList(entry.edit(), entry.redaction(), entry.foldedEdit()))
       if (each != null && room.state().verdict(each) == Verdict.UNWITNESSED) add(each);
   }
 

@@ -1,5 +1,6 @@
 package harbor.room;
 
+import harbor.room.state.Moderators;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
@@ -10,7 +11,6 @@ import harbor.room.identity.UserId;
 import harbor.room.state.Member;
 import harbor.room.state.Membership;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +33,7 @@ public interface Room {
    */
   Placed levelsEvent();
 
-  /** Those whom the levels once listed with the right to redact, and the change that took it. */
-  Map<UserId, OrderKey> formerModerators();
+  Moderators moderators();
 
   JoinRule joinRule();
 

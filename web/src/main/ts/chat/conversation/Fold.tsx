@@ -1,3 +1,4 @@
+import { useState } from "preact/hooks";
 import { t } from "../../common/i18n";
 import type { Message } from "../model/messages";
 import { mayRestore, restore } from "../model/restorable";
@@ -38,6 +39,26 @@ export function Fold({ room, run, isOpen, onToggle }: Props) {
         </ActionButton>
       )}
     </article>
+  );
+}
+
+/** Below a message that reads as it did before this edit. */
+export function FoldedEdit({ room, message }: { room: Room; message: Message }) {
+  const [isOpen, setOpen] = useState(false);
+  const { id, text } = message.foldedEdit!;
+  return (
+    <div class="fold of-edit">
+      <button type="button" aria-expanded={isOpen} onClick={() => setOpen(!isOpen)}>
+        <Icon name="down" size={16} /> {t("An unconfirmed edit")}
+      </button>
+      {isOpen && <p dir="auto">{text}</p>}
+      {isOpen && <p class="quiet">{whyFolded(message.sender === room.session.user)}</p>}
+      {isOpen && mayRestore(room) && (
+        <ActionButton class="pill" act={() => restore(room, [id])}>
+          {t("Restore")}
+        </ActionButton>
+      )}
+    </div>
   );
 }
 

@@ -14,6 +14,7 @@ import { AbsentMark, DeliveryMark } from "./DeliveryMark";
 import { hasActions } from "./actions";
 import { Quote } from "./Quote";
 import { Reactions } from "./Reactions";
+import { FoldedEdit } from "./Fold";
 import { awaitsRestoring } from "./Restorable";
 import { Text } from "./Text";
 import { clockOf, whyWithdrawn } from "./words";
@@ -120,6 +121,7 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
             </span>
           </div>
         </div>
+        {message.foldedEdit && <FoldedEdit room={room} message={message} />}
         {message.reactions && <Reactions room={room} message={message} />}
       </div>
       {hasMenu && (

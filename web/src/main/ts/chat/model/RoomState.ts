@@ -165,6 +165,10 @@ export class RoomState implements Keeper {
     );
   }
 
+  levelsEvent(): StateEvent | undefined {
+    return this.settings.value.get("m.room.power_levels ");
+  }
+
   nameOf(user: string): string {
     return this.screening.name(user, this.roll.nameOf(user));
   }

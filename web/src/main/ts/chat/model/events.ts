@@ -34,6 +34,9 @@ export interface RoomEvent {
     "chat.harbor.talk"?: boolean;
     "chat.harbor.restored"?: boolean;
     "chat.harbor.unwitnessed"?: boolean;
+    "chat.harbor.unwitnessed_edit"?: RoomEvent;
+    /** By user or `default`, the places in the order at which an office began and ended. */
+    "chat.harbor.terms"?: Record<string, Record<string, "held" | "not_held" | "by_default">>;
     "chat.harbor.delivery"?: Delivery;
     "chat.harbor.withdrawn"?: string;
     "chat.harbor.withdrawn_text"?: string;

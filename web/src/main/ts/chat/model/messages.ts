@@ -26,6 +26,8 @@ export interface Message {
    * confirm that. They are kept apart so that only a screen that asks for them can show them.
    */
   folded?: Pick<Message, "text" | "file">;
+  /** A later edit that is unwitnessed. It does not apply, and is shown folded below. */
+  foldedEdit?: { id: string; order: string; text: string };
   /** Whether it was read at another host, and this one lacks it. */
   isAbsent?: boolean;
   /** Whether it was withdrawn, and has been brought back. It then notifies nobody. */
@@ -52,6 +54,13 @@ export function messagesIn(events: readonly RoomEvent[]): Message[] {
   for (const event of events.filter(isMessage)) {
     const message = messageOf(event, deletionOf(event));
     messages.set(event.event_id, message);
+    const folded = event.unsigned["chat.harbor.unwitnessed_edit"];
+    if (folded && isReadable(message) && !redactions.has(folded.event_id))
+      message.foldedEdit = {
+        id: folded.event_id,
+        order: orderOf(folded),
+        text: wordsOf(folded) ?? "",
+      };
     // The node names the latest edit, which may lie before all that is loaded.
     const edit = event.unsigned["m.relations"]?.["m.replace"];
     if (!edit || redactions.has(edit.event_id)) continue;
@@ -113,10 +122,13 @@ function messageOf(event: RoomEvent, deletion: RoomEvent | undefined): Message {
   };
 }
 
+const wordsOf = ({ content }: RoomEvent) =>
+  whyUnreadable(content[UNREADABLE]) ?? content["m.new_content"]?.body;
+
 function revise(message: Message, edit: RoomEvent) {
   const words = message.folded ?? message;
-  words.text =
-    whyUnreadable(edit.content[UNREADABLE]) ?? edit.content["m.new_content"]?.body ?? words.text;
+  words.text = wordsOf(edit) ?? words.text;
+  if (message.foldedEdit && message.foldedEdit.order <= orderOf(edit)) delete message.foldedEdit;
   message.edit = edit;
   message.isLocked = UNREADABLE in edit.content;
 }

@@ -27,11 +27,12 @@ export function historyToSave(rooms: readonly Room[], status: Status | undefined
 function withoutDeleted(event: RoomEvent, deleted: Set<string | undefined>): RoomEvent {
   const { event_id, unsigned } = event;
   const isDeleted = deleted.has(event_id) || deleted.has(unsigned["chat.harbor.edits"]);
-  if (!isDeleted && !deleted.has(unsigned["m.relations"]?.["m.replace"]?.event_id)) return event;
+  const edits = [unsigned["m.relations"]?.["m.replace"], unsigned["chat.harbor.unwitnessed_edit"]];
+  if (!isDeleted && !edits.some((edit) => deleted.has(edit?.event_id))) return event;
   return {
     ...event,
     content: isDeleted ? {} : event.content,
-    unsigned: { ...unsigned, "m.relations": undefined },
+    unsigned: { ...unsigned, "m.relations": undefined, "chat.harbor.unwitnessed_edit": undefined },
   };
 }
 

@@ -1,12 +1,8 @@
 import { useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { t } from "../../common/i18n";
-import { setLevel } from "../members/deeds";
-import { roomPath } from "../model/requests";
 import { badgeOf } from "../model/Roll";
 import type { Room } from "../model/Room";
-import { type Levels, MODERATOR } from "../model/RoomState";
-import type { Session } from "../model/Session";
 import { usePeople } from "../people/usePeople";
 import type { Talk } from "../programme/talks";
 import { ActionButton } from "../ui/ActionButton";
@@ -14,23 +10,10 @@ import { Dialog } from "../ui/Dialog";
 import { onceCaughtUp, reasonOf } from "../ui/FormDialog";
 import { SearchBox } from "../ui/SearchBox";
 import { speakerKey } from "./chairs";
+import { chairsOf, dismissChair, makeChair } from "./hallChairs";
 import { putSetting } from "./settings";
 
 const SHOWN_MAX = 4;
-
-/** If it fails halfway, doing it again does the rest. */
-async function makeModerator(session: Session, rooms: Set<string>, user: string) {
-  for (const id of rooms) {
-    await session.request("POST", roomPath(id, "join"), {});
-    const levels = await session.request<Levels>(
-      "GET",
-      roomPath(id, "state", "m.room.power_levels"),
-    );
-    const needed = Math.max(MODERATOR, levels.redact);
-    if ((levels.users[user] ?? levels.users_default) < needed)
-      await setLevel({ id, session }, user, needed);
-  }
-}
 
 interface Props {
   room: Room;
@@ -53,14 +36,19 @@ export function Appoint({ room, talk, all, onClose }: Props) {
     .settingsUnder(speakerKey(talk.id))
     .filter(({ content }) => content.value === "true")
     .map(({ state_key }) => state_key!.slice(speakerKey(talk.id).length));
-  const roomsOfHall = new Set(
-    all.filter((each) => each.hall === hall && !each.isCancelled).map((each) => each.room),
-  );
-  const doing =
-    (deed: () => Promise<unknown>, done = "") =>
-    async () => {
-      outcome.value = await onceCaughtUp(deed).then(() => done, reasonOf);
-    };
+  const roomsOf = (talks: Talk[]) => [...new Set(talks.map((each) => each.room))];
+  const inHall = all.filter((each) => each.hall === hall);
+  const chairs = useSignal<string[]>([]);
+  const readChairs = async () => void (chairs.value = await chairsOf(session, roomsOf(inHall)));
+  const doing = (deed: () => Promise<unknown>) => async () => {
+    outcome.value = await onceCaughtUp(deed).then(() => "", reasonOf);
+  };
+  useEffect(() => void doing(readChairs)(), []);
+  const changingChairs = (deed: () => Promise<unknown>) => doing(() => deed().finally(readChairs));
+  // A chair need not have joined this room, which then does not know her name.
+  const nameOf = (user: string) =>
+    found?.people.find((each) => each.user === user)?.name ?? state.nameOf(user);
+  const roomsInUse = roomsOf(inHall.filter((each) => !each.isCancelled));
   const setSpeaker = (user: string, value: string) =>
     doing(() => putSetting(room, speakerKey(talk.id, user), value));
   return (
@@ -85,19 +73,29 @@ export function Appoint({ room, talk, all, onClose }: Props) {
               )}
               <ActionButton
                 class="pill"
-                act={doing(
-                  () => makeModerator(session, roomsOfHall, user),
-                  t("{name} is a chair of {hall}.", { name, hall }),
-                )}
+                act={changingChairs(() => makeChair(session, roomsInUse, user))}
               >
                 {t("Make chair")}
               </ActionButton>
             </div>
           </li>
         ))}
+        {chairs.value.map((user) => (
+          <li key={`chair ${user}`} class="row">
+            <span class="lines">
+              {t("{name} is a chair of {hall}.", { name: nameOf(user), hall })}
+            </span>
+            <ActionButton
+              class="pill"
+              act={changingChairs(() => dismissChair(session, roomsOf(inHall), user))}
+            >
+              {t("Withdraw")}
+            </ActionButton>
+          </li>
+        ))}
         {speakers.map((user) => (
           <li key={`speaker ${user}`} class="row">
-            <span class="lines">{t("{name} is a speaker.", { name: state.nameOf(user) })}</span>
+            <span class="lines">{t("{name} is a speaker.", { name: nameOf(user) })}</span>
             <ActionButton class="pill" act={setSpeaker(user, "")}>
               {t("Withdraw")}
             </ActionButton>

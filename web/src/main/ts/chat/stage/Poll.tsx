@@ -19,7 +19,8 @@ export function PollMessage({ room, message, poll }: { room: Room; message: Mess
     message,
     (by) => by.sender === message.sender || isByChair(room, poll.talk, by),
   );
-  const isHidden = poll.hidden && !tally.closed && !mayClose;
+  const isPartial = !room.timeline.covers(message.order);
+  const isHidden = isPartial || (poll.hidden && !tally.closed && !mayClose);
   return (
     <PollView
       room={room}
@@ -27,7 +28,8 @@ export function PollMessage({ room, message, poll }: { room: Room; message: Mess
       poll={poll}
       result={isHidden ? { ...tally, counts: undefined } : tally}
       counted={tally.ballots.get(user) ?? []}
-      mayClose={mayClose}
+      mayClose={mayClose && !isPartial}
+      isPartial={isPartial}
     />
   );
 }
@@ -40,9 +42,11 @@ interface Props {
   /** The user's choices in that result. */
   counted: number[];
   mayClose: boolean;
+  /** The page may lack votes, so it gives no count. */
+  isPartial?: boolean;
 }
 
-export function PollView({ room, target, poll, result, counted, mayClose }: Props) {
+export function PollView({ room, target, poll, result, counted, mayClose, isPartial }: Props) {
   const [isClosing, setClosing] = useState(false);
   const own = ownVoteOn(room, target, (key) => !!choicesIn(key, poll));
   // A ballot that is in the outbox, or later than the result, is shown as if it had been counted.
@@ -76,7 +80,7 @@ export function PollView({ room, target, poll, result, counted, mayClose }: Prop
       })}
       <span class="quiet">
         {sentences(
-          resultInWords(poll, { ...result, voters }),
+          !isPartial && resultInWords(poll, { ...result, voters }),
           !result.closed && (own.warning || t("Votes are not secret.")),
         )}
       </span>

@@ -12,9 +12,8 @@ import { ActionButton } from "../ui/ActionButton";
 import { Dialog } from "../ui/Dialog";
 import { onceCaughtUp, reasonOf } from "../ui/FormDialog";
 import { briefTime } from "../ui/words";
-import { putSetting } from "./settings";
+import { putSetting, SCREEN_PREFIX } from "./settings";
 
-const PREFIX = "screen.";
 /** Few enough to be typed at a computer that has no internet. They guard only what is projected. */
 const SECRET_BYTES = 8;
 /** In a room's own links, in place of a hall's name. */
@@ -27,13 +26,13 @@ export function issuerOfLinks(room: Room, talk?: Talk): Room | undefined {
 }
 
 /** Everyone can read the setting, so it has only the link's digest. */
-const keyOf = (link: string) => PREFIX + bytesToHex(sha256(utf8ToBytes(link))).slice(0, 32);
+const keyOf = (link: string) => SCREEN_PREFIX + bytesToHex(sha256(utf8ToBytes(link))).slice(0, 32);
 
 export function ScreenLinks(props: { issuer: Room; hall?: string; onClose(): void }) {
   const { issuer, hall, onClose } = props;
   const [made, problem] = [useSignal(""), useSignal("")];
   const shows = hall ?? WHOLE_ROOM;
-  const links = (issuer.state.settingsUnder(PREFIX) as RoomEvent[]).filter(
+  const links = (issuer.state.settingsUnder(SCREEN_PREFIX) as RoomEvent[]).filter(
     ({ content }) => content.value === shows,
   );
   const put = async (key: string, value: string) => {

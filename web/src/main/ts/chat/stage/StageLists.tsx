@@ -9,7 +9,14 @@ import { ownVoteOn } from "./ownVote";
 import { PollMessage, PollView } from "./Poll";
 import { pollIn } from "./polls";
 import { QUESTION, tagsIn, withoutTags } from "./tags";
-import type { Item, Question, Stage, StagePoll, Status } from "./useStage";
+import {
+  holdsAllVotesOn,
+  type Item,
+  type Question,
+  type Stage,
+  type StagePoll,
+  type Status,
+} from "./useStage";
 
 /** A vote is this reaction, so that it can be cast from any Matrix client. */
 const VOTE = "👍";
@@ -85,10 +92,10 @@ export function Polls({ room, stage, areUp }: Props & { areUp: boolean }) {
   );
 }
 
-/** One that the page has loaded has all its votes there, as they come. */
+/** The page counts the votes as they come, if it is sure to have them all. */
 function ListedPoll({ room, listed }: { room: Room; listed: StagePoll }) {
   const { event_id: id, own, may_close } = listed;
-  const message = room.message(id);
+  const message = holdsAllVotesOn(room, id) ? room.message(id) : undefined;
   const poll = message && pollIn(message);
   if (poll) return <PollMessage room={room} message={message} poll={poll} />;
   const target = { id, ...ownReactionsTo(room, id) };

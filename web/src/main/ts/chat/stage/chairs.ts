@@ -1,5 +1,6 @@
-import { orderOf, type RoomEvent } from "../model/events";
+import { orderOf, type RoomEvent, type StateEvent } from "../model/events";
 import type { Room } from "../model/Room";
+import { CREATOR } from "../model/RoomState";
 
 /** The setting that makes someone a speaker of a talk in its room, if it is `true`. */
 export const speakerKey = (talk: string, user = "") => `speaker.${talk}.${user}`;
@@ -8,16 +9,32 @@ export const speakerKey = (talk: string, user = "") => `speaker.${talk}.${user}`
 export const isChair = ({ state }: Room, talk: string, user: string) =>
   state.may(user, "redact") || state.setting(speakerKey(talk, user)) === "true";
 
-/** Whether it counts as a chair's. Leaving office undoes nothing, and only a ban does. */
-export function isByChair(room: Room, talk: string, event: RoomEvent): boolean {
-  const [{ state }, { sender }] = [room, event];
+/** The node gives this as the end for someone who had the rights by an organiser's badge. */
+const NO_END = "7fffffffffffffff";
+
+/** Undefined if the event has no terms, as for a reader who has left the room. */
+function heldAt(order: string, source: StateEvent | undefined, user: string) {
+  const terms = (source as RoomEvent | undefined)?.unsigned?.["chat.harbor.terms"];
+  if (!terms) return undefined;
+  const officeOf = (holder: string) =>
+    Object.entries(terms[holder] ?? {})
+      .filter(([from]) => from <= order)
+      .sort(([a], [b]) => (a < b ? -1 : 1))
+      .pop()?.[1] ?? "by_default";
+  return (officeOf(user) === "by_default" ? officeOf("default") : officeOf(user)) === "held";
+}
+
+/** Whether it counts as a chair's: it is ordered within one of her terms, and she is not banned. */
+export function isByChair({ state }: Room, talk: string, event: RoomEvent): boolean {
+  const [{ sender }, order] = [event, orderOf(event)];
   if (state.members.value.get(sender)?.membership === "ban") return false;
-  const [withdrawal] = state.settingsUnder(speakerKey(talk, sender)) as RoomEvent[];
-  const ends = [
-    state.levels.value?.["chat.harbor.moderated_until"]?.[sender],
-    withdrawal?.unsigned && orderOf(withdrawal),
-  ];
-  return isChair(room, talk, sender) || ends.some((end = "") => orderOf(event) < end);
+  const [speaker] = state.settingsUnder(speakerKey(talk, sender));
+  return (
+    state.levelOf(sender) >= CREATOR ||
+    !!state.levels.value?.["chat.harbor.moderated_until"]?.[sender]?.startsWith(NO_END) ||
+    (heldAt(order, state.levelsEvent(), sender) ?? state.may(sender, "redact")) ||
+    (heldAt(order, speaker, sender) ?? speaker?.content.value === "true")
+  );
 }
 
 /** A chair's reactions. After a space comes the version of the question that she has read. */

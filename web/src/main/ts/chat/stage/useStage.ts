@@ -1,6 +1,6 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import { HARBOR } from "../../common/api";
-import type { RoomEvent } from "../model/events";
+import { orderOf, type RoomEvent } from "../model/events";
 import { isMessage } from "../model/messages";
 import { isFinal, roomPath } from "../model/requests";
 import type { Room } from "../model/Room";
@@ -51,9 +51,11 @@ const REFRESH_MILLIS = 30_000;
 
 type News = keyof typeof MILLIS_PER_MEMBER;
 
-/** The page counts the votes of a poll that it has loaded by itself. */
-const isLoadedPoll = (room: Room, id = "") =>
-  !!room.timeline.get(id)?.content.body?.startsWith(POLL);
+/** Votes are ordered after their poll, so a timeline that is whole from there has them all. */
+export function holdsAllVotesOn({ timeline }: Room, id = "") {
+  const poll = timeline.get(id);
+  return !!poll?.content.body?.startsWith(POLL) && timeline.covers(orderOf(poll));
+}
 
 function newsIn(room: Room, event: RoomEvent): News | undefined {
   const { body = "", membership, "m.relates_to": relation } = event.content;
@@ -61,7 +63,7 @@ function newsIn(room: Room, event: RoomEvent): News | undefined {
   if (isMessage(event))
     return body.startsWith(POLL) ? "decision" : body.startsWith(QUESTION) ? "audience" : undefined;
   if (event.type !== "m.reaction" || isDecision(relation?.key ?? "")) return "decision";
-  return isLoadedPoll(room, relation?.event_id) ? undefined : "audience";
+  return holdsAllVotesOn(room, relation?.event_id) ? undefined : "audience";
 }
 
 /** A talk's stage as the node counts it. It is read again when the room's events bear on it. */
@@ -106,7 +108,7 @@ export function useStage(room: Room, talk: string, isWanted = true) {
   const underWay = room.outgoing.value.filter(
     ({ eventId, deed }) =>
       !eventId &&
-      (deed.kind !== "react" || isDecision(deed.key) || !isLoadedPoll(room, deed.target)),
+      (deed.kind !== "react" || isDecision(deed.key) || !holdsAllVotesOn(room, deed.target)),
   );
   useEffect(() => renew.current("own"), [underWay.length, room.session.connection.value]);
   for (const news of ["decision", "audience"] as const) {

@@ -141,13 +141,19 @@ final class RestoreApi implements Listener {
         boolean deletesOffered = talk.kind() == Kind.REDACTION && offered.contains(talk.target());
         if (!deletesOffered
             && !isUnwitnessed(talk, replica.history())
-            && !withdrawn.cameBefore(talk, act -> act.time() > talk.time())) continue;
+            && !withdrawn.cameBefore(talk, act -> seemsLater(act, talk))) continue;
         offered.add(talk.id());
         found.add(talk);
       }
     }
     found.sort(Comparator.comparing(Placed::key));
     return found;
+  }
+
+  /** An act on the whole venue has no place in the room's order, which may run ahead. */
+  private static boolean seemsLater(Placed act, Placed talk) {
+    return act.time() > talk.time()
+        || (act.room().equals(EventId.VENUE) && act.event().clock() > talk.event().clock());
   }
 
   private static boolean isUnwitnessed(Placed talk, History history) {

@@ -1,5 +1,6 @@
 package harbor.matrix.feed;
 
+import harbor.matrix.view.Terms;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import harbor.matrix.http.Json;
@@ -30,11 +31,13 @@ final class EventJsonCache {
       boolean isRestored,
       @Nullable EventId edit,
       long editMillis,
+      @Nullable EventId foldedEdit,
       @Nullable EventId redaction,
       boolean hidesRedactionReason,
       @Nullable StateKey slot,
       ClientEvent.@Nullable Subject subject,
       ClientEvent.@Nullable Levels levels,
+      @Nullable Terms terms,
       @Nullable Verdict answered,
       @Nullable Key previous) {}
 
@@ -81,11 +84,13 @@ final class EventJsonCache {
         line.isRestored(),
         entry.edit() == null ? null : entry.edit().id(),
         line.editMillis(),
+        entry.foldedEdit() == null ? null : entry.foldedEdit().id(),
         entry.redaction() == null ? null : entry.redaction().id(),
         line.hidesRedactionReason(),
         line.slot(),
         line.subject(),
         line.levels(),
+        line.terms(),
         line.answered(),
         line.previous() == null ? null : keyOf(line.previous()));
   }

@@ -178,6 +178,7 @@ final class PlainTalk {
                         line.thread() != null
                             || line.isRestored()
                             || line.entry().isUnwitnessed()
+                            || line.entry().foldedEdit() != null
                             || line.entry().redaction() != null);
     return isPlain && !LateLines.areIn(news, view) ? news : null;
   }

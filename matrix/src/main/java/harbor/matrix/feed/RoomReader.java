@@ -127,11 +127,17 @@ public final class RoomReader {
     if (amendment.verdict() != Verdict.UNWITNESSED || !placed.kind().amends()) return false;
     Entry target = view.entry(requireNonNull(placed.target()));
     return target.verdict().amends()
-        && (placed.equals(target.edit()) || placed.equals(target.redaction()));
+        && (placed.equals(target.edit())
+            || placed.equals(target.foldedEdit())
+            || placed.equals(target.redaction()));
   }
 
   private void noteTargetOf(Placed amendment) {
-    Placed target = view.entry(requireNonNull(amendment.target())).placed();
+    Entry amended = view.entry(requireNonNull(amendment.target()));
+    Placed target = amended.placed();
+    // An unwitnessed edit is shown only with its message.
+    if (amended.verdict() == Verdict.UNWITNESSED && target.kind() == Kind.EDIT)
+      noteTargetOf(target);
     note(new FeedItem.Touched(target.room(), target.id(), null, false));
     if (target.kind() == Kind.EDIT) noteTargetOf(target);
   }

@@ -50,6 +50,7 @@ public final class EventJson {
           .put("current_user_participated", line.thread().readerParticipated())
           .set("latest_event", of(line.thread().latest(), reader));
     }
+    if (line.terms() != null) unsigned.set("chat.harbor.terms", LevelsJson.write(line.terms()));
     EventId previous = line.placed().previous();
     if (previous != null) unsigned.put("chat.harbor.previous", Ids.event(previous));
     if (line.placed().event().isTalk()) unsigned.put("chat.harbor.talk", true);
@@ -82,6 +83,12 @@ public final class EventJson {
         if (reader.keyInBrowser())
           ContentJson.leaveSealed(edit.withObjectProperty("content"), entry.edit());
         unsigned.withObjectProperty("m.relations").set("m.replace", edit);
+      }
+      if (entry.foldedEdit() != null) {
+        ObjectNode edit = bundled(entry.foldedEdit(), line);
+        if (reader.keyInBrowser())
+          ContentJson.leaveSealed(edit.withObjectProperty("content"), entry.foldedEdit());
+        unsigned.set("chat.harbor.unwitnessed_edit", edit);
       }
       if (line.answered() != null && !line.answered().shows(Kind.MESSAGE)) {
         unsigned.put("chat.harbor.reply_to_withdrawn", Ids.word(line.answered()));

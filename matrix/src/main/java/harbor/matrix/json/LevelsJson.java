@@ -1,5 +1,8 @@
 package harbor.matrix.json;
 
+import harbor.matrix.view.Terms;
+import harbor.room.graph.OrderKey;
+import harbor.room.state.Moderators.Office;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
@@ -64,6 +67,19 @@ public final class LevelsJson {
             (user, until) ->
                 json.withObjectProperty("chat.harbor.moderated_until")
                     .put(Ids.user(user), PageTokens.orderKey(until)));
+    return json;
+  }
+
+  static ObjectNode write(Terms terms) {
+    ObjectNode json = Json.object();
+    json.set("default", write(terms.byDefault()));
+    new TreeMap<>(terms.byUser()).forEach((user, own) -> json.set(Ids.user(user), write(own)));
+    return json;
+  }
+
+  private static ObjectNode write(Map<OrderKey, Office> changes) {
+    ObjectNode json = Json.object();
+    changes.forEach((key, office) -> json.put(PageTokens.orderKey(key), Ids.word(office)));
     return json;
   }
 

@@ -1,5 +1,7 @@
 package harbor.matrix.stage;
 
+import harbor.matrix.view.Terms;
+import harbor.room.state.Moderators.Office;
 import harbor.matrix.view.FormerModerators;
 import harbor.matrix.view.Ids;
 import harbor.room.History;
@@ -7,12 +9,10 @@ import harbor.room.Room;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Right;
 import harbor.room.graph.OrderKey;
-import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
-import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Those who run a talk: the moderators of its room, and its speakers. The room's own state says who
@@ -31,14 +31,16 @@ public record Chairs(History history, Room room, String talk) {
   }
 
   /**
-   * Whether an event counts as a chair's: it is ordered before the end of its author's last term.
-   * So leaving office undoes nothing, and only a ban does.
+   * Whether an event counts as a chair's: it is ordered within one of its author's terms. So taking
+   * office adds nothing to her past, and leaving it undoes nothing. Only a ban does.
    */
   boolean made(OrderKey event, UserId author) {
     if (room.membership(author) == Membership.BANNED) return false;
-    return include(author)
-        || isBefore(event, FormerModerators.until(author, room, history))
-        || isBefore(event, withdrawalOf(author));
+    return author.equals(room.id().author())
+        || room.isOfficial(author)
+        || FormerModerators.wasOrganiser(author, room, history)
+        || room.moderators().included(author, event)
+        || wasSpeaker(author, event);
   }
 
   /** The closings that count, of a poll by that author. */
@@ -46,16 +48,12 @@ public record Chairs(History history, Room room, String talk) {
     return each -> each.sender().equals(author) || made(each.order(), each.sender());
   }
 
-  private @Nullable OrderKey withdrawalOf(UserId speaker) {
-    List<Placed> writes = room.writesUnder(speakerKeyOf(speaker));
-    return writes.isEmpty() ? null : writes.get(writes.size() - 1).key();
+  private boolean wasSpeaker(UserId user, OrderKey event) {
+    Map.Entry<OrderKey, Office> last = Terms.ofSpeaker(room, speakerKeyOf(user)).floorEntry(event);
+    return last != null && last.getValue() == Office.HELD;
   }
 
   private String speakerKeyOf(UserId user) {
-    return "speaker." + talk + "." + Ids.user(user);
-  }
-
-  private static boolean isBefore(OrderKey event, @Nullable OrderKey end) {
-    return end != null && event.compareTo(end) < 0;
+    return Terms.SPEAKER_PREFIX + talk + "." + Ids.user(user);
   }
 }

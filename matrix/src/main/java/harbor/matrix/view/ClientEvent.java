@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param isRestored a cut withdrew it, and it counts because a {@code KEEP} lists it, or that was
  *     lifted
  * @param poll the one that it is, or may be a ballot or a closing of
+ * @param terms set for the levels in force, and for a speaker's present setting
  */
 public record ClientEvent(
     Entry entry,
@@ -51,7 +52,8 @@ public record ClientEvent(
     long editMillis,
     boolean hidesRedactionReason,
     boolean isRestored,
-    @Nullable Poll poll) {
+    @Nullable Poll poll,
+    @Nullable Terms terms) {
   static final int ENVELOPE_BYTES = 400;
 
   /** A folded text comes once more as HTML, in which it can be five times as long. */
@@ -96,7 +98,8 @@ public record ClientEvent(
         editMillis,
         hidesRedactionReason,
         isRestored,
-        poll);
+        poll,
+        terms);
   }
 
   public Placed placed() {
@@ -155,6 +158,10 @@ public record ClientEvent(
     return weightBytes(entry) * (entry.isUnwitnessed() ? SPOILER_GROWTH : 1)
         + escapeBytes(placed())
         + (entry.edit() == null ? 0 : escapeBytes(entry.edit()))
+        + (entry.foldedEdit() == null
+            ? 0
+            : ENVELOPE_BYTES
+                + 2 * (entry.foldedEdit().event().bytes().length + escapeBytes(entry.foldedEdit())))
         + (placed().kind() == Kind.EDIT ? placed().event().bytes().length : 0)
         + (entry.redaction() == null
             ? 0

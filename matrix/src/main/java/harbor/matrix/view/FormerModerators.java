@@ -11,8 +11,6 @@ import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /** Up to where in a room's order people could moderate it, by their levels or as organisers. */
 public final class FormerModerators {
@@ -21,27 +19,22 @@ public final class FormerModerators {
 
   private FormerModerators() {}
 
-  /** Null if she never could, or still can by her level. */
-  public static @Nullable OrderKey until(UserId user, Room room, History history) {
+  /** Whether she has, or had until her badge's end, an organiser's rights in the room. */
+  public static boolean wasOrganiser(UserId user, Room room, History history) {
     Badge badge = history.badgeOf(user);
     boolean wasPublic =
         room.joinRule() == JoinRule.PUBLIC || !room.joinRuleEvent().id().equals(room.id());
-    return badge != null && badge.role() == Role.ORGANISER && wasPublic
-        ? NO_END
-        : room.formerModerators().get(user);
+    return badge != null && badge.role() == Role.ORGANISER && wasPublic;
   }
 
   /** For a client, which knows the present organisers of a public room by itself. */
   static SortedMap<UserId, OrderKey> allIn(Room room, History history, Names names) {
-    TreeSet<UserId> users = new TreeSet<>(room.formerModerators().keySet());
+    SortedMap<UserId, OrderKey> all = new TreeMap<>(room.moderators().former());
+    all.replaceAll((user, until) -> wasOrganiser(user, room, history) ? NO_END : until);
     for (UserId each : names.everStaff())
       if (room.membership(each) != Membership.NONE
-          && !(room.joinRule() == JoinRule.PUBLIC && history.isStaff(each))) users.add(each);
-    SortedMap<UserId, OrderKey> all = new TreeMap<>();
-    for (UserId each : users) {
-      OrderKey until = until(each, room, history);
-      if (until != null) all.put(each, until);
-    }
+          && !(room.joinRule() == JoinRule.PUBLIC && history.isStaff(each))
+          && wasOrganiser(each, room, history)) all.put(each, NO_END);
     return all;
   }
 }

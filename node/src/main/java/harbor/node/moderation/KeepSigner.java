@@ -36,9 +36,9 @@ import org.slf4j.LoggerFactory;
  * Signs a server's {@code KEEP}s, and sees that no one person uses up its allowance.
  *
  * <p>It signs all that is asked for, until only a reserve of that allowance is left. That is shared
- * out by accounts. A person has five, so that what can be spent at will takes nothing from the rest.
- * Whoever makes a room can withdraw its members' talk again and again, and a moderator who is about
- * to overdraw can have her own talk kept first.
+ * out by accounts. A person has five, so that what can be spent at will takes nothing from the
+ * rest. Whoever makes a room can withdraw its members' talk again and again, and a moderator who is
+ * about to overdraw can have her own talk kept first.
  */
 public final class KeepSigner {
   static final int LISTED_MAX = 256;
@@ -104,7 +104,8 @@ public final class KeepSigner {
   void restore(EventId room, UserId author, List<EventId> talk, List<EventId> sanctions) {
     rules.announce();
     List<EventId> listed = sanctions.subList(0, Math.min(sanctions.size(), SANCTIONS_LISTED_MAX));
-    Function<List<EventId>, List<Action.Keep>> listing = ids -> listing(ids, listed, Body.Keep.MARK);
+    Function<List<EventId>, List<Action.Keep>> listing =
+        ids -> listing(ids, listed, Body.Keep.MARK);
     Set<EventId> listedBefore = listedBefore(room, author);
     Map<Boolean, List<EventId>> byIsRepeat =
         talk.stream().collect(Collectors.partitioningBy(listedBefore::contains));
@@ -123,7 +124,8 @@ public final class KeepSigner {
     }
     if (paid.events() + more.events() < talk.size()) warn(author, SPENT);
     restsUntil.put(
-        new Resting(room, author), clock.steadyMillis() + Math.min(paid.keepsBefore(), KEEPS_MAX) * REST_MILLIS);
+        new Resting(room, author),
+        clock.steadyMillis() + Math.min(paid.keepsBefore(), KEEPS_MAX) * REST_MILLIS);
   }
 
   /** Says that this server had the joins before the closings were made. */
@@ -131,7 +133,12 @@ public final class KeepSigner {
     rules.announce();
     UserId creator = room.author();
     Paid paid =
-        sign(room, IN_OWN_ROOMS, creator, joins, ids -> listing(ids, closings, Body.Keep.JOINS_MARK));
+        sign(
+            room,
+            IN_OWN_ROOMS,
+            creator,
+            joins,
+            ids -> listing(ids, closings, Body.Keep.JOINS_MARK));
     if (paid.events() < joins.size()) warn(creator, SPENT);
   }
 
@@ -146,7 +153,8 @@ public final class KeepSigner {
   }
 
   /** As many as it takes, each with all the grounds. */
-  private static List<Action.Keep> listing(List<EventId> talk, List<EventId> grounds, EventId mark) {
+  private static List<Action.Keep> listing(
+      List<EventId> talk, List<EventId> grounds, EventId mark) {
     List<Action.Keep> keeps = new ArrayList<>();
     int fitting = Body.Keep.COUNT_MAX - grounds.size() - 1;
     for (int from = 0; from < talk.size(); from += fitting) {

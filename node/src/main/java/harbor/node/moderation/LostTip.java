@@ -50,8 +50,7 @@ record LostTip(
     long left = STRANDED_MAX;
     List<Placed> latest = history.lastOfSender(room, author, WithdrawnTalk.EVENTS_READ_MAX);
     OrderKey counted = latest.get(latest.size() - 1).key();
-    for (Placed each : latest)
-      if (history.isRestored(each) && cameAt(each) >= since) left--;
+    for (Placed each : latest) if (history.isRestored(each) && cameAt(each) >= since) left--;
     for (Candidate candidate : late) {
       if (chosen.size() >= left) break;
       Placed talk = candidate.talk();

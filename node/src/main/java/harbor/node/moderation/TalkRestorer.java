@@ -11,7 +11,6 @@ import harbor.node.signing.Readiness;
 import harbor.node.store.Codec;
 import harbor.node.store.Note;
 import harbor.node.time.Clock;
-import harbor.node.time.Timekeeper;
 import harbor.room.History;
 import harbor.room.WithdrawnTalk;
 import harbor.room.event.EventId;
@@ -22,14 +21,12 @@ import harbor.sync.Sync;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -215,7 +212,8 @@ public final class TalkRestorer implements BackgroundWriter {
     // The joins come first, since the talk that rests on them then needs no word of its own.
     reviewsOfJoins
         .entrySet()
-        .removeIf(each -> each.getValue().dueAt <= now && reviewJoins(each.getKey(), each.getValue()));
+        .removeIf(
+            each -> each.getValue().dueAt <= now && reviewJoins(each.getKey(), each.getValue()));
     int left = AUTHORS_PER_TURN;
     for (Map.Entry<EventId, Map<UserId, Review>> room : reviews.entrySet()) {
       for (UserId author : List.copyOf(room.getValue().keySet())) {

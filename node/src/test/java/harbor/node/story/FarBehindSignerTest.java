@@ -117,7 +117,8 @@ class FarBehindSignerTest {
         case BAN -> olga.act(new Action.Ban(user));
         case KICK_FROM_A_CLOSED_ROOM -> olga.act(new Action.Kick(user));
         case MUTE -> olga.act(new Action.SetPower(PowerLevels.USUAL.with(user, -1)));
-        case LOST_BADGE -> olga.publish(venue.revoke(user, lost, olga.replica().history().cutOf(user)));
+        case LOST_BADGE ->
+            olga.publish(venue.revoke(user, lost, olga.replica().history().cutOf(user)));
         case RETIREMENT -> olga.actIn(EventId.VENUE, new Action.Retire(user, lost));
         case CLOSING -> olga.act(new Action.SetJoinRule(JoinRule.INVITE));
       }
@@ -148,7 +149,11 @@ class FarBehindSignerTest {
     /** As a modified client would sign it: a fork, just after her last honest message. */
     private Event backdatedAfter(Event last) {
       RoomEvent honest = (RoomEvent) last;
-      Citations cited = new Citations(null, requireNonNull(ana.replica().history().placed(last.id())).membership(), List.of());
+      Citations cited =
+          new Citations(
+              null,
+              requireNonNull(ana.replica().history().placed(last.id())).membership(),
+              List.of());
       Body body = new Body.Message("Backdated");
       Draft draft =
           new Draft(venue.creation.id(), 0, null, last.clock() + 1, null, cited, List.of(), body);

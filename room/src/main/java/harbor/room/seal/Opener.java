@@ -64,7 +64,9 @@ public final class Opener {
   public Entry open(List<Device> reader, Room room, Entry entry) {
     if (!room.isSealed() || !entry.placed().kind().isPost()) return entry;
     Placed edit = entry.edit() == null ? null : open(reader, room, entry.edit());
-    return new Entry(open(reader, room, entry.placed()), entry.verdict(), edit, entry.redaction());
+    Placed folded = entry.foldedEdit() == null ? null : open(reader, room, entry.foldedEdit());
+    Placed placed = open(reader, room, entry.placed());
+    return new Entry(placed, entry.verdict(), edit, entry.redaction(), folded);
   }
 
   /**

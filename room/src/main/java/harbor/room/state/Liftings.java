@@ -136,7 +136,8 @@ final class Liftings {
 
   private List<Placed> closingsAndSanctionsOf(UserId user) {
     if (walk.closings().isEmpty()) return List.of();
-    return Stream.concat(walk.closings().stream().map(Closing::step), walk.sanctionsOf(user).stream())
+    return Stream.concat(
+            walk.closings().stream().map(Closing::step), walk.sanctionsOf(user).stream())
         .sorted(Comparator.comparingInt(Step::position))
         .map(Step::event)
         .collect(Collectors.toList());

@@ -61,9 +61,14 @@ final class Resolution {
   }
 
   static Resolution of(
-      StateGraph graph, Contenders contenders, Cuts cuts, Revocations revocations, WitnessedJoins witnessed) {
+      StateGraph graph,
+      Contenders contenders,
+      Cuts cuts,
+      Revocations revocations,
+      WitnessedJoins witnessed) {
     Input input =
-        new Input(graph, contenders, new Precedence(graph, contenders), cuts, revocations, witnessed);
+        new Input(
+            graph, contenders, new Precedence(graph, contenders), cuts, revocations, witnessed);
     Map<EventId, Long> lowered = Map.of();
     for (int round = 1; ; round++) {
       Map<EventId, Long> ranks = lowered;

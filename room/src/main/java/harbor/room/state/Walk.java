@@ -8,7 +8,6 @@ import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
-import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
@@ -35,7 +34,7 @@ final class Walk {
   private final Map<UserId, List<Step>> unbans = new HashMap<>();
   private final Map<UserId, Placed> lastBans = new HashMap<>();
   private final Map<UserId, List<Step>> demotions = new HashMap<>();
-  private final Map<UserId, OrderKey> formerModerators = new HashMap<>();
+  private final Moderators moderators;
   private final Set<EventId> nearMisses = new HashSet<>();
   private final Map<EventId, Placed> overrulings = new HashMap<>();
 
@@ -60,6 +59,7 @@ final class Walk {
     levels = graph.levelsGrantedBy(graph.creation());
     postRights.add(levels.table().neededFor(Right.POST));
     history = new LevelHistory(levels.table());
+    moderators = new Moderators(graph.creation().key(), levels.table());
     ruleEvent = graph.creation();
   }
 
@@ -87,8 +87,9 @@ final class Walk {
       PowerLevels next =
           requireNonNull(loweringOnlyTheDemoted(event, requireNonNull(levelsWith(event))));
       Set<UserId> demoted = demotedBy(event, next);
-      history.add(step, new LevelChange(levels.table(), next));
-      noteModerators(event, next);
+      LevelChange inForce = new LevelChange(levels.table(), next);
+      history.add(step, inForce);
+      moderators.add(event.key(), inForce, graph.changeBy(event).users());
       levels = graph.levels(next);
       for (UserId user : demoted) append(demotions, user, step);
       powers.add(step);
@@ -108,21 +109,8 @@ final class Walk {
     return Set.of();
   }
 
-  private void noteModerators(Placed change, PowerLevels next) {
-    for (UserId user : levels.table().users().keySet())
-      if (moderates(user, levels.table()) && !moderates(user, next))
-        formerModerators.put(user, change.key());
-    for (UserId user : next.users().keySet())
-      if (moderates(user, next)) formerModerators.remove(user);
-  }
-
-  private static boolean moderates(UserId user, PowerLevels table) {
-    return table.of(user) >= table.neededFor(Right.REDACT);
-  }
-
-  /** No verdict depends on it. */
-  Map<UserId, OrderKey> formerModerators() {
-    return formerModerators;
+  Moderators moderators() {
+    return moderators;
   }
 
   /** The level rule for a power event, under the levels so far. */

@@ -86,7 +86,8 @@ class WitnessedJoinsTest extends Story {
 
     long now = conference.nowMillis();
     hall.add(
-        Revocation.ofBadge(conference.organiser, gateway.user(), Revocation.Reason.STOLEN, cut, now));
+        Revocation.ofBadge(
+            conference.organiser, gateway.user(), Revocation.Reason.STOLEN, cut, now));
     hall.meet(garden);
 
     assertThat(hall.membership(stranger)).isEqualTo(NONE);
