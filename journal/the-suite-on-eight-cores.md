@@ -17,3 +17,7 @@ The schedule is far from perfect there. `ProcessWaitsIT` owns all eight processo
 `SummitIT`, `SummitRadiosIT` and `AcceptanceTest` are marked `large`, and `scripts/test --large` adds them. The cost is that continuous integration no longer gates on them, so whoever changes sync must run them.
 
 While classes with deadlines own every processor, the queue now lets patient simulations pass those that could not run anyway. They run under `SCHED_IDLE`, as they did beside those classes on 32 cores.
+
+## The question for a large machine
+
+Receipts, carrying and the check of named events' ids have changed what phones send. Do the simulated crowds, up to the Summit's 3,000 phones, still keep their promises and their limits of air? And does the custody fuzzer find a lost message in 2,000 seeds? One machine of 32 cores answers both.

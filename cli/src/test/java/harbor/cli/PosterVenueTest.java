@@ -72,6 +72,11 @@ class PosterVenueTest {
     assertThat(organiser.fest().resolve("poster.html")).doesNotExist();
     assertThat(setup("gateway-east").resolve("poster")).doesNotExist();
     assertThat(setup("gateway-east").resolve("start")).content().doesNotContain("--poster");
+
+    make(SERVERS + "poster = yes\n");
+    String second = PosterRules.in(organiser.node()).word();
+    assertThat(second).as("the first may have been voided").isNotEqualTo(rules.word());
+    assertThat(make(SERVERS + "poster = yes\n")).contains(second);
   }
 
   @Test

@@ -530,6 +530,18 @@ class VenueMakeTest {
   }
 
   @Test
+  void noTopicInTheFileLeavesTheAppsAlone() throws Exception {
+    make(0);
+    Path data = fest.resolve("setup/home/data");
+    setTopicInTheApp(data, true, 0);
+    replace(conf, "Who is eating where", "");
+
+    make(0);
+
+    assertThat(topicAt(data)).isEqualTo("From the app");
+  }
+
+  @Test
   void soItDoesWithNoNodeAtHand() throws Exception {
     make(0);
     Path data = desk.resolve("elsewhere");

@@ -209,9 +209,15 @@ final class Desk {
                         each ->
                             !(each.name() + each.email()).isEmpty()
                                 && isErased(each.badge(), replica.history())
+                                && !mayBeUndone(each.badge(), replica)
                                 && (!each.pending()
                                     || isErased(each.replaces(), replica.history())))
                     .toList()));
+  }
+
+  /** The line is the only copy of an email, so it waits as long as the node's own texts do. */
+  private static boolean mayBeUndone(int badge, Replica replica) {
+    return replica.history().end() == null && replica.eraser().isWaitingToErase(new UserId(badge));
   }
 
   private static boolean isErased(int badge, History history) {

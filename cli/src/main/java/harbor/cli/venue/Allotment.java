@@ -41,7 +41,10 @@ record Allotment(
     venue.rekey(new HolderIndex(venue.register(), holders).changedKeys());
     Register register = venue.register();
     KnownBadges known = new KnownBadges(venue, history);
-    Set<UserId> revoked = venue.revokedBadges();
+    Set<UserId> everRevoked = venue.revokedBadges();
+    Set<UserId> revoked = new HashSet<>(everRevoked);
+    // A new badge would publish the name again, and tie it to what was erased.
+    revoked.removeIf(venue.history().erasures()::isErased);
     Set<UserId> unclaimed = new LinkedHashSet<>();
     for (Register.Entry each : register.entries())
       if (!each.holder().isEmpty()) unclaimed.add(known.inPlaceOf(each.user()));
@@ -51,7 +54,7 @@ record Allotment(
     List<Holder> toPrint = new ArrayList<>();
     Set<UserId> walkIns = new HashSet<>();
     for (Holder holder : holders) {
-      Register.Entry registered = index.heldBy(holder, revoked);
+      Register.Entry registered = index.heldBy(holder, everRevoked);
       UserId first =
           registered != null
               ? registered.user()
@@ -76,7 +79,8 @@ record Allotment(
       if (held != null && !revoked.contains(held.user())) {
         compare(holder, role, held, notes);
         entry = held;
-        all.noteWhatDesksDid(held, known, notes);
+        if (history.erasures().isErased(held.user())) all.noteErased(holder, held, notes);
+        else all.noteWhatDesksDid(held, known, notes);
       } else {
         UserId user = register.numberAfter(all.fresh.size());
         int sheet = sheets.getOrDefault(holder, 0);
@@ -108,6 +112,13 @@ record Allotment(
       notes.accept(
           "%s. Someone of that name, who gave no email, has %s from a desk. If that is one person, revoke one of the two."
               .formatted(fact, known.inPlaceOf(namesake)));
+  }
+
+  private void noteErased(Holder holder, Register.Entry held, Consumer<String> notes) {
+    withoutCode.add(held.user());
+    notes.accept(
+        "%s: %s is erased, so this row gets no badge. Take it out, or use 'venue badge' for someone who is to come back."
+            .formatted(holder.place(), held.user()));
   }
 
   private void noteWhatDesksDid(Register.Entry held, KnownBadges known, Consumer<String> notes) {

@@ -10,10 +10,12 @@ import harbor.node.poster.PosterRules;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.Room;
+import harbor.room.event.Body;
 import harbor.room.event.Body.Setting;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
+import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.wire.Malformed;
@@ -27,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,11 +151,29 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
   private void describePoster(Plan plan, List<Room> rooms) throws Refused {
     PosterPlan poster = plan.poster();
     Room announcements = rooms.get(0);
-    set(announcements, PosterRules.WORD, poster == null ? "" : poster.wordIn(venue.organiser()));
+    set(announcements, PosterRules.WORD, poster == null ? "" : wordFor(poster, announcements));
     if (poster == null) return;
     set(announcements, PosterRules.CAP, Integer.toString(poster.cap()));
     set(announcements, PosterRules.RATE, Integer.toString(poster.rate()));
     set(announcements, PosterRules.ROOM, rooms.size() > 1 ? Ids.room(rooms.get(1).id()) : "");
+  }
+
+  /** A drawn word stays while the poster does. One that was ever left may have been voided. */
+  private String wordFor(PosterPlan poster, Room announcements) {
+    int earlierWords =
+        (int)
+            venue.events().stream()
+                .filter(
+                    each ->
+                        each instanceof RoomEvent event
+                            && event.body() instanceof Body.Setting setting
+                            && setting.key().equals(PosterRules.WORD))
+                .count();
+    return IntStream.range(0, earlierWords)
+        .mapToObj(draw -> poster.wordIn(venue.organiser(), draw))
+        .filter(word -> word.equals(announcements.setting(PosterRules.WORD)))
+        .findFirst()
+        .orElse(poster.wordIn(venue.organiser(), earlierWords));
   }
 
   private Room create(RoomPlan plan) throws Refused {
@@ -163,7 +184,7 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
 
   private void update(Room room, RoomPlan plan) throws Refused {
     set(room, Setting.NAME, plan.name());
-    if (plan.topic().isEmpty() && !plan.talks().isEmpty()) suggestTopic(room, plan.topicOfTalks());
+    if (plan.topic().isEmpty()) suggestTopic(room, plan.topicOfTalks());
     else set(room, Setting.TOPIC, plan.topic());
     List<UserId> moderators = moderatorsOf(plan);
     noteDifferences(room, moderators);

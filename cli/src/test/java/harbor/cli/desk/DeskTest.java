@@ -195,6 +195,25 @@ class DeskTest {
     assertThatThrownBy(() -> desk.replace(TOM, true)).hasMessageContaining("erased");
   }
 
+  @Test
+  void aWalkInsLineOutlastsHerErasureForAsLongAsThatCanBeUndone() throws Exception {
+    UserId wanda = PrintedBadge.parse(desk.admit("Wanda", "w@example.org").code()).badge().user();
+    Path ledger = organiser.folder().resolve("desk-ledger.json");
+
+    supervisor().erase(wanda.number());
+    desk.forgetTheErased();
+
+    assertThat(desk.find("Wanda", 1)).isEmpty();
+    assertThat(ledger).content().contains("w@example.org");
+    node.tell(replica -> replica.eraser().setDelay(1));
+    Shell.await(
+        "the line is blank",
+        () -> {
+          desk.forgetTheErased();
+          return !Files.readString(ledger).contains("example.org");
+        });
+  }
+
   private Supervisor supervisor() throws Exception {
     Shell.await("the node has started", () -> Supervisor.isCaughtUp(desk));
     Supervisor supervisor = new Supervisor(desk);

@@ -183,6 +183,15 @@ class TwoDesksTest {
   }
 
   @Test
+  @StdIo({"yes", "u11"})
+  void theNextRunGivesNoBadgeToSomeoneWhomTheFolderHasErased() throws Exception {
+    UserId gus = signIn("Gus");
+    venue.revoke(gus, "--erase");
+
+    assertThat(venue.make()).contains("(0 new).", gus + " is erased").doesNotContain("Gus gets");
+  }
+
+  @Test
   void soDoesADeskAndHisMessagesThenLeaveTheFolder() throws Exception {
     Device phone = venue.signIn(venue.printedFor("Hal"));
     EventId lobby = venue.room("Lobby").id();

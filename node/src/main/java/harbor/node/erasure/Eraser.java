@@ -12,6 +12,7 @@ import harbor.node.store.OwnEvent;
 import harbor.node.store.PersonalNotes;
 import harbor.node.time.Clock;
 import harbor.room.Erasures;
+import harbor.room.event.Body;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
@@ -74,6 +75,19 @@ public final class Eraser implements BackgroundWriter {
 
   public void setDelay(long millis) {
     delayMillis = millis;
+  }
+
+  /** Whether an order to erase that person still waits for its day, and so may yet be undone. */
+  public boolean isWaitingToErase(UserId user) {
+    return queue.anyMatch(
+        entry -> {
+          Event event = entry.isStub() ? null : storage.store.events().held(entry.id());
+          if (event == null || !erasures().isOrder(event)) return false;
+          return event instanceof Revocation revocation
+              ? revocation.users().contains(user)
+              : ((RoomEvent) event).body() instanceof Body.Retire retire
+                  && retire.subject().equals(user);
+        });
   }
 
   /** Whether the event is in this node's store, placed or not. */

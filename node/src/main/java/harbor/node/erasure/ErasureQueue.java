@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,10 @@ final class ErasureQueue {
 
   boolean wasEverUsed() {
     return first > 0 || !entries.isEmpty();
+  }
+
+  boolean anyMatch(Predicate<Entry> test) {
+    return entries.stream().anyMatch(test);
   }
 
   @Nullable Entry peek() {

@@ -41,10 +41,10 @@ public record PosterPlan(Place place, String word, int cap, int rate) {
         count(top.get("poster-rate"), PosterRules.USUAL_RATE));
   }
 
-  /** A word that is drawn can be said aloud, and is the same in each run. */
-  public String wordIn(SigningKey organiser) {
+  /** A word that is drawn can be said aloud, and is the same for the same draw. */
+  public String wordIn(SigningKey organiser, int draw) {
     if (!word.isEmpty()) return word;
-    byte[] drawn = organiser.derive("poster word", new byte[0]);
+    byte[] drawn = organiser.derive(draw == 0 ? "poster word" : "poster word " + draw, new byte[0]);
     StringBuilder letters = new StringBuilder();
     for (int i = 0; i < 2 * SYLLABLES; i++) {
       String choice = i % 2 == 0 ? CONSONANTS : VOWELS;
