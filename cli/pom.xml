@@ -229,7 +229,7 @@
           <systemPropertyVariables>
             <harbor.jar>${project.build.directory}/harbor.jar</harbor.jar>
           </systemPropertyVariables>
-          <!-- They take many cores for minutes. scripts/test --large runs them. -->
+          <!-- They take many cores for minutes, so scripts/test.costs marks them as large. -->
           <excludes>
             <exclude>**/Summit*IT.java</exclude>
           </excludes>
