@@ -9,6 +9,6 @@
 
 **Cause.** A talk's key was the hash of its id, and whatever had no key in the new version counted as cancelled.
 
-**Fix.** `TalkKeys` matches the new talks to the earlier ones, surest evidence first: the same billing in the same slot, a changed billing in the same slot, the id, and then the nearest in time with the same billing. The id is passed over while a session's number of slots changes. A talk whose id no longer gives its key notes the id's hash, so that it can later change its title and time at once. A talk that cannot be read stays as it was. Only talks that go, or move by over a week, count towards another programme.
+**Fix.** `TalkKeys` matches the new talks to the earlier ones, surest evidence first: the id of a session that has one slot, the same billing in the same slot, a changed billing in the same slot, the id, and then the nearest in time with the same billing. The id is passed over while a session's number of slots changes. A talk whose id no longer gives its key notes the id's hash, so that it can later change its title and time at once. A talk that cannot be read stays as it was. Only talks that go, or move by over a week, count towards another programme.
 
-**Considered.** Matching by slot and speaker alone would swap the stars of a speaker's two talks that trade places. So that rule is only for a billing that the last version did not have.
+**What failed.** The first version put the slot before the id for every talk. An outside test of the fix (xd1) moved a talk and gave its slot to the same speaker's new one, which took its stars. Two tours with stable guids that each slipped by an hour were swapped too. In the file that looks just like pretalx's renumbering, but for the session's `id`, which only a repeated session's slots share. So only those go by their slot first (`aSessionOfOneSlotGoesByItsIdWhateverTakesItsPlace`).

@@ -156,6 +156,19 @@ class PosterVenueTest {
   }
 
   @Test
+  void aServerGetsALotForAWitnessThatIsAddedLater() throws Exception {
+    make("gateways = East, West\nposter = yes\n");
+
+    make(SERVERS + "poster = yes\n");
+
+    assertThat(
+            Lot.readAll(setup("gateway-east").resolve("poster")).stream()
+                .map(Lot::witness)
+                .distinct())
+        .hasSize(2);
+  }
+
+  @Test
   void aNamelessTicketsBadgeIsNotAColleaguesOnceItsRowIsGone() throws Exception {
     String rows = "name,email\nOlga,o@example.org\n%sBob Baker,firm@example.org\n";
     list = organiser.write("list.csv", rows.formatted(",firm@example.org\n"));

@@ -424,12 +424,32 @@ class ProgrammeTest {
         0,
         XML,
         next.replace(slot("w0", "Workshop", 10), slot("w0", "Renamed", 9))
-            .replace(slot("t1", "Tour", 17), slot("anew", "Tour", 18)));
+            .replace(slot("t1", "Tour", 17), slot("tx", "Tour", 18)));
 
     second.replaceAll(
         (key, was) ->
             was.replace("Workshop 10", "Renamed 09 moved").replace("Tour 17", "Tour 18 moved"));
     assertThat(slotsByKey()).isEqualTo(second);
+  }
+
+  @Test
+  void aSessionOfOneSlotGoesByItsIdWhateverTakesItsPlace() throws IOException {
+    make(0, XML, schedule(slot("a", "Rust", 10), slot("b", "Tour", 11), slot("c", "Tour", 12)));
+    Map<String, String> slots = slotsByKey();
+
+    make(
+        0,
+        XML,
+        schedule(
+            slot("d", "Knitting", 10),
+            slot("b", "Tour", 12),
+            slot("c", "Tour", 13),
+            slot("a", "Rust", 14)));
+
+    Map<String, String> moves =
+        Map.of("Rust 10", "Rust 14 moved", "Tour 11", "Tour 12 moved", "Tour 12", "Tour 13 moved");
+    slots.replaceAll((key, was) -> requireNonNull(moves.get(was)));
+    assertThat(slotsByKey()).containsAllEntriesOf(slots).containsValue("Knitting 10");
   }
 
   @Test
@@ -522,9 +542,10 @@ class ProgrammeTest {
     assertThat(talks()).containsKey("Version 4");
   }
 
+  /** The slots of one session have guids that begin with one letter. */
   private static String slot(String guid, String title, int hour) {
-    return "<event guid='%s'><date>2027-05-08T%02d:00:00Z</date><duration>1:00</duration><title>%s</title></event>"
-        .formatted(guid, hour, title);
+    return "<event guid='%s' id='%s'><date>2027-05-08T%02d:00:00Z</date><duration>1:00</duration><title>%s</title></event>"
+        .formatted(guid, guid.replaceFirst("(?<=[a-z]).*", ""), hour, title);
   }
 
   private static String schedule(String... slots) {

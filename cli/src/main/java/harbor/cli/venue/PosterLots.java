@@ -58,13 +58,24 @@ final class PosterLots {
     // Until a round adds nothing, so that the next run finds nothing to add either.
     for (int before = -1; before < given; given = sizeOf(ranges, lot -> true)) {
       before = given;
-      int lacking =
-          servers.stream().mapToInt(each -> Math.max(0, wanted - held.applyAsInt(each))).sum();
-      double share = Math.min(1, Math.max(0, budget - given) / (double) Math.max(1, lacking));
+      List<Shortfall> lacking = new ArrayList<>();
       for (UserId issuer : servers) {
         List<UserId> witnesses = witnessesOf(issuer, homes, gateways, servers);
-        int size = (int) (share * (wanted - held.applyAsInt(issuer)) / witnesses.size());
-        if (size >= LOT_MIN) for (UserId witness : witnesses) ranges.addLot(issuer, witness, size);
+        int even = (wanted - held.applyAsInt(issuer)) / witnesses.size();
+        for (UserId witness : witnesses) {
+          // It may be the only witness that the server reaches.
+          int own =
+              wanted / (2 * WITNESSES_MAX)
+                  - sizeOf(
+                      ranges, lot -> lot.issuer().equals(issuer) && witness.equals(lot.witness()));
+          lacking.add(new Shortfall(issuer, witness, Math.max(0, Math.max(even, own))));
+        }
+      }
+      int total = lacking.stream().mapToInt(Shortfall::numbers).sum();
+      double share = Math.min(1, Math.max(0, budget - given) / (double) Math.max(1, total));
+      for (Shortfall each : lacking) {
+        int size = (int) (share * each.numbers());
+        if (size >= LOT_MIN) ranges.addLot(each.issuer(), each.witness(), size);
       }
     }
     for (Holder server : plan.holders()) {
@@ -75,6 +86,8 @@ final class PosterLots {
                 .formatted(server.name(), numbers));
     }
   }
+
+  private record Shortfall(UserId issuer, UserId witness, int numbers) {}
 
   static List<Lot> of(UserId server, VenueFolder venue) {
     List<Lot> lots = new ArrayList<>();

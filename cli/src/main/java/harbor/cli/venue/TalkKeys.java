@@ -73,10 +73,13 @@ final class TalkKeys {
     for (Talk each : talks) unmatched.put(each, Slot.of(each));
     Map<List<Object>, Long> now = countByBilling(unmatched.values());
     Predicate<Slot> isRebilled = slot -> !before.containsKey(slot.billing());
+    Set<Slot> renumbered =
+        talks.stream().filter(Talk::isOneOfSeveral).map(Slot::of).collect(Collectors.toSet());
 
+    match(slot -> !renumbered.contains(slot), Slot::source);
     match(slot -> true, slot -> slot.at(slot.billing()));
     match(isRebilled, slot -> slot.at(slot.title()));
-    match(isRebilled.and(slot -> !slot.people().isEmpty()), slot -> slot.at(slot.people()));
+    match(isRebilled.and(renumbered::contains), slot -> slot.at(slot.people()));
     match(
         isRebilled.or(slot -> Objects.equals(before.get(slot.billing()), now.get(slot.billing()))),
         Slot::source);

@@ -111,6 +111,9 @@ final class Programme {
     int abstractBytesMax =
         schedule.slots().size() > LONG_ABSTRACTS_MAX ? SHORT_ABSTRACT_BYTES : LONG_ABSTRACT_BYTES;
     Map<String, Integer> repeats = new HashMap<>();
+    Map<String, Long> slotsOfSessions =
+        schedule.slots().stream()
+            .collect(Collectors.groupingBy(Programme::sessionOf, Collectors.counting()));
     List<Talk> talks = new ArrayList<>();
     for (ScheduleFile.Slot slot : schedule.slots()) {
       String title =
@@ -137,6 +140,7 @@ final class Programme {
         talks.add(
             new Talk(
                 id,
+                slotsOfSessions.getOrDefault(sessionOf(slot), 0L) > 1,
                 title,
                 start.toOffsetDateTime(),
                 start.plus(duration).toOffsetDateTime(),
@@ -157,6 +161,14 @@ final class Programme {
           file
               + " has no talks that can be read: give the schedule.xml or schedule.json that pretalx or frab publishes");
     return talks;
+  }
+
+  private static String sessionOf(ScheduleFile.Slot slot) {
+    return Stream.of("id", "guid", "title")
+        .map(slot::get)
+        .filter(each -> !each.isEmpty())
+        .findFirst()
+        .orElse("");
   }
 
   private static @Nullable ZoneId zoneOf(ScheduleFile schedule, Section.Value given)

@@ -5,7 +5,8 @@ import java.time.OffsetDateTime;
 /**
  * One slot of the programme, in the venue's time zone.
  *
- * @param id mostly stays the same from one version of the schedule to the next
+ * @param id stays the same from one version of the schedule to the next, in a session of one slot
+ * @param isOneOfSeveral whether its session has other slots, by whose order its id may go
  * @param track may be empty
  * @param people the speakers, with commas between
  * @param language as the schedule names it, such as de. May be empty
@@ -13,6 +14,7 @@ import java.time.OffsetDateTime;
  */
 public record Talk(
     String id,
+    boolean isOneOfSeveral,
     String title,
     OffsetDateTime start,
     OffsetDateTime end,
