@@ -1,5 +1,6 @@
 import { render } from "preact";
 import { useEffect, useMemo } from "preact/hooks";
+import { t } from "../common/i18n";
 import { loadLanguage } from "../common/language";
 import { arrive } from "./entry/arrival";
 import { Entry, type Login } from "./entry/Entry";
@@ -10,7 +11,7 @@ import { takeLeave } from "./entry/farewell";
 import { storage } from "./entry/storage";
 import { isTooOld, TooOld } from "./entry/TooOld";
 import { loadLaterScreens } from "./later/later";
-import { requestWithin } from "./model/requests";
+import { pause, requestWithin } from "./model/requests";
 import { Session } from "./model/Session";
 import { awaitInstallation } from "./notices/install";
 import { finishLogouts } from "./roaming/logouts";
@@ -19,6 +20,10 @@ import { followRoaming, hostsFor, owedLogouts } from "./roaming/setup";
 import { Shell } from "./shell/Shell";
 import { followPush } from "./shell/webPush";
 import { holdPressedControls } from "./ui/presses";
+import { toast } from "./ui/Toasts";
+
+/** How long signing out waits for the host to take her last read marks. */
+const LAST_UPLOAD_MILLIS = 1_000;
 
 function sessionOf(login: Login): Session {
   const hosts = login.device && hostsFor(login, login.device);
@@ -62,7 +67,16 @@ function SignedIn({ login, signOut }: { login: Login; signOut(why?: string): voi
     if (refused)
       void takeLeave(session).finally(() => leave(revoked ? advice(session.refusal) : undefined));
   }, [refused]);
-  return <Shell session={session} signOut={() => leave()} />;
+  const refusals = session.account.refusals.value;
+  useEffect(() => {
+    if (refusals > 0)
+      toast(t("Your choice holds on this device, but could not be saved for your others."), {
+        danger: true,
+      });
+  }, [refusals]);
+  const leaveWithAllSaved = () =>
+    Promise.race([session.account.upload(), pause(LAST_UPLOAD_MILLIS)]).then(() => leave());
+  return <Shell session={session} signOut={leaveWithAllSaved} />;
 }
 
 void loadLanguage().then(() => {

@@ -11,6 +11,7 @@ import {
   type WrittenMarks,
 } from "../../../main/ts/chat/model/readMarks";
 import { shelfOf } from "../../../main/ts/chat/model/Session";
+import { Refusal } from "../../../main/ts/common/api";
 import { open, whole } from "./app";
 import { ANA, BEN, eventAt, idAt, memoryStorage, roomSync, seeded, settle } from "./fakes";
 
@@ -135,6 +136,59 @@ test("what is read is uploaded within a second, and then ever more rarely", asyn
       uploadedAt.push(second);
   }
   assert.deepEqual(uploadedAt, [1, 3, 7, 15, 25, 35]);
+});
+
+test("the pages of a large room upload at times of their own, within ten seconds", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  const seconds: number[] = [];
+  for (const draw of [0, 0.5, 0.999]) {
+    const { room, paths, readAll } = await open([eventAt(10)]);
+    t.mock.method(Math, "random", () => draw);
+    t.mock.method(room.state.joinedCount, "peek", () => 5_000);
+    readAll();
+    let second = 0;
+    for (; second < 60 && !paths.some((path) => path.endsWith(READ)); second++)
+      t.mock.timers.tick(1_000);
+    seconds.push(second);
+  }
+  assert.deepEqual(seconds, [1, 6, 10]);
+});
+
+test("a refused choice holds up no other, is told of, and is tried again with the next", async () => {
+  let [stored, isFull]: [Choices, boolean] = [{}, true];
+  const put = (_: string, body: Choices) => {
+    if (isFull && "block @u7:harbor" in body) return new Refusal(413, "M_TOO_LARGE", "Full");
+    return (stored = mergedChoices(stored, body));
+  };
+  const { session, sync } = await open([], memoryStorage(), { [CHOICES]: put });
+  const users = [5, 6, 7, 8, 9].map((number) => `@u${number}:harbor`);
+  session.choices.take(Object.fromEntries(users.map((user) => [`block ${user}`, [1, true]])));
+
+  await sync(undefined, { "chat.harbor.afresh": true });
+  assert.deepEqual([Object.keys(stored).length, session.account.refusals.value], [4, 1]);
+  isFull = false;
+  session.choices.setInterest("nothing");
+  await settle();
+
+  assert.deepEqual([stored, session.account.refusals.value], [session.choices.all.value, 1]);
+});
+
+test("an unblock that a new stream tells of has the history read again, and a host that lacks a block does not", async () => {
+  for (const [choice, readsAgain] of [
+    [[2, false], true],
+    [[1, true], false],
+  ] as const) {
+    const { sync, paths } = await open([]);
+    const streams = () => paths.filter((path) => path.includes("/sync")).length;
+    await sync(undefined, told(CHOICES, { [`block ${BEN}`]: [1, true] }));
+    await sync(undefined, told("m.ignored_user_list", { ignored_users: { [BEN]: {} } }));
+    const before = streams();
+
+    const rest = { "chat.harbor.afresh": true, ...told(CHOICES, { [`block ${BEN}`]: choice }) };
+    await sync(undefined, rest);
+
+    assert.equal(streams() > before, readsAgain);
+  }
 });
 
 test("a choice is later than the last, even if the clock was ahead then", async (t) => {

@@ -163,7 +163,7 @@ export class Room {
         messages: this.messages,
         event: (id) => this.timeline.get(id),
         shown: (event) => this.shownAlone(event),
-        marked: () => session.account.uploadSoon(),
+        marked: () => session.account.uploadSoon(this.state.joinedCount.peek()),
         covers: (order) => this.timeline.covers(order),
         mentionsUser: (message) => this.mentionsUser(message),
         earlierMentions: this.earlierMentions.messages,

@@ -3,6 +3,7 @@ import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { effect, signal } from "@preact/signals";
 import { HARBOR } from "../../common/api";
 import { language } from "../../common/i18n";
+import type { Choices } from "../model/choices";
 import { isFinal, requestWithin } from "../model/requests";
 import type { Session } from "../model/Session";
 import { type DeviceKey, fromBase64, signAs, toBase64 } from "../roaming/signing";
@@ -13,6 +14,7 @@ const PATIENCE_MILLIS = 5_000;
 const RETRY_MILLIS = 60_000;
 /** A home server may have lost its disk, or be gone for good. */
 const RENEW_MILLIS = 15 * 60_000;
+const LATEST_CHOICES = 20;
 
 /** A text is why the browser or the server has refused. */
 export const pushState = signal<"off" | "waiting" | "on" | { refusal: string }>("off");
@@ -33,6 +35,7 @@ export function followPush(session: Session, device: DeviceKey): () => void {
       urgent_only: interestOf(session) === "nothing",
       muted: session.muted.value,
       blocked: session.blocked.all(),
+      choices: latestOf(session.choices.all.peek()),
     };
     const renew = async () => {
       const wanted = systemPermission() === "granted";
@@ -55,6 +58,15 @@ export function followPush(session: Session, device: DeviceKey): () => void {
     void turn.then(unsubscribe).catch(() => {});
   };
 }
+
+/** With their times, since the home server may have older ones while her host is cut off. */
+const latestOf = (choices: Choices) =>
+  Object.fromEntries(
+    Object.entries(choices)
+      .filter(([key]) => /^(block |mute |notify$)/.test(key))
+      .sort(([, [one]], [, [other]]) => other - one)
+      .slice(0, LATEST_CHOICES),
+  );
 
 const manager = async () => (await navigator.serviceWorker.ready).pushManager;
 

@@ -19,6 +19,7 @@ import java.util.List;
  * Where one browser is reached, and what its user wants to be told.
  *
  * @param origin the venue's page, which is whom a push service would contact
+ * @param latestChoices some of her {@link Choices}, which her host may not have passed on yet
  */
 record Subscription(
     DeviceId device,
@@ -29,7 +30,8 @@ record Subscription(
     String language,
     boolean isUrgentOnly,
     List<String> muted,
-    List<String> blocked) {
+    List<String> blocked,
+    JsonNode latestChoices) {
 
   /** Keeps only the settings that it knows, and throws if one has the wrong type. */
   Subscription(DeviceId device, Fields settings) {
@@ -42,7 +44,8 @@ record Subscription(
         settings.text("language", ""),
         settings.flag("urgent_only"),
         settings.texts("muted"),
-        settings.texts("blocked"));
+        settings.texts("blocked"),
+        Choices.merged(Json.object(), settings.object("choices").copy()));
   }
 
   /** Throws unless all of it can be used. */
@@ -71,7 +74,8 @@ record Subscription(
   }
 
   /** Her choices on any device count before what this browser said when it was last open. */
-  boolean wants(EventId room, UserId sender, JsonNode choices) {
+  boolean wants(EventId room, UserId sender, JsonNode recorded) {
+    JsonNode choices = latestChoices.isEmpty() ? recorded : Choices.merged(recorded, latestChoices);
     String interest = Choices.interestIn(choices);
     return !(interest == null ? isUrgentOnly : interest.equals("nothing"))
         && !isChosen(choices, Choices.MUTE, muted, Ids.room(room))
@@ -90,6 +94,6 @@ record Subscription(
     json.putObject("keys").put("p256dh", p256dh).put("auth", auth);
     muted.forEach(json.putArray("muted")::add);
     blocked.forEach(json.putArray("blocked")::add);
-    return json;
+    return json.set("choices", latestChoices);
   }
 }

@@ -390,11 +390,31 @@ class NotifierTest {
     assertThat(List.of(nextBody(), nextBody())).containsOnly("Lunch", "@Ben, from Olga");
   }
 
+  @Test
+  void ofTheRecordAndTheSubscriptionTheLaterChoiceCounts() throws Exception {
+    String choices = "{'block @%s:harbor': [%d, %b], 'mute !%s:harbor': [%d, %b]}";
+    String note =
+        "{'': {'chat.harbor.choices': "
+            + choices.formatted(eve.user(), 1, false, news, 3, false)
+            + "}}";
+    node.tell(it -> it.putNote(AccountNotes.of(ben.user()), note.replace('\'', '"'), none -> {}));
+    String own = "{'choices': " + choices.formatted(eve.user(), 2, true, news, 2, true) + ", ";
+    subscribe(ben.id(), service.subscription().replaceFirst("\\{", own.replace('\'', '"')));
+
+    act(eve, lobby, new Action.Post("@Ben, from Eve", null));
+    act(olga, news, new Action.Post("Lunch", null));
+    assertThat(nextBody()).isEqualTo("Lunch");
+    act(olga, lobby, new Action.Post("@Ben, from Olga", null));
+
+    assertThat(nextBody()).isEqualTo("@Ben, from Olga");
+  }
+
   /** Olga's badge comes before Ben's, so her note is read first. */
   @Test
   void noSettingsThatAreTakenKeepAnAlarmFromSomeoneElse() throws Exception {
     String own = service.subscription().replace(service.origin(), silentOrigin());
-    List<String> fields = List.of("x", "language", "muted", "blocked", "urgent_only", "keys");
+    List<String> fields =
+        List.of("x", "language", "muted", "blocked", "urgent_only", "keys", "choices");
     int taken = 0;
     for (int i = 0; i < 300; i++) {
       int depth = List.of(0, 1, 29, 30, 31, 32).get(random.nextInt(6));
