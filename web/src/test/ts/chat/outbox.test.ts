@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { toggleReaction } from "../../../main/ts/chat/conversation/Reactions";
 import { Draft } from "../../../main/ts/chat/model/Draft";
 import { type Kept, Outbox } from "../../../main/ts/chat/model/Outbox";
 import type { Request } from "../../../main/ts/chat/model/requests";
+import type { Room } from "../../../main/ts/chat/model/Room";
 import { Shelf } from "../../../main/ts/chat/model/Shelf";
 import { Refusal } from "../../../main/ts/common/api";
 import { memoryStorage, memoryTable, seeded, settle } from "./fakes";
@@ -366,4 +368,99 @@ test("without a signer, only what was never tried can be cancelled", async (t) =
 
   const ids = outbox.entries.value.map(({ id }) => id);
   assert.deepEqual([await outbox.cancel(ids[0]!), await outbox.cancel(ids[1]!)], [false, true]);
+});
+
+/** A host that orders an entry at the place kept for it, or else last, and a signer to keep those. */
+function stage(t: TestContext) {
+  const wait = virtualTime(t);
+  const order: { id: string; what?: string }[] = [];
+  const host = { refuse: (_what: string): Error | undefined => undefined };
+  const request = (async (_, path, content: any) => {
+    const [id, relation] = [path.split("/").pop()!, content["m.relates_to"]];
+    const what = relation ? `${relation.key} ${relation.event_id}` : (content.body ?? "deletion");
+    const failure = host.refuse(what);
+    if (failure) throw failure;
+    (order.find((each) => each.id === id) ?? order[order.push({ id }) - 1]!).what = what;
+    return { event_id: id };
+  }) as Request;
+  const signer = {
+    noteSeen() {},
+    keepPlace: async (id: string) => void order.push({ id }),
+    log: { nameOf: () => undefined, bar: async () => true, unbar: async () => {} },
+  };
+  const outbox = new Outbox(new Shelf(memoryStorage(), ""), request, { signer });
+  const react = (key: string, target: string) => outbox.add("!room", { kind: "react", key, target });
+  return { wait, host, outbox, react, sent: () => order.flatMap(({ what }) => what ?? []) };
+}
+
+test("a second tap on a reaction that waits takes it back", async (t) => {
+  const { wait, host, outbox } = stage(t);
+  host.refuse = () => new TypeError("no answer");
+  const room = {
+    session: { outbox, deliveries: { of() {} } },
+    outgoing: outbox.entries,
+    send: (deed) => outbox.add("!room", deed),
+  } as Pick<Room, "send"> as Room;
+  const counts = [];
+  for (let taps = 0; taps < 3; taps++) {
+    await toggleReaction(room, { id: "$1" }, "+").then(wait);
+    counts.push(outbox.entries.value.length);
+  }
+  outbox.stop();
+
+  assert.deepEqual(counts, [1, 0, 1]);
+});
+
+test("however often ballots and decisions are repeated, they take effect as they were tapped", async (t) => {
+  const { wait, host, react, sent } = stage(t);
+  const [random, tapped] = [seeded(1), [] as string[]];
+  for (let step = 0; step < 200; step++) {
+    const [key, target] = [["🎤", "🚫", "🔒 1,0", "1️⃣"][random(4)]!, `$${random(2)}`];
+    host.refuse = random(3) > 0 ? () => new TypeError("no answer") : () => undefined;
+    await react(key, target);
+    if (tapped.at(-1) !== `${key} ${target}`) tapped.push(`${key} ${target}`);
+    if (random(4) === 0) await wait();
+  }
+  host.refuse = () => undefined;
+  await wait();
+
+  assert.deepEqual(sent(), tapped);
+});
+
+test("votes, marks and deletions pass a slowed message, and keep their own order", async (t) => {
+  const { wait, host, outbox, react, sent } = stage(t);
+  const slowMode = new Refusal(403, "M_FORBIDDEN", "Slow mode is on.", 300_000);
+  host.refuse = (what) => (what.startsWith("line") ? slowMode : undefined);
+  for (const text of ["line 1", "line 2"]) await post(outbox, text);
+  for (const key of ["1️⃣", "2️⃣", "🆗"]) await react(key, "$1").then(wait);
+  await outbox.add("!room", { kind: "redact", target: "$2" }).then(wait);
+  assert.deepEqual(sent(), ["1️⃣ $1", "2️⃣ $1", "🆗 $1", "deletion"]);
+
+  host.refuse = () => undefined;
+  await wait();
+  assert.deepEqual(sent().slice(4), ["line 1", "line 2"]);
+});
+
+test("a deletion passes a reaction that has met the node's limit", async (t) => {
+  const { wait, host, outbox, react, sent } = stage(t);
+  const limit = new Refusal(429, "M_LIMIT_EXCEEDED", "Too fast.", 1_000);
+  host.refuse = (what) => (what === "deletion" ? undefined : limit);
+  await react("+", "$1");
+  await outbox.add("!room", { kind: "redact", target: "$2" }).then(wait);
+  outbox.stop();
+
+  assert.deepEqual(sent(), ["deletion"]);
+});
+
+test("a decision whose target a host lacks holds nothing up, and overtakes no later one", async (t) => {
+  const { wait, host, react, sent } = stage(t);
+  const unknown = new Refusal(404, "M_NOT_FOUND", "");
+  host.refuse = (what) => (what.endsWith("$alpha") ? unknown : undefined);
+  for (const key of ["🆗", "🎤"]) await react(key, "$alpha").then(wait);
+  await react("🎤", "$bravo").then(wait);
+  assert.deepEqual(sent(), ["🎤 $bravo"]);
+
+  host.refuse = () => undefined;
+  await wait();
+  assert.deepEqual(sent(), ["🆗 $alpha", "🎤 $alpha", "🎤 $bravo"]);
 });

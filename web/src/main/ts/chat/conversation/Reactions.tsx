@@ -21,8 +21,10 @@ const keyOf = (reaction: RoomEvent) => reaction.content["m.relates_to"]?.key ?? 
 export async function toggleReaction(room: Room, message: Target, key: string) {
   const { sent, unsent, takingBack } = ownVoteOn(room, message, (each) => each === key);
   const react = () => attempt(room, { kind: "react", key, target: message.id });
-  // The outbox takes a second tap on what it has not sent for a change of mind.
-  if (unsent.length > 0 || sent.length === 0) return react();
+  // A second tap takes a reaction back, if it still can.
+  for (const { id } of unsent) await room.session.outbox.cancel(id);
+  if (unsent.length > 0) return;
+  if (sent.length === 0) return react();
   if (takingBack.length === 0) {
     for (const target of sent) attempt(room, { kind: "redact", target });
     return;

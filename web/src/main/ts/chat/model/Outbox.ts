@@ -2,6 +2,7 @@ import { batch, signal } from "@preact/signals";
 import { t } from "../../common/i18n";
 import { type Attachment, contentWith } from "../files/attachment";
 import { Refusal } from "../../common/api";
+import { isDecision } from "../stage/chairs";
 import type { Named } from "../text/names";
 import { type RoomEvent, SEALED } from "./events";
 import {
@@ -63,7 +64,7 @@ export interface Outgoing {
   isSealed?: true;
   /** The time in the order of the last event that the user had seen. */
   after?: number;
-  /** For a reply whose place is kept while later messages go ahead: since when. */
+  /** For a reply or a decision whose place is kept while later entries go ahead: since when. */
   asideSince?: number;
   /** What the writer of a reply wants done if no node has its target. */
   quote?: "keep" | "drop";
@@ -135,6 +136,8 @@ export class Outbox {
   private readonly tab = crypto.getRandomValues(new Uint32Array(2)).join("-");
   /** The targets that a node was found to lack. */
   private readonly missed = new Set<string>();
+  /** For each room whose oldest entry is slowed, the kind of that entry. */
+  private readonly slowed = new Map<string, Deed["kind"]>();
   /** For the targets of replies, since when no node has taken an answer to each. */
   private readonly missingSince = new Map<string, number>();
   /** The last write to the durable table. They take turns, so that they land in order. */
@@ -152,12 +155,10 @@ export class Outbox {
 
   /** False if the browser could not store it. It is then not sent either. */
   async add(room: string, deed: Deed, seen?: string[], after?: number): Promise<boolean> {
-    const twin = [...this.stored(), ...this.taken.values()].find((each) => repeats(deed, each));
-    if (twin) {
-      // A second tap takes a reaction back, if it still can.
-      if (deed.kind === "react") await this.cancel(twin.id);
-      return true;
-    }
+    const waiting = [...this.taken.values(), ...this.stored()].filter((it) => it.room === room);
+    // Of ballots and marks the last counts, so a reaction adds nothing only right after its twin.
+    const rivals = deed.kind === "react" ? waiting.slice(-1) : waiting;
+    if (rivals.some((each) => repeats(deed, each))) return true;
     const time = Date.now();
     // The clock may stand still, or be set back.
     const last = [this.stored().pop(), this.entries.value.slice(-1)[0]];
@@ -263,12 +264,22 @@ export class Outbox {
 
   /**
    * Entries of one queue are sent in order. Each room has one. A reaction, an edit or a deletion
-   * whose target a node lacks waits in that target's, so that it holds up no message. A reply whose
-   * place is kept waits alone.
+   * whose target a node lacks waits in that target's, so that it holds up no message. An entry whose
+   * place is kept waits alone. Reactions and deletions pass a slowed entry of another kind, in a queue
+   * for their own.
    */
   queueOf({ id, room, deed, asideSince }: Outgoing): string {
     if (asideSince !== undefined) return id;
-    return deed.kind !== "post" && this.missed.has(deed.target) ? deed.target : room;
+    if (deed.kind === "post") return room;
+    if (this.missed.has(deed.target) && !this.keepsPlace(deed)) return deed.target;
+    const passes = deed.kind !== "edit" && (this.slowed.get(room) ?? deed.kind) !== deed.kind;
+    return passes ? `${room} ${deed.kind}` : room;
+  }
+
+  /** Whether it means something else once it is ordered after what was written later. */
+  private keepsPlace(deed: Deed): boolean {
+    if (!this.options.signer) return false;
+    return deed.kind === "post" ? !!deed.replyTo : deed.kind === "react" && isDecision(deed.key);
   }
 
   /** What the node has taken so far. A sync that is asked for after this call accounts for it. */
@@ -347,9 +358,11 @@ export class Outbox {
         if (failures > 0) await pauseAfter(isLong ? undefined : failure, failures);
         continue;
       }
+      this.slowed.delete(queue);
       this.note(entry, undefined);
       this.show(queue, false);
     }
+    this.slowed.delete(queue);
     this.show(queue, false);
     this.sending.delete(queue);
   }
@@ -381,10 +394,11 @@ export class Outbox {
         return this.amend(id, { refusal: objection, isSigned: true });
       return this.refuse(id, objection);
     }
+    if (queue === room && isSlowed(failure)) this.slowed.set(room, deed.kind);
     if (!lacksTarget) return false;
     this.noteMissing(deed);
     const { signer } = this.options;
-    if (!isReply || !signer || queue !== room) return this.queueOf(entry) !== queue;
+    if (!signer || !this.keepsPlace(deed) || queue === id) return this.queueOf(entry) !== queue;
     return signer.keepPlace(id, room).then(
       () => this.amend(id, { asideSince: Date.now() }),
       () => false,
