@@ -1,5 +1,5 @@
 import encodeQR from "qr";
-import { useLayoutEffect, useMemo, useRef } from "preact/hooks";
+import { useErrorBoundary, useLayoutEffect, useMemo, useRef } from "preact/hooks";
 import { clockOf } from "../chat/programme/talks";
 import { resultInWords } from "../chat/stage/resultInWords";
 import { dotted, numeral, t } from "../common/i18n";
@@ -41,10 +41,17 @@ export function Screen({ watcher }: { watcher: Watcher }) {
           <p dir="auto">{body}</p>
         </div>
       ))}
-      {view && <Stage view={view} host={watcher.host.value} />}
+      {view && <GuardedStage view={view} host={watcher.host.value} />}
       {remark && <p role="status">{remark}</p>}
     </main>
   );
+}
+
+/** A stage that cannot be drawn must not take the alarms with it. */
+function GuardedStage(props: { view: View; host: string }) {
+  const failed = useRef<View | undefined>(undefined);
+  useErrorBoundary(() => void (failed.current = props.view));
+  return failed.current === props.view ? null : <Stage {...props} />;
 }
 
 function Stage({ view, host }: { view: View; host: string }) {

@@ -2,6 +2,12 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { HOLD_MILLIS, isBetter, Shown, type View } from "../../../main/ts/screen/view";
 
+const written = (pin: string) => ({
+  wordings: [pin.slice(-2)],
+  pin,
+  order: `${pin.at(-1)}${pin.length}`,
+});
+
 /** A host that holds these events: "q" approves a question, "-q" sets it aside, "!a" raises an alarm, and "-!a" ends it. */
 function answerOf(held: string[], seen: string[]): View {
   const standing = held.filter((id) => !id.startsWith("-") && !held.includes(`-${id}`));
@@ -10,7 +16,11 @@ function answerOf(held: string[], seen: string[]): View {
     questions: standing
       .filter((id) => !id.startsWith("!"))
       .map((id) => ({ event_id: id, text: id, status: "approved", votes: 0 })),
-    urgent: standing.filter((id) => id.startsWith("!")).map((pin) => ({ pin, body: pin })),
+    urgent: standing
+      .filter((id) => id.startsWith("!"))
+      .map((id) => ({ ...written(id), wording: id, body: id })),
+    ended: held.filter((id) => id.startsWith("-!")).map(written),
+    undone: {},
     rests_on: held.slice(-1),
     lacks: seen.filter((id) => !held.includes(id)),
   };
@@ -19,7 +29,10 @@ function answerOf(held: string[], seen: string[]): View {
 function screen() {
   const shown = new Shown();
   return (millis: number, ...held: string[]) => {
-    shown.take(answerOf(held, shown.seen), millis);
+    const seen = shown.seenFor("");
+    const answer = { host: "", seen, view: answerOf(held, seen) };
+    shown.hear(answer);
+    shown.take(answer, millis);
     const { urgent, questions } = shown.view!;
     return [...urgent.map(({ body }) => body), ...questions!.map(({ text }) => text)];
   };

@@ -11,7 +11,10 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,27 @@ public record UrgentAnnouncement(List<String> wordings, Placed pin, Entry messag
 
   /** A register, and the event that last wrote it. */
   private record Written(PinRegister register, Placed write) {}
+
+  /**
+   * One that was raised, and runs no more.
+   *
+   * @param write the last to its register
+   * @param message the last wording in force
+   */
+  public record Ended(List<String> wordings, Placed write, Entry message) {}
+
+  public static List<Ended> endedIn(Room room, Replica replica) {
+    Set<String> raised = raisedIn(room);
+    List<Ended> ended = new ArrayList<>();
+    for (Written each : registersIn(room, replica)) {
+      List<String> wordings = each.register().wordings();
+      Placed message = messageOf(each.register().wording(), room, replica);
+      if (message == null || Collections.disjoint(raised, wordings)) continue;
+      if (ifRunning(each, room, replica) == null)
+        ended.add(new Ended(wordings, each.write(), room.entry(message)));
+    }
+    return ended;
+  }
 
   public static List<UrgentAnnouncement> allIn(Room room, Replica replica) {
     List<UrgentAnnouncement> running = new ArrayList<>();
@@ -80,12 +104,16 @@ public record UrgentAnnouncement(List<String> wordings, Placed pin, Entry messag
 
   /** Whether the message was ever made urgent, whatever has become of that since. */
   public static boolean wasRaised(EventId message, Room room, Replica replica) {
-    if (!RoomView.isAnnouncements(room, replica)) return false;
+    return RoomView.isAnnouncements(room, replica) && raisedIn(room).contains(Ids.event(message));
+  }
+
+  private static Set<String> raisedIn(Room room) {
+    Set<String> raised = new HashSet<>();
     for (Placed each : room.writesUnder(PIN)) {
       PinRegister.Write write = writeIn(each);
-      if (write.raises() && write.named().equals(Ids.event(message))) return true;
+      if (write.raises()) raised.add(write.named());
     }
-    return false;
+    return raised;
   }
 
   private static @Nullable Written registerOf(EventId message, Room room, Replica replica) {

@@ -3,9 +3,7 @@ package harbor.matrix.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import harbor.matrix.account.UrgentAnnouncement;
 import harbor.matrix.http.Call;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
@@ -26,7 +24,6 @@ import harbor.room.event.Body.Setting;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.graph.OrderKey;
-import harbor.room.graph.Placed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -36,12 +33,15 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * All that a hall's screen shows, for whoever has its link. The link is no session: it opens this
  * one reading, at any node that holds the setting which has its digest.
  */
 final class ScreenApi {
+  private static final Logger LOG = LoggerFactory.getLogger(ScreenApi.class);
   private static final String PREFIX = "screen.";
   private static final int SEEN_MAX = 64;
 
@@ -61,6 +61,7 @@ final class ScreenApi {
   // Fifty screens ask twice a second, and the programme has a thousand talks.
   private @Nullable EventId programmeDigest;
   private HallTalks halls = new HallTalks(new Schedule(new TreeMap<>()));
+  private boolean hasFailed;
 
   ScreenApi(Node node, ReadCache cache, Stages stages, Supplier<JsonNode> host) {
     this.host = host;
@@ -100,28 +101,37 @@ final class ScreenApi {
     Room issuer = issuerOf(link, replica);
     String hall = issuer == null ? null : issuer.setting(link.settingKey());
     if (issuer == null || hall == null) throw unknownLink();
-    if (hall.isEmpty() || issuer.joinRule() != JoinRule.PUBLIC)
-      throw MatrixError.forbidden("This link has been withdrawn.");
+    if (hall.isEmpty()) throw MatrixError.forbidden("This link has been withdrawn.");
 
-    ObjectNode json = Json.object().put("fitness", host.get().path("fitness").asInt());
-    ArrayNode restsOn = json.putArray("rests_on");
-    boolean isRead =
-        link.room() == null
-            ? addHall(hall, issuer, json, replica)
-            : addStage(issuer, "", json.put("title", issuer.shownSetting(Setting.NAME)), replica);
-    if (!isRead) return null;
-    ArrayNode urgent = json.putArray("urgent");
-    for (Room news : replica.history().publicRooms().announcements()) {
+    ObjectNode json =
+        issuer.joinRule() == JoinRule.PUBLIC ? stageFor(link, hall, issuer, replica) : noStage();
+    if (json == null) return null;
+    json.put("fitness", host.get().path("fitness").asInt());
+    for (Room news : replica.history().publicRooms().announcements())
       if (!json.hasNonNull("address")) json.put("address", news.setting(Setting.ADDRESS));
-      for (UrgentAnnouncement each : UrgentAnnouncement.allIn(news, replica))
-        urgent.addObject().put("pin", Ids.event(each.pin().id())).put("body", each.text());
-      List<Placed> pins = news.writesUnder("pin.");
-      if (!pins.isEmpty()) restsOn.add(Ids.event(pins.get(pins.size() - 1).id()));
-    }
-    ArrayNode lacks = json.putArray("lacks");
-    for (EventId id : link.seen())
-      if (replica.history().placed(id) == null) lacks.add(Ids.event(id));
+    ScreenJson.addAlarms(json, replica);
+    ScreenJson.addStanding(json, link.seen(), replica);
     return json;
+  }
+
+  private static ObjectNode noStage() {
+    ObjectNode json = Json.object();
+    json.putArray("rests_on");
+    return json;
+  }
+
+  /** Null while it is being read. A fault in it costs the screen its stage, and never an alarm. */
+  private @Nullable ObjectNode stageFor(Link link, String hall, Room issuer, Replica replica) {
+    ObjectNode json = noStage();
+    try {
+      if (link.room() == null) return addHall(link, hall, issuer, json, replica) ? json : null;
+      json.put("title", issuer.shownSetting(Setting.NAME));
+      return addStage(link, issuer, "", json, replica) ? json : null;
+    } catch (RuntimeException unreadable) {
+      if (!hasFailed) LOG.warn("A screen's stage cannot be read", unreadable);
+      hasFailed = true;
+      return noStage();
+    }
   }
 
   private static @Nullable Room issuerOf(Link link, Replica replica) {
@@ -132,7 +142,7 @@ final class ScreenApi {
     return null;
   }
 
-  private boolean addHall(String hall, Room announcements, ObjectNode json, Replica replica) {
+  private boolean addHall(Link link, String hall, Room announcements, ObjectNode json, Replica replica) {
     long nowMillis = replica.venueMillis();
     HallTalks.Talk talk = hallsOf(announcements, replica).shownIn(hall, nowMillis);
     json.put("hall", hall);
@@ -142,15 +152,16 @@ final class ScreenApi {
     Room room = replica.room(talk.room());
     return room == null
         || room.joinRule() != JoinRule.PUBLIC
-        || addStage(room, talk.id(), json, replica);
+        || addStage(link, room, talk.id(), json, replica);
   }
 
-  private boolean addStage(Room room, String talk, ObjectNode json, Replica replica) {
+  private boolean addStage(Link link, Room room, String talk, ObjectNode json, Replica replica) {
     Chairs chairs = new Chairs(replica.history(), room, talk);
     Stage stage = stages.of(chairs);
     if (stage == null) return false;
     json.put("room_id", Ids.room(room.id()));
     json.setAll(new StageJson(stage, chairs, cache.names()).forScreen());
+    ScreenJson.addDropped(json, stage, link.seen());
     OrderKey decision = stage.lastDecision();
     if (decision == null) return true;
     json.put("decided", PageTokens.orderKey(decision));

@@ -55,7 +55,7 @@ public final class HallTalks {
               millisOf(fields.text("start")),
               millisOf(fields.text("end")));
       talksByHall.computeIfAbsent(fields.text("hall"), same -> new ArrayList<>()).add(talk);
-    } catch (MatrixError | DateTimeException unreadable) {
+    } catch (MatrixError | DateTimeException | ArithmeticException unreadable) {
       // Any organiser can write such a setting by hand. It must not blank every hall's screen.
     }
   }

@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
  * Names the act by which events are withdrawn. A client asks its next host whether that holds the
  * act, and so can tell one that is behind from one that knows better.
  */
-final class LastSanction {
+public final class LastSanction {
   private LastSanction() {}
 
   /** Of the acts that could bring these verdicts on these authors, the last to arrive. */
-  static @Nullable EventId behind(Map<EventId, Verdict> withdrawn, Room room, Replica replica) {
+  public static @Nullable EventId behind(Map<EventId, Verdict> withdrawn, Room room, Replica replica) {
     Set<UserId> authors = new HashSet<>();
     for (EventId each : withdrawn.keySet()) authors.add(each.author());
     List<Placed> acts = new ArrayList<>(replica.history().stateEvents(room.id()));
