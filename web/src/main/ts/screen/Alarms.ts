@@ -21,7 +21,8 @@ const isSame = (one: Alarm, other: Alarm) => one.wordings.some((id) => other.wor
 
 /** What a host would say that held the events behind both. */
 function merged(kept: Alarm, told: Alarm): Alarm {
-  const last = told.order > kept.order || (told.order === kept.order && !told.wording) ? told : kept;
+  const last =
+    told.order > kept.order || (told.order === kept.order && !told.wording) ? told : kept;
   if (!kept.wording || !told.wording) return last;
   const words = kept.wording === told.wording || latestOf(told) > latestOf(kept) ? told : kept;
   return { ...words, pin: last.pin, order: last.order };
@@ -58,7 +59,8 @@ export class Alarms {
       const hasDeletedEdit = this.undone.has(each.edit ?? "");
       if (hasDeletedEdit && same.some(({ order }) => each.order <= order)) continue;
       const knowsBetter = (kept: Alarm) =>
-        idsOf(kept).every(standing.holds) && (each.order >= kept.order || this.undone.has(kept.pin));
+        idsOf(kept).every(standing.holds) &&
+        (each.order >= kept.order || this.undone.has(kept.pin));
       const word = same.reduce((all, kept) => (knowsBetter(kept) ? all : merged(kept, all)), each);
       const wordings = [...new Set([each, ...same].flatMap((it) => it.wordings))];
       this.kept = [...this.kept.filter((kept) => !same.includes(kept)), { ...word, wordings }];
@@ -69,7 +71,8 @@ export class Alarms {
   /** Those of which a host holds all, and says nothing: their room is the announcements no more. */
   dropUntold(told: Alarm[], { holds }: Standing) {
     this.kept = this.kept.filter(
-      (kept) => !kept.wording || !idsOf(kept).every(holds) || told.some((each) => isSame(each, kept)),
+      (kept) =>
+        !kept.wording || !idsOf(kept).every(holds) || told.some((each) => isSame(each, kept)),
     );
   }
 

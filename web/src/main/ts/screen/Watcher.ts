@@ -40,7 +40,8 @@ export class Watcher {
       const host = this.host.value;
       const answer = await this.ask(host);
       if (this.isOver()) return;
-      if (host === this.host.value) this.present = answer instanceof Error ? undefined : answer.view;
+      if (host === this.host.value)
+        this.present = answer instanceof Error ? undefined : answer.view;
       if (!(answer instanceof Error)) {
         heardAt = Date.now();
         this.shown.take(answer, heardAt);
@@ -64,7 +65,12 @@ export class Watcher {
   private async ask(host: string): Promise<Answer | Error> {
     const body = { link: this.link, seen: this.shown.seenFor(host) };
     try {
-      const view = await callUnlessSilent<View>(PATIENCE_MILLIS, "POST", `${host}${HARBOR}/screen`, { body });
+      const view = await callUnlessSilent<View>(
+        PATIENCE_MILLIS,
+        "POST",
+        `${host}${HARBOR}/screen`,
+        { body },
+      );
       const answer = { host, seen: body.seen, view };
       this.shown.hear(answer);
       if (!this.isOver()) this.view.value = this.shown.view;
@@ -101,7 +107,8 @@ export class Watcher {
     const tryHost = async (host: string) => {
       const answer = await this.ask(host);
       if (answer instanceof Error || isWell(this.present)) return;
-      if (isBetter(answer.view, this.present)) [this.present, this.host.value] = [answer.view, host];
+      if (isBetter(answer.view, this.present))
+        [this.present, this.host.value] = [answer.view, host];
     };
     await Promise.all([...[...hosts].map(tryHost), pause(SURVEY_GAP_MILLIS)]);
     this.isSurveying = false;

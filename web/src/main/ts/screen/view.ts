@@ -71,7 +71,11 @@ export class Shown {
   /** The events to ask that host about. */
   seenFor(host: string): string[] {
     const items = itemsOf(this.stage);
-    const stage = [...this.decisions.slice(0, DECISIONS_MAX), ...items, ...this.dropped.doubtsOn(items)];
+    const stage = [
+      ...this.decisions.slice(0, DECISIONS_MAX),
+      ...items,
+      ...this.dropped.doubtsOn(items),
+    ];
     return [...new Set([...stage, ...this.alarms.idsFor(host)])].slice(0, SEEN_MAX);
   }
 
@@ -94,7 +98,8 @@ export class Shown {
     const isBehind = lacked.length > 0 && last.talk === next.talk;
     const reopens = last.poll?.closed && last.poll.event_id === next.poll?.event_id;
     if (!isBehind) this.stage = next;
-    else if (nowMillis >= this.holdsUntil) this.stage = reopens ? { ...next, poll: last.poll } : next;
+    else if (nowMillis >= this.holdsUntil)
+      this.stage = reopens ? { ...next, poll: last.poll } : next;
   }
 }
 

@@ -389,7 +389,8 @@ function stage(t: TestContext) {
     log: { nameOf: () => undefined, bar: async () => true, unbar: async () => {} },
   };
   const outbox = new Outbox(new Shelf(memoryStorage(), ""), request, { signer });
-  const react = (key: string, target: string) => outbox.add("!room", { kind: "react", key, target });
+  const react = (key: string, target: string) =>
+    outbox.add("!room", { kind: "react", key, target });
   return { wait, host, outbox, react, sent: () => order.flatMap(({ what }) => what ?? []) };
 }
 

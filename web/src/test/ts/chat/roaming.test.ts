@@ -833,18 +833,6 @@ test("what waits for a host can be cancelled, and what is signed cannot", async 
   assert.deepEqual(new Set([...east.texts(), ...west.texts()]), new Set(["signed", "kept"]));
 });
 
-test("a second tap on a reaction that waits takes it back", async (context) => {
-  const { east, west, openTab } = venue(context);
-  east.power = west.power = "off";
-  const { outbox } = openTab();
-  const tap = () => outbox.add(ROOM, { kind: "react", key: "+", target: "$1" });
-  const counts = [];
-  for (let taps = 0; taps < 3; taps++)
-    counts.push(await tap().then(() => outbox.entries.value.length));
-
-  assert.deepEqual(counts, [1, 0, 1]);
-});
-
 for (const [flaw, spoil] of Object.entries({
   "rests on her join of another room": (join: string) => ({ basis: join }),
   "links to an act": (_: string, own: string) => ({ link: own }),

@@ -21,7 +21,15 @@ const lastOf = (held: Event[], of: string, ...kinds: Event["kind"][]) =>
 function answerOf(events: Iterable<Event>, seen: string[] = [], fitness = 4): View {
   const held = [...events].sort((a, b) => (a.id < b.id ? -1 : 1));
   const lacks = seen.filter((id) => !held.some((each) => each.id === id));
-  const view: View = { fitness, lacks, questions: [], urgent: [], ended: [], undone: {}, rests_on: [] };
+  const view: View = {
+    fitness,
+    lacks,
+    questions: [],
+    urgent: [],
+    ended: [],
+    undone: {},
+    rests_on: [],
+  };
   for (const { id, kind } of held.filter((each) => each.id === each.of)) {
     const deletion = lastOf(held, id, "delete");
     if (kind === "raise") {
@@ -124,7 +132,8 @@ for (let seed = 1; seed <= 20; seed++)
       else if (move === 4) host.fitness = 2 + random(3);
       else if (move === 5) write(at, "raise", random(3) ? undefined : any(ended)?.wordings[0]);
       else if (move === 6) write(at, "approve");
-      else if (move < 10 && alarm) write(at, (["edit", "end", "delete"] as const)[move - 7]!, alarm);
+      else if (move < 10 && alarm)
+        write(at, (["edit", "end", "delete"] as const)[move - 7]!, alarm);
       else if (question) write(at, move === 10 ? "aside" : "delete", question);
 
       const millis = any([TICK_MILLIS, 2_000, 10_000, 35_000])!;

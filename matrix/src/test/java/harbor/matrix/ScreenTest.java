@@ -53,7 +53,8 @@ class ScreenTest {
 
   @Test
   void aTalkInAnAbsurdYearHidesNeitherAnAlarmNorAnotherTalk() {
-    String talk = "{\"room\":\"%s\",\"title\":\"%s\",\"hall\":\"%s\",\"start\":\"%4$s\",\"end\":\"%4$s\"}";
+    String talk =
+        "{\"room\":\"%s\",\"title\":\"%s\",\"hall\":\"%s\",\"start\":\"%4$s\",\"end\":\"%4$s\"}";
     String far = talk.formatted(room, "Far", "Hall B", "+999999999-05-01T10:00:00Z");
     String near = talk.formatted(room, "Near", "Hall A", "2999-05-01T10:00:00Z");
     olga.does(room, new Action.Configure(Schedule.TALK + "0123456789ab", far));

@@ -142,7 +142,8 @@ final class ScreenApi {
     return null;
   }
 
-  private boolean addHall(Link link, String hall, Room announcements, ObjectNode json, Replica replica) {
+  private boolean addHall(
+      Link link, String hall, Room announcements, ObjectNode json, Replica replica) {
     long nowMillis = replica.venueMillis();
     HallTalks.Talk talk = hallsOf(announcements, replica).shownIn(hall, nowMillis);
     json.put("hall", hall);

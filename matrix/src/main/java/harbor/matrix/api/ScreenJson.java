@@ -39,7 +39,9 @@ final class ScreenJson {
         alarm.put("wording", Ids.event(each.id())).put("body", each.text());
         Placed edit = each.message().edit();
         if (edit != null)
-          alarm.put("edit", Ids.event(edit.id())).put("edit_order", PageTokens.orderKey(edit.key()));
+          alarm
+              .put("edit", Ids.event(edit.id()))
+              .put("edit_order", PageTokens.orderKey(edit.key()));
         for (EventId id : news.editsOf(each.id())) addIfUndone(json, id, replica);
       }
       List<UrgentAnnouncement.Ended> ended = UrgentAnnouncement.endedIn(news, replica);
@@ -81,7 +83,8 @@ final class ScreenJson {
 
   private static void addIfUndone(ObjectNode json, EventId id, Replica replica) {
     Placed placed = replica.history().placed(id);
-    Room room = placed == null || placed.room().equals(EventId.VENUE) ? null : replica.room(placed.room());
+    Room room =
+        placed == null || placed.room().equals(EventId.VENUE) ? null : replica.room(placed.room());
     if (placed == null || room == null || room.joinRule() != JoinRule.PUBLIC) return;
     Entry entry = room.entry(placed);
     if (entry.redaction() != null) putUndone(json, id, entry.redaction().id());

@@ -24,7 +24,8 @@ public final class LastSanction {
   private LastSanction() {}
 
   /** Of the acts that could bring these verdicts on these authors, the last to arrive. */
-  public static @Nullable EventId behind(Map<EventId, Verdict> withdrawn, Room room, Replica replica) {
+  public static @Nullable EventId behind(
+      Map<EventId, Verdict> withdrawn, Room room, Replica replica) {
     Set<UserId> authors = new HashSet<>();
     for (EventId each : withdrawn.keySet()) authors.add(each.author());
     List<Placed> acts = new ArrayList<>(replica.history().stateEvents(room.id()));
