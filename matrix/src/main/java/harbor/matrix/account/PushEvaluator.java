@@ -1,6 +1,7 @@
 package harbor.matrix.account;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import harbor.matrix.session.PushRules;
 import harbor.matrix.view.Glob;
 import harbor.room.TextFolding;
 import java.util.ArrayList;

@@ -3,11 +3,12 @@ package harbor.matrix.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import harbor.matrix.account.PushRules;
+import harbor.matrix.account.PushEvaluator;
 import harbor.matrix.http.Call;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.session.AccountData.Item;
+import harbor.matrix.session.PushRules;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -15,6 +16,9 @@ import java.util.function.Function;
 /** Reading and changing which events notify the user. */
 final class PushRulesApi {
   private static final String RULE = "/pushrules/global/:kind/:rule";
+
+  /** Each may be tried on every unread event, on the node's thread. */
+  private static final int RULES_MAX = 128;
 
   private final AccountApi account;
 
@@ -46,15 +50,20 @@ final class PushRulesApi {
     Fields body = call.body();
     return account.update(
         exchange,
-        (replica, own) ->
-            own.pushRules()
-                .put(
-                    call.path("kind"),
-                    call.path("rule"),
-                    body,
-                    call.query("before"),
-                    call.query("after"),
-                    replica.venueMillis()));
+        (replica, own) -> {
+          PushRules rules = own.pushRules();
+          List<Item> entries =
+              rules.put(
+                  call.path("kind"),
+                  call.path("rule"),
+                  body,
+                  call.query("before"),
+                  call.query("after"),
+                  replica.venueMillis());
+          if (new PushEvaluator(rules).size() > RULES_MAX)
+            throw MatrixError.tooLarge("There are too many push rules.");
+          return entries;
+        });
   }
 
   private CompletableFuture<JsonNode> remove(Exchange exchange) {

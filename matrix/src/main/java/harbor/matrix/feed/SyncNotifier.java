@@ -2,8 +2,8 @@ package harbor.matrix.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import harbor.matrix.account.PushRules;
 import harbor.matrix.session.AccountData;
+import harbor.matrix.session.PushRules;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.ReadCache;
 import harbor.node.Listener;

@@ -3,9 +3,7 @@ package harbor.matrix.session;
 import static harbor.matrix.session.AccountData.GLOBAL;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import harbor.matrix.account.PushRules;
 import harbor.matrix.account.Receipts;
-import harbor.matrix.account.Tags;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.own.Choices;
 import harbor.matrix.session.AccountData.Item;

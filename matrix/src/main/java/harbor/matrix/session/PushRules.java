@@ -1,4 +1,4 @@
-package harbor.matrix.account;
+package harbor.matrix.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,9 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
-import harbor.matrix.session.AccountData;
 import harbor.matrix.session.AccountData.Item;
-import harbor.matrix.view.Ids;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,12 +30,10 @@ public final class PushRules {
   public static final String SCOPE = "rules";
 
   /** In the order in which they are tried. */
-  static final List<String> KINDS = List.of("override", "content", "room", "sender", "underride");
+  public static final List<String> KINDS =
+      List.of("override", "content", "room", "sender", "underride");
 
-  static final String MASTER = ".m.rule.master";
-
-  /** Each may be tried on every unread event, on the node's thread. */
-  private static final int RULES_MAX = 128;
+  public static final String MASTER = ".m.rule.master";
 
   /**
    * The specification's rules for the kinds of event that Harbor has. Edits are silenced before
@@ -147,7 +143,8 @@ public final class PushRules {
   }
 
   private static ObjectNode defaults(UserId user) {
-    String text = DEFAULTS.replace("USER", Ids.user(user)).replace("LOCALPART", user.toString());
+    String text =
+        DEFAULTS.replace("USER", "@LOCALPART:harbor").replace("LOCALPART", user.toString());
     ObjectNode kinds = Json.parse(text.getBytes(UTF_8)).copy();
     for (JsonNode rules : kinds) {
       for (JsonNode rule : rules)
@@ -219,8 +216,6 @@ public final class PushRules {
     if (before != null) index = indexOfOwn(kind, before);
     else if (after != null) index = indexOfOwn(kind, after) + 1;
     rules.insert(index, rule);
-    if (new PushEvaluator(this).size() > RULES_MAX)
-      throw MatrixError.tooLarge("There are too many push rules.");
     return keepsItsRank ? List.of(entryOf(kind, rule)) : rank(kind, rule, millis);
   }
 

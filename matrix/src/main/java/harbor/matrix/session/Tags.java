@@ -1,4 +1,4 @@
-package harbor.matrix.account;
+package harbor.matrix.session;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
