@@ -13,6 +13,7 @@ const TABLES = [
   // Before the outbox, or what is signed already could be signed again.
   ["", "name"],
   ["/outbox", "id"],
+  ["/readers", "room"],
 ] as const;
 
 /** Each secret is used once. */
@@ -106,7 +107,7 @@ export class Lockers {
   private async putBack(user: string, { items, tables }: Belongings) {
     for (const [i, { table, keyOf }] of this.tablesOf(user).entries()) {
       const present = new Set((await table.all()).map(keyOf));
-      await table.put(tables[i]!.filter((row) => !present.has(keyOf(row))));
+      await table.put((tables[i] ?? []).filter((row) => !present.has(keyOf(row))));
     }
     const shelf = this.everyone.within(user);
     for (const [name, value] of items)

@@ -13,6 +13,7 @@ import { type Condition, Homes } from "./homes";
 import type { Shelf } from "../model/Shelf";
 import { type Line, SLOW_HEARTBEAT_MILLIS } from "../model/stream";
 import type { Told } from "../sealing/Auditor";
+import type { LoneKey } from "../sealing/Sealer";
 import { provesEnd } from "./ending";
 import { BadDraft } from "./drafts";
 import { intentsOf } from "./intents";
@@ -162,6 +163,10 @@ export class Hosts {
   /** See `Sealer.grant`. */
   grant(room: string, grants: Told["grants"]) {
     return this.atOneHost((send) => this.signer.sealer.grant(send, room, grants));
+  }
+
+  inherit(room: string, key: LoneKey) {
+    return this.atOneHost((send) => this.signer.sealer.inherit(send, room, key));
   }
 
   /** One request may be several exchanges, and all must go to the same host. */

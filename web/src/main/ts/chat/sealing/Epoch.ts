@@ -16,6 +16,7 @@ const [SHARE, POST] = [0xfd, 0xfe];
 const FIRST_BLOCK = Uint8Array.of(1);
 export const SECRET_BYTES = 16;
 const [NONCE_BYTES, WRAP_BYTES, WRAPS_MAX] = [12, 64, 128];
+const NO_AUDIENCE = "00".repeat(ID_BYTES);
 /** More keys than this under one device's name overdraw its badge. */
 const WRAPS_TRIED_MAX = 4;
 
@@ -98,8 +99,13 @@ export class Epoch {
   }
 
   /** @param digest the id of the post, if the secret is the key of one */
-  grantTo(devices: Enrolled[], digest = "00".repeat(ID_BYTES)): Uint8Array {
+  grantTo(devices: Enrolled[], digest = NO_AUDIENCE): Uint8Array {
     return this.sharesFor({ digest, invited: [], devices })[0]!;
+  }
+
+  /** The grant by which a browser's new device takes over a secret, and whom that is owed to. */
+  handOverTo(heir: Enrolled, invited: number[]): Uint8Array {
+    return this.sharesFor({ digest: NO_AUDIENCE, invited, devices: [heir] })[0]!;
   }
 
   /** The body for a post whose `after` names this share. */

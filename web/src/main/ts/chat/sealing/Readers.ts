@@ -1,17 +1,21 @@
 import { computed, signal } from "@preact/signals";
 import { HARBOR } from "../../common/api";
 import { orderOf, type RoomEvent } from "../model/events";
-import { isFinal, pauseAfter, type Request, roomPath } from "../model/requests";
+import { isFinal, pause, pauseAfter, type Request, roomPath } from "../model/requests";
 import type { Session } from "../model/Session";
 import type { Shelf } from "../model/Shelf";
-import { hashOf } from "../roaming/drafts";
+import { type Table, tableOf } from "../model/Table";
+import { BadDraft, hashOf } from "../roaming/drafts";
 import { numberOf, userOf } from "../roaming/intents";
 import { invitersIn, type Told, type Writing } from "./Auditor";
 import { readEnrolment } from "./devices";
 import { Grounds } from "./Grounds";
-import type { Witness } from "./Sealer";
+import type { LoneKey, Witness } from "./Sealer";
 
-const TRIES_MAX = 8;
+/** No sync tells of a new device, so a writer asks while one is awaited. */
+const AWAIT_MILLIS = 10_000;
+/** Each makes the page leave its host. */
+const BAD_ANSWERS_MAX = 8;
 const WRITINGS_MAX = 32;
 
 export interface ReadingDevice {
@@ -29,6 +33,8 @@ export interface Arrival extends ReadingDevice {
 }
 
 interface Known {
+  /** Counts the changes, so that the newer of two copies can be told. */
+  edition?: number;
   isSealed?: boolean;
   digest?: string;
   grounds?: string[];
@@ -43,11 +49,20 @@ interface Known {
   sanctions?: Record<string, string>;
   revoked: string[];
   writings?: Writing[];
+  loneKeys?: LoneKey[];
+}
+
+export interface SavedReaders {
+  room: string;
+  known: Known;
 }
 
 const NOTHING: Known = { devices: [], seen: {}, news: [], departures: {}, revoked: [] };
 
-/** Whether a room is sealed, and who reads it. It is kept, so that no later host can take it back. */
+/**
+ * Whether a room is sealed, who reads it, and what this browser owes them. It is kept, so that no
+ * later host can take it back: on the shelf for other tabs, and in a table, which survives a kill.
+ */
 export class Readers implements Witness {
   private readonly known = signal(NOTHING);
   readonly isSealed = computed(() => this.known.value.isSealed === true);
@@ -59,15 +74,29 @@ export class Readers implements Witness {
     return devices.length === 1 ? invited.filter((user) => !this.hasGone(user)) : [];
   });
   private asking: "no" | "yes" | "again" = "no";
+  private isAwaiting = false;
   private readonly grounds: Grounds | undefined;
+  readonly restored: Promise<void>;
 
   constructor(
     private readonly room: string,
     private readonly session: Session,
     private readonly shelf: Shelf,
+    private readonly table: Table<SavedReaders> | undefined = session.hosts &&
+      tableOf(`harbor/${session.user}/readers`, "room"),
   ) {
     this.grounds = session.hosts && new Grounds(room, session.hosts.signer);
     this.reload();
+    this.restored = this.restore().catch(() => {});
+  }
+
+  /** Members' events that come meanwhile are not lost, since `exclusions` notes them again. */
+  private async restore() {
+    const onShelf = this.known.peek().edition ?? 0;
+    const known = (await this.table?.all(this.room))?.[0]?.known;
+    const edition = known?.edition ?? 0;
+    if (edition > onShelf)
+      this.change({ ...known, edition: edition + (this.known.peek().edition ?? 0) });
   }
 
   /** Another tab may have changed the shelf. */
@@ -162,30 +191,63 @@ export class Readers implements Witness {
     for (const [user, [, order]] of Object.entries(departures))
       goneAt[numberOf(user)] = Math.max(goneAt[numberOf(user)] ?? 0, timeIn(order));
     this.change({ writings: [...writings, { ...writing, gone, goneAt }].slice(-WRITINGS_MAX) });
+    void this.awaitDevices();
   }
 
   writingUnder(epoch: string): Writing | undefined {
     return this.known.peek().writings?.find((each) => each.epoch === epoch);
   }
 
+  keepLoneKey(key: LoneKey): Promise<unknown> {
+    const others = this.known.peek().loneKeys?.filter(({ epoch }) => epoch !== key.epoch) ?? [];
+    return this.change({ loneKeys: [...others, key] });
+  }
+
+  /** A secret that nobody is owed any more is forgotten, so that no badge can open it later. */
+  noteGranted(epoch: string, users: number[]) {
+    const loneKeys = this.known
+      .peek()
+      .loneKeys?.map((key) =>
+        key.epoch === epoch
+          ? { ...key, owed: key.owed.filter((user) => !users.includes(user)) }
+          : key,
+      )
+      .filter(({ owed }) => owed.length > 0);
+    this.change({ loneKeys });
+  }
+
   dismissNews() {
     this.change({ news: [] });
   }
 
-  /** Asks the node who reads the room now, and signs the grants that this browser owes. */
+  /** Asks the node who reads the room now, and signs the grants that this browser owes, however long that takes. */
   async refresh() {
     if (this.asking !== "no") return void (this.asking = "again");
-    for (let failures = 0; failures < TRIES_MAX && this.isMember();) {
+    for (let failures = 0, bad = 0; bad < BAD_ANSWERS_MAX && this.isMember();) {
       this.asking = "yes";
       try {
         await this.ask();
         if (this.asking === "yes") break;
       } catch (failure) {
-        if (isFinal(failure) && failure.status !== 409) break;
+        if (isRefused(failure)) break;
+        if (failure instanceof BadDraft) bad++;
         await pauseAfter(failure, failures++);
       }
     }
     this.asking = "no";
+    void this.awaitDevices();
+  }
+
+  /** Asks again later, if this browser has written for someone who has no device. */
+  private async awaitDevices() {
+    const { writings, devices, invited = [] } = this.known.peek();
+    const isAwaited = (user: string) =>
+      !this.hasGone(user) && !devices.some((each) => each.user === user);
+    if (this.isAwaiting || !writings || !this.isMember() || !invited.some(isAwaited)) return;
+    this.isAwaiting = true;
+    await pause(AWAIT_MILLIS);
+    this.isAwaiting = false;
+    await this.refresh();
   }
 
   private isMember(): boolean {
@@ -193,18 +255,37 @@ export class Readers implements Witness {
   }
 
   private async ask() {
+    await this.restored;
+    for (const { epoch, owed } of this.known.peek().loneKeys ?? [])
+      this.noteGranted(
+        epoch,
+        owed.filter((user) => this.hasGone(userOf(user))),
+      );
+    for (const key of this.known.peek().loneKeys ?? [])
+      await this.session.hosts
+        ?.inherit(this.room, key)
+        .catch((failure) => isRefused(failure) || Promise.reject(failure));
     const told = await this.askHost(this.session.request, { digest: this.digest });
     if (!told.unchanged) this.take(told);
     if (told.grants.length > 0) await this.session.hosts?.grant(this.room, told.grants);
   }
 
-  private change(change: Partial<Known>) {
+  /** Ends when the change is on the disk. */
+  private async change(change: Partial<Known>) {
     const next = { ...this.known.peek(), ...change };
     if (JSON.stringify(next) === JSON.stringify(this.known.peek())) return;
+    next.edition = (next.edition ?? 0) + 1;
     this.known.value = next;
     this.shelf.put("readers", next);
+    await this.restored;
+    if (!this.session.isStopped)
+      await this.table?.put([{ room: this.room, known: this.known.peek() }]).catch(() => {});
   }
 }
+
+/** A host that is behind, full or failing may yet answer. */
+const isRefused = (failure: unknown) =>
+  isFinal(failure) && failure.status !== 409 && failure.status < 500;
 
 const timeIn = (order: string) => parseInt(order.slice(0, 16), 16);
 

@@ -18,8 +18,25 @@ import { Keys } from "./Keys";
 /** In a request for a draft: the key share that it is to need, or the room's creation for none. */
 const SHARE = "chat.harbor.share";
 
+/**
+ * The secret of an epoch that no other device has, so that only this browser has written under it.
+ * It is kept until it has been granted to all whom it is for, since a sign-out deletes the device.
+ */
+export interface LoneKey {
+  epoch: string;
+  secret: string;
+  share: string;
+  /** The device of this browser that a share or grant gives it to. */
+  holder: string;
+  invited: number[];
+  /** Those of them who have had no grant. */
+  owed: number[];
+}
+
 /** What the page knows of a room's readers, whatever its present host does. */
 export interface Witness {
+  /** Ends once all that earlier pages knew has been read from the disk. */
+  readonly restored: Promise<void>;
   /** The `departures`, `sanctions` and `revoked` of a request for the audience. */
   exclusions(): { revoked: string[] };
   /** Of the audience that was last shown. */
@@ -29,6 +46,8 @@ export interface Witness {
   showsAsGone(user: string): boolean;
   take(told: Told): void;
   noteWriting(writing: Writing): void;
+  keepLoneKey(key: LoneKey): Promise<unknown>;
+  noteGranted(epoch: string, users: number[]): void;
   writingUnder(epoch: string): Writing | undefined;
 }
 
@@ -136,11 +155,26 @@ export class Sealer {
         : epoch.grantTo(devices);
       if (devices.length > 0 || enrolments.length === 0)
         await this.publish(send, room, body, follows);
+      if (!own)
+        this.witnessOf(room).noteGranted(
+          epoch.id,
+          devices.map(({ user }) => user),
+        );
     }
+  }
+
+  /** Makes this device the holder of a key that an earlier sign-in in this browser has left. */
+  async inherit(send: Request, room: string, key: LoneKey) {
+    const holder = textOf(this.keys.device);
+    if (key.holder === holder) return;
+    const grant = new Epoch(room, fromBase64(key.secret)).handOverTo(this.keys.device, key.invited);
+    await this.publish(send, room, grant, key.share);
+    await this.witnessOf(room).keepLoneKey({ ...key, holder });
   }
 
   private async epochIn(send: Request, room: string, seen: unknown): Promise<Current> {
     const witness = this.witnessOf(room);
+    await witness.restored;
     const exclusions = JSON.stringify(witness.exclusions());
     const last = [this.current.get(room)].find((each) => each?.exclusions === exclusions);
     const inUse = last?.digest === witness.digest ? last : undefined;
@@ -173,6 +207,15 @@ export class Sealer {
         Object.entries(told.gone_at ?? {}).map(([user, time]) => [numberOf(user), time]),
       ),
     });
+    if (audience.devices.length === 1 && audience.invited.length > 0)
+      await witness.keepLoneKey({
+        epoch: epoch.id,
+        secret: toBase64(epoch.secret),
+        share,
+        holder: textOf(this.keys.device),
+        invited: audience.invited,
+        owed: audience.invited,
+      });
     const current = { epoch, share, exclusions, digest: told.digest };
     this.current.set(room, current);
     return current;

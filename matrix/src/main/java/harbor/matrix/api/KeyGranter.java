@@ -12,10 +12,10 @@ import harbor.room.Change;
 import harbor.room.Refused;
 import harbor.room.Room;
 import harbor.room.event.Device;
-import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
+import harbor.room.event.SignOut;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
@@ -68,8 +68,9 @@ final class KeyGranter implements Listener {
   @Override
   public void placed(Placed placed) {
     if (placed.kind() == Kind.JOIN || KeyShare.is(placed)) schedule(placed.room());
-    if (replica == null || !(placed.event() instanceof Enrolment enrolment)) return;
-    replica.history().roomsConcerning(enrolment.author()).forEach(this::schedule);
+    boolean changesDevices = placed.kind() == Kind.ENROLMENT || SignOut.is(placed.event());
+    if (replica != null && changesDevices)
+      replica.history().roomsConcerning(placed.id().author()).forEach(this::schedule);
   }
 
   @Override

@@ -27,6 +27,8 @@ import java.util.TreeSet;
  * @param digest differs for any other readers, devices or revocations.
  * @param devices by user, and then by id
  * @param readers all who have joined or are invited
+ * @param invited the readers to whom an epoch is still to be granted: those who have not joined,
+ *     and members who have no device
  * @param revoked the devices of present and former members that are left out for either reason
  */
 public record Audience(
@@ -76,7 +78,7 @@ public record Audience(
               && invitations.admit(member.user())
               && !without.users().contains(member.user());
       if (reads) readers.add(member.user());
-      if (reads && isInvited) invited.add(member.user());
+      int devicesBefore = devices.size();
       for (Enrolment each : store.enrolmentsOf(member.user())) {
         if (history.isRevoked(each.device())
             || signOuts.includes(each.device())
@@ -87,6 +89,8 @@ public record Audience(
           grounds.add(each.id());
         }
       }
+      boolean isAway = devices.size() == devicesBefore && !history.isBadgeRevoked(member.user());
+      if (reads && (isInvited || isAway)) invited.add(member.user());
     }
     // A device that this node has never heard of may have been granted the last epoch's secret.
     for (Placed each : store.revocations())

@@ -13,6 +13,7 @@ import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.limit.Allowance;
+import harbor.room.seal.KeyNeeds.Basis;
 import harbor.room.seal.KeyNeeds.Need;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Late keys. Whoever writes to someone who is invited may not know the device with which they will
  * join. Any device that was given the epoch's secret then grants it to that one. The writer does
- * not wait for the join.
+ * not wait for the join. A member who has signed out of all her devices is owed the secret in the
+ * same way.
  */
 public final class KeyGrants {
   /** Of each author's epochs in a room, only so many of the latest are still granted. */
@@ -86,8 +88,13 @@ public final class KeyGrants {
     if (survey == null) return;
     KeyShare share = KeyShare.in(placed);
     if (share != null && share.isPostKeyIn(placed)) return;
-    if (share != null && share.header().isGrant()) survey.ungranted.remove(share.header().epoch());
-    else surveys.remove(placed.room());
+    if (share == null || !share.header().isGrant()) {
+      surveys.remove(placed.room());
+      return;
+    }
+    survey.ungranted.remove(share.header().epoch());
+    DeviceId granter = placed.roomEvent().device();
+    if (share.lists(granter)) survey.settled.remove(granter);
   }
 
   /** A browser may bring a post long after it was signed. */
@@ -134,14 +141,15 @@ public final class KeyGrants {
       for (ShareSummary part : epoch.parts()) followed.add(part.id);
       boolean isVoid = history.isVoid(last.id);
       if (epoch.needs().isEmpty() && !isVoid) continue;
-      if (!KeyNeeds.listsAny(epoch.parts(), Set.of(granter))) continue;
-      boolean hasWritten = shares.hasWrittenUnder(granter, room.id(), last.id);
+      boolean isHeir = !inherited(granter, room.id(), last).isEmpty();
+      if (!isHeir && !KeyNeeds.listsAny(epoch.parts(), Set.of(granter))) continue;
+      boolean hasWritten = isHeir || shares.hasWrittenUnder(granter, room.id(), last.id);
       if (isOptional && !hasWritten) continue;
       // A grant may be rubbish, so whoever wrote under the epoch relies on nobody else's.
       List<Enrolment> devices =
           survey.devicesIn(
               unmet(
-                  hasWritten ? epoch.needs() : survey.ungranted(epoch),
+                  hasWritten ? withFirstComers(epoch, room.id()) : survey.ungranted(epoch),
                   room.id(),
                   last.epoch,
                   grant -> granter.equals(grant.author)));
@@ -152,7 +160,7 @@ public final class KeyGrants {
               && shares.grantsBy(granter, room.id()).stream()
                   .noneMatch(grant -> grant.epoch.equals(last.epoch));
       if (devices.isEmpty() && !mustRetain) continue;
-      for (Placed source : sourcesOf(granter, epoch))
+      for (Placed source : sourcesOf(granter, room.id(), epoch))
         due.add(new Due(source, last.id, devices, epoch.invitations(), null));
     }
     due.addAll(postKeysDue(granter, survey));
@@ -172,16 +180,45 @@ public final class KeyGrants {
         List<Enrolment> devices = survey.devicesIn(lackingPostKey(missed, survey.room, post.id()));
         Placed placed = devices.isEmpty() ? null : history.placed(post.id());
         if (placed == null || placed.event().isStub()) continue;
-        for (Placed source : sourcesOf(writer, epoch))
+        for (Placed source : sourcesOf(writer, survey.room, epoch))
           due.add(new Due(source, post.id(), devices, missed.invitations(), placed));
       }
     }
     return due;
   }
 
-  private List<Placed> sourcesOf(DeviceId holder, KeyNeeds.OfEpoch epoch) {
+  /**
+   * A browser keeps a {@linkplain LoneKeys lone key} through a sign-out. Its next device grants
+   * that to itself, and so takes over what the writer owed.
+   */
+  private List<ShareSummary> inherited(DeviceId heir, EventId room, ShareSummary share) {
+    if (!share.author.user().equals(heir.user()) || !shares.loneIn(room).containsKey(share.id))
+      return List.of();
+    List<ShareSummary> grants = new ArrayList<>(shares.grantsTo(heir, room, share.epoch));
+    grants.removeIf(grant -> !grant.author.equals(heir));
+    return grants;
+  }
+
+  /**
+   * A writer repeats another's grant, but to no further device of someone who has had one. Or a
+   * badge would open what its owner had read before she signed out.
+   */
+  private List<Need> withFirstComers(KeyNeeds.OfEpoch epoch, EventId room) {
+    List<Need> needs = new ArrayList<>();
+    for (Need need : epoch.needs()) {
+      Set<DeviceId> given = new HashSet<>();
+      if (need.basis() == Basis.SUCCEEDED)
+        for (DeviceId each : need.devices())
+          if (!shares.grantsTo(each, room, epoch.last().epoch).isEmpty()) given.add(each);
+      needs.add(given.isEmpty() ? need : new Need(given, need.basis()));
+    }
+    return needs;
+  }
+
+  private List<Placed> sourcesOf(DeviceId holder, EventId room, KeyNeeds.OfEpoch epoch) {
     List<Placed> sources = new ArrayList<>();
-    for (ShareSummary part : epoch.parts()) {
+    List<ShareSummary> inherited = inherited(holder, room, epoch.last());
+    for (ShareSummary part : inherited.isEmpty() ? epoch.parts() : inherited.subList(0, 1)) {
       Placed source = part.lists(holder) ? history.placed(part.id) : null;
       if (source != null) sources.add(source);
     }
@@ -218,14 +255,15 @@ public final class KeyGrants {
     return unmet;
   }
 
-  /** Whether a device that has joined is yet to be granted the epoch of this share. */
+  /** Whether a member's device is yet to be granted the epoch of this share. */
   boolean isOwed(DeviceId device, Room room, List<Shares.Found> found) {
     List<ShareSummary> parts = Shares.summariesOf(found);
     if (!parts.get(0).invited().contains(device.user())) return false;
-    Set<DeviceId> joiners = surveyOf(room).needs.joinersOf(device.user(), parts.get(0).key);
-    return joiners.contains(device)
-        && !KeyNeeds.listsAny(parts, joiners)
-        && !isGranted(joiners, room.id(), parts.get(0).epoch, grant -> !grant.lists(device));
+    Need need = surveyOf(room).needs.ofInvitee(device.user(), parts.get(0).key);
+    return need.basis() != Basis.UNLISTED
+        && need.devices().contains(device)
+        && !KeyNeeds.listsAny(parts, need.devices())
+        && !isGranted(need.devices(), room.id(), parts.get(0).epoch, grant -> !grant.lists(device));
   }
 
   private List<Need> unmet(
@@ -311,7 +349,7 @@ public final class KeyGrants {
               last.id,
               same -> {
                 List<Need> open = unmet(epoch.needs(), room, last.epoch, this::isAccepted);
-                open.removeIf(Need::isWritersDuty);
+                open.removeIf(need -> need.basis() == Basis.UNLISTED);
                 return open;
               });
     }

@@ -11,7 +11,9 @@ import harbor.room.graph.Placed;
 import harbor.room.graph.SignOuts;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
+import harbor.room.state.Membership;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,10 +27,20 @@ final class KeyNeeds {
   /**
    * One user's devices. Once one of them has the secret no other is owed it, or whoever copies a
    * badge could get old keys by signing another join.
-   *
-   * @param isWritersDuty whether only a device that wrote under the epoch is to grant it
    */
-  record Need(Set<DeviceId> devices, boolean isWritersDuty) {}
+  record Need(Set<DeviceId> devices, Basis basis) {}
+
+  /** Why these devices stand for their user. */
+  enum Basis {
+    /** They have signed her joins. Any holder of the secret grants it to them. */
+    JOINED,
+    /** None that signed her joins is left, so these are all that she has ever had. */
+    SUCCEEDED,
+    /**
+     * She has not joined, or is in no share. Only a device that wrote under the epoch grants it.
+     */
+    UNLISTED
+  }
 
   /**
    * @param invitations of those whom the epoch overlooked, an inviter before her guests
@@ -52,6 +64,7 @@ final class KeyNeeds {
   private final SignOuts signOuts;
   private final Map<UserId, List<Placed>> joinsAndDepartures = new HashMap<>();
   private final Map<UserId, Set<DeviceId>> devicesOfInvited = new HashMap<>();
+  private final Map<UserId, Set<DeviceId>> devicesEver = new HashMap<>();
   private final Set<DeviceId> readers = new HashSet<>();
 
   /** The readers' invitations. */
@@ -70,12 +83,16 @@ final class KeyNeeds {
             .add(each);
     }
     laterFirst.sort(Comparator.comparing(Placed::key).reversed());
-    for (UserId user : audience.invited()) devicesOfInvited.put(user, new HashSet<>());
+    for (UserId user : audience.invited())
+      if (room.membership(user) == Membership.INVITED) devicesOfInvited.put(user, new HashSet<>());
     for (Enrolment each : audience.devices()) {
       readers.add(each.device());
       Set<DeviceId> devices = devicesOfInvited.get(each.author());
       if (devices != null) devices.add(each.device());
     }
+    for (Collection<DeviceId> devices : List.of(readers, audience.revoked()))
+      for (DeviceId each : devices)
+        devicesEver.computeIfAbsent(each.user(), none -> new HashSet<>()).add(each);
   }
 
   OfEpoch of(List<ShareSummary> parts) {
@@ -88,7 +105,8 @@ final class KeyNeeds {
     for (UserId user : overlooked.keySet()) {
       Set<DeviceId> joiners = joinersOf(user, parts.get(0).key);
       // A member who had signed out is in no share either, and was not overlooked.
-      if (joiners.stream().noneMatch(signOuts::includes)) needs.add(new Need(joiners, true));
+      if (joiners.stream().noneMatch(signOuts::includes))
+        needs.add(new Need(joiners, Basis.UNLISTED));
     }
     needs.removeIf(
         need ->
@@ -115,12 +133,15 @@ final class KeyNeeds {
     return new OfPost(needs, proof);
   }
 
-  private Need ofInvitee(UserId user, OrderKey sealedAt) {
+  /** Of someone whom a share names as invited, or whom a post has missed. */
+  Need ofInvitee(UserId user, OrderKey sealedAt) {
     Set<DeviceId> joiners = joinersOf(user, sealedAt);
+    Set<DeviceId> beforeJoining = devicesOfInvited.get(user);
     // The writer may be gone for good by the time that the invitee joins.
-    return joiners.isEmpty()
-        ? new Need(devicesOfInvited.getOrDefault(user, Set.of()), true)
-        : new Need(joiners, false);
+    if (joiners.isEmpty() && beforeJoining != null) return new Need(beforeJoining, Basis.UNLISTED);
+    return joiners.stream().anyMatch(readers::contains)
+        ? new Need(joiners, Basis.JOINED)
+        : new Need(devicesEver.getOrDefault(user, Set.of()), Basis.SUCCEEDED);
   }
 
   private static Set<UserId> usersIn(List<ShareSummary> parts) {
@@ -138,7 +159,7 @@ final class KeyNeeds {
    * The devices that have signed the user's joins. Once she has come back, those of a stay that
    * ended before the epoch or post no longer count.
    */
-  Set<DeviceId> joinersOf(UserId user, OrderKey sealedAt) {
+  private Set<DeviceId> joinersOf(UserId user, OrderKey sealedAt) {
     Set<DeviceId> joiners = new HashSet<>();
     boolean hasEnded = false;
     for (Placed each : joinsAndDepartures.getOrDefault(user, List.of())) {

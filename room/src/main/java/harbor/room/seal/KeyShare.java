@@ -30,7 +30,8 @@ public record KeyShare(Header header, List<Wrap> wraps) {
 
   /**
    * @param audience its {@link Audience#digest}, zeros in a grant, or the post's id in a post key
-   * @param invited those who had not joined yet, and so may be granted the secret later
+   * @param invited those who had not joined yet or had no device, and so may be granted the secret
+   *     later
    */
   public record Header(EventId epoch, EventId audience, List<UserId> invited) {
     /** Whether it passes on the secret of an earlier share. */

@@ -34,7 +34,7 @@ public final class LoneKeys {
     if (share == null || !isAwaited(share, post.room())) return null;
     List<EventId> grants = new ArrayList<>();
     for (ShareSummary each : shares.grantsOf(share.epoch, share.author.user(), post.room()))
-      if (each.listsAnotherThan(share.author)) grants.add(each.id);
+      if (each.listsAnotherThan(each.author)) grants.add(each.id);
     return grants;
   }
 
