@@ -166,6 +166,18 @@ public final class Directory {
     return "true".equals(room.setting(Setting.ANNOUNCEMENTS)) && history.isOfficial(room);
   }
 
+  /** A setting of the announcements as it was last written, leaving out moderators' writes. */
+  public @Nullable String organisersSetting(Room announcements, String key) {
+    Placed winner = announcements.settings().get(key);
+    if (winner == null || !history.isByAttendee(winner)) return announcements.setting(key);
+    String value = null;
+    for (Placed write : announcements.writesUnder(key))
+      if (write.roomEvent().body() instanceof Setting setting
+          && setting.key().equals(key)
+          && !history.isByAttendee(write)) value = setting.value();
+    return value;
+  }
+
   private @Nullable Heading listed(Placed creation) {
     EventId id = creation.id();
     if (history.isOverdrawn(id) || history.isBanned(id.author()) || history.revokes(creation))

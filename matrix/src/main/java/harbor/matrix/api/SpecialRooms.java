@@ -24,11 +24,6 @@ final class SpecialRooms {
 
   static void requireFitting(Action action, Room room, Exchange exchange, Replica replica) {
     if (action instanceof Action.Configure change) requireSameKind(change, room);
-    if (action instanceof Action.Configure change
-        && HouseRules.KEYS.contains(change.key())
-        && RoomView.isAnnouncements(room, replica)
-        && !replica.history().isStaff(exchange.session().user()))
-      throw MatrixError.forbidden("Only an organiser can change the event's rules.");
     if (action instanceof Action.SetJoinRule set && set.rule() == JoinRule.PUBLIC && isDirect(room))
       throw MatrixError.forbidden("A direct conversation cannot be made public.");
     if (action instanceof Action.Invite invite) {

@@ -98,11 +98,14 @@ final class StateChanges {
         && replica.followers().needsNoJoin(room, exchange.session().device())
         && !exchange.call().body().flag("chat.harbor.signed"))
       return view.current(StateKey.member(user));
-    if (room.membership(user) != Membership.JOINED) return null;
+    // The node signs a follower's join by itself, and her act after it.
+    boolean isMember = room.membership(user) == Membership.JOINED;
+    if (!isMember && !replica.followers().onlyFollows(room, user)) return null;
 
     SpecialRooms.requireFitting(action, room, exchange, replica);
     String objection = objection(action, room, replica.history());
     if (objection != null) throw Exchange.missing(replica, MatrixError.forbidden(objection));
+    if (!isMember) return null;
 
     // What a node that is behind takes for the present state may have been replaced since.
     // That can last for hours, so repeats may spend only half of a badge's share.

@@ -11,9 +11,6 @@ public final class HouseRules {
   public static final String CONDUCT = "code-of-conduct";
   public static final String PRIVACY = "privacy-notice";
 
-  public static final List<String> KEYS =
-      List.of(Limit.MESSAGES.key, Limit.ROOMS.key, CONDUCT, PRIVACY);
-
   /** How much one attendee may send through one node. */
   public enum Limit {
     MESSAGES("messages-per-minute", 60, 60_000),

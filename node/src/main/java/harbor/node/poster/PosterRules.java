@@ -1,5 +1,6 @@
 package harbor.node.poster;
 
+import harbor.room.Directory;
 import harbor.room.History;
 import harbor.room.Room;
 import harbor.room.TextFolding;
@@ -27,15 +28,16 @@ public record PosterRules(String word, boolean isShut, int cap, int rate, String
   public static final PosterRules NONE = new PosterRules("", false, 0, 0, "");
 
   public static PosterRules in(History history) {
-    List<Room> rooms = history.publicRooms().announcements();
+    Directory directory = history.publicRooms();
+    List<Room> rooms = directory.announcements();
     if (rooms.isEmpty() || history.end() != null) return NONE;
     Room room = rooms.get(0);
     return new PosterRules(
-        textOf(room.setting(WORD)),
-        "true".equals(room.setting(SHUT)),
-        numberOf(room.setting(CAP)),
-        numberOf(room.setting(RATE)),
-        textOf(room.setting(ROOM)));
+        textOf(directory.organisersSetting(room, WORD)),
+        "true".equals(directory.organisersSetting(room, SHUT)),
+        numberOf(directory.organisersSetting(room, CAP)),
+        numberOf(directory.organisersSetting(room, RATE)),
+        textOf(directory.organisersSetting(room, ROOM)));
   }
 
   /** Its letters and digits, without case or accents. A phone's keyboard changes all else. */

@@ -108,6 +108,7 @@ public final class Showings {
     Body.Setting setting = (Body.Setting) placed.roomEvent().body();
     return setting.key().startsWith("pin.")
         && setting.speaksForVenue()
+        && !history.isByAttendee(placed)
         && history.verdict(placed).isAccepted();
   }
 

@@ -30,6 +30,7 @@ public final class RoomSetUp {
     Action.Create create = (Action.Create) creation.action();
     Body body = new Body.Create(create.rule(), create.levels(), create.isSealed());
     Device author = creation.author();
+    for (Action step : steps) history.requireRightsOfBadge(author, null, step);
     List<RoomEvent> events = new ArrayList<>();
     try {
       events.add(

@@ -7,6 +7,8 @@ import harbor.node.showing.Showings.State;
 import harbor.node.showing.Showings.Tally;
 import harbor.room.Action;
 import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.event.PowerLevels;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
@@ -153,6 +155,17 @@ class ShowingsTest {
     assertThat(tallies).extractingByKey("Lost").extracting(Tally::state).isEqualTo(State.SILENT);
     pin = conference.organisersMessage("Elsewhere", 0, 1).id();
     assertThat(ask(olga, 1)).extractingByKey("Far").extracting(Tally::state).isEqualTo(State.LACKS);
+  }
+
+  @Test
+  void anAttendeesPinInHerOwnRoomIsNotCounted() {
+    Peer eve = conference.member("Eve");
+    Action creation = new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL);
+    EventId own = eve.actIn(EventId.VENUE, creation).id();
+
+    EventId fake = eve.actIn(own, new Action.Configure("pin." + own, "urgent")).id();
+
+    assertThat(eve.replica().showings().isUrgentPin(fake)).isFalse();
   }
 
   @Test
