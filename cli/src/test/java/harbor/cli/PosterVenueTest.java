@@ -98,6 +98,10 @@ class PosterVenueTest {
       textBlock =
           """
           gateways = A, B/poster = ab                        | four letters or more
+          gateways = A, B/poster = false                     | just yes or no
+          gateways = A, B/poster = Disabled                  | just yes or no
+          gateways = A, B/poster = true                      | just yes or no
+          gateways = A, B/poster = no # not this year        | just yes or no
           gateways = A/poster = yes                          | needs two servers
           gateways = A, B/poster = yes/poster-cap = 0        | a number of people
           gateways = A, B/poster = yes/poster-rate = many    | a number of people

@@ -24,7 +24,6 @@ import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
@@ -128,7 +127,8 @@ class RightsTest {
     for (boolean isAllowed : new boolean[] {false, true})
       for (String[] row : rowsOf(IN_THE_ANNOUNCEMENTS)) {
         if (isAllowed != rank >= OFFICES.indexOf(row[0])) continue;
-        String slot = row[1].replace("/ALARM", "/$" + alarm).replace("ALARM", alarm).replace("PLAIN", plain);
+        String slot =
+            row[1].replace("/ALARM", "/$" + alarm).replace("ALARM", alarm).replace("PLAIN", plain);
         String body = row[2].replace("LEVELS", letAllPost);
         Client.Reply reply = client.call("PUT", "/rooms/" + news + "/" + slot, body);
         assertThat(reply.status()).as(row[1] + row[2]).isEqualTo(status(isAllowed, hasOwnKey));
@@ -175,7 +175,8 @@ class RightsTest {
     Body reopening = new Body.Setting("poster.shut", "");
     long clock = before.clock() + 60_000;
     Draft draft =
-        new Draft(Ids.parseRoom(news), 0, null, clock, null, Citations.INHERITED, List.of(), reopening);
+        new Draft(
+            Ids.parseRoom(news), 0, null, clock, null, Citations.INHERITED, List.of(), reopening);
 
     gateway.receive(List.of(tove.sign(draft.after(before))));
 

@@ -2,7 +2,6 @@ package harbor.matrix.api;
 
 import harbor.matrix.account.UrgentAnnouncement;
 import harbor.matrix.http.MatrixError;
-import harbor.matrix.view.HouseRules;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;

@@ -1,6 +1,5 @@
 package harbor.matrix.view;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,6 +4,8 @@ import harbor.node.poster.PosterRules;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,20 @@ import org.jspecify.annotations.Nullable;
 public record PosterPlan(Place place, String word, int cap, int rate) {
   private static final int WORD_BYTES_MAX = 64;
   private static final int WORD_LETTERS_MIN = 4;
+  private static final List<String> SWITCHES =
+      List.of(
+          "on",
+          "off",
+          "none",
+          "null",
+          "never",
+          "enable",
+          "enabled",
+          "disable",
+          "disabled",
+          "open",
+          "closed",
+          "shut");
   private static final int SYLLABLES = 4;
   private static final String CONSONANTS = "bdfgkmnprstvz";
   private static final String VOWELS = "aeiou";
@@ -26,6 +42,8 @@ public record PosterPlan(Place place, String word, int cap, int rate) {
     String word = top.text("poster", WORD_BYTES_MAX, "no");
     if (word.equalsIgnoreCase("no")) return null;
     if (word.equalsIgnoreCase("yes")) word = "";
+    else if (readsAsASwitch(word))
+      throw place.mistake("that would be the word that admits anyone: write just yes or no");
     else if (PosterRules.lettersOf(word).length() < WORD_LETTERS_MIN)
       throw place.mistake("expected yes, no, or a word of four letters or more");
     if (top.get("address").text().isEmpty())
@@ -39,6 +57,13 @@ public record PosterPlan(Place place, String word, int cap, int rate) {
         word,
         count(top.get("poster-cap"), PosterRules.USUAL_CAP),
         count(top.get("poster-rate"), PosterRules.USUAL_RATE));
+  }
+
+  /** Also with a comment after it, which a line of this file cannot have. */
+  private static boolean readsAsASwitch(String word) {
+    String letters = Vocabulary.letters(word.split("[#;(]|//", 2)[0]);
+    return Stream.of(Vocabulary.of("yes"), Vocabulary.of("no"), SWITCHES)
+        .anyMatch(words -> words.contains(letters));
   }
 
   /** A word that is drawn can be said aloud, and is the same for the same draw. */
