@@ -12,3 +12,5 @@
 **Fix.** What goes to other nodes is made from the checked fields. The replicator's timers and receivers are guarded, for each user by herself.
 
 **The same mistake elsewhere.** The new fuzzer found that `PUT` of `m.tag` stored any content, which `GET /tags` then gave back against the specification. It is now checked as a single tag is.
+
+**A wrong guess.** The fuzzer hung in about one run of ten, which looked like a write that is never answered. A dump of the threads showed that one node had stopped: the test's cable could deliver a frame before the far node was told of the link.

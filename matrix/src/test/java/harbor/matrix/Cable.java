@@ -3,6 +3,7 @@ package harbor.matrix;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.sync.link.Link;
+import java.util.concurrent.CompletableFuture;
 
 /** A perfect link between two nodes. */
 final class Cable implements Link {
@@ -31,8 +32,13 @@ final class Cable implements Link {
     Cable back = new Cable(one, isShared);
     there.farEnd = back;
     back.farEnd = there;
+    // No frame may reach a node before it is told of the link.
+    CompletableFuture<Boolean> bothAreTold = new CompletableFuture<>();
+    one.tell(replica -> bothAreTold.join());
     one.tell(there::plugInto);
+    other.tell(replica -> bothAreTold.join());
     other.tell(back::plugInto);
+    bothAreTold.complete(true);
   }
 
   private void plugInto(Replica replica) {
