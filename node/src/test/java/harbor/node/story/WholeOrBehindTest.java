@@ -72,8 +72,8 @@ class WholeOrBehindTest {
   void aServerIsBehindJustWhileItMayLackWhatItHad(long seed) {
     Servers servers = new Servers(seed, Shape.values()[(int) (seed % 5)], folders);
     servers.goThroughMishaps();
-    servers.goThrough(Damage.values()[(int) (seed / 5 % 5)]);
-    servers.goThrough(Damage.values()[servers.dice.nextInt(5)]);
+    servers.goThrough(Damage.values()[(int) (seed / 5 % 5)], true);
+    servers.goThrough(Damage.values()[servers.dice.nextInt(5)], false);
     servers.goThroughMishaps();
   }
 
@@ -123,14 +123,15 @@ class WholeOrBehindTest {
       heal(mishaps);
     }
 
-    void goThrough(Damage damage) {
-      Peer victim = any(dice.nextBoolean() && !homes.isEmpty() ? homes : gateways);
+    void goThrough(Damage damage, boolean atHome) {
+      Peer victim = (atHome && !homes.isEmpty() ? homes : gateways).get(0);
       KeysFolder folder = requireNonNull(all.get(victim));
       MemoryStore oldStore = victim.disk.copy();
       byte[] oldMarks = folder.copy();
       talkAcrossASplit();
       Set<EventId> owed = owedTo(victim);
       split();
+      if (dice.nextBoolean()) gateways.forEach(this::isolate);
       lines.restart(victim, () -> inflict(damage, victim, oldStore, oldMarks));
       for (Peer each : all.keySet()) if (each != victim) suffer(each);
 
@@ -190,6 +191,7 @@ class WholeOrBehindTest {
     private void talkAcrossASplit() {
       all.values().forEach(KeysFolder::writeBack);
       split();
+      if (homes.size() > 1 && dice.nextBoolean()) isolate(homes.get(1));
       for (Peer host : all.keySet())
         for (int left = dice.nextInt(4); left > 0; left--)
           host.publish(venue.organisersMessage(host + " " + left, venue.wallMillis(), 0));
@@ -202,6 +204,11 @@ class WholeOrBehindTest {
         if (dice.nextInt(3) == 0) cable.unplugged.add(each);
         for (Peer home : homes) if (home != each && dice.nextInt(3) == 0) lines.cut(home, each);
       }
+    }
+
+    private void isolate(Peer server) {
+      cable.unplugged.add(server);
+      for (Peer other : all.keySet()) if (other != server) lines.cut(server, other);
     }
 
     private void mend() {
@@ -222,10 +229,6 @@ class WholeOrBehindTest {
 
     private List<Peer> doubters() {
       return all.keySet().stream().filter(each -> each.replica().status().catchingUp()).toList();
-    }
-
-    private Peer any(List<Peer> peers) {
-      return peers.get(dice.nextInt(peers.size()));
     }
   }
 }
