@@ -10,7 +10,7 @@
 | Always wait for every gateway | The simplest, and it also covers a sibling that ran but was cut off from everyone. But one hall that is packed away would then cost 15 minutes at each replacement of a home server, beside a sibling that has everything |
 | A gateway that has lost its store never counts as met | Nothing else of that badge can hold more, so the 15 minutes would wait for nobody |
 
-**What is left.** A sibling that ran on while cut off from every other server vouches. To it, that looks just as if the other had died while the halls were cut off.
+**What was left,** until [the debts](debts.md) replaced this rule. A sibling that ran on while cut off from every other server vouched. To it, that looks just as if the other had died while the halls were cut off.
 
 ## Three smaller decisions
 

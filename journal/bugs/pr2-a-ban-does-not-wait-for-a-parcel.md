@@ -9,7 +9,7 @@
 
 **Cause.** Such a ban waits until no earlier event has come for 14 s. Her first question was heard only after 9 s. A hundred shares of the first parcel had then come, but it lacked one more, so no event had.
 
-**Fix.** While a parcel is half received, the wait is 28 s (`CatchUpState.getsEarlierEvents`). A catch-up of which nothing at all has come after 14 s is still withdrawn, as [the documents say](../../docs/starting.md).
+**Fix.** While a parcel is half received, the wait is 28 s (`CatchUpState.getsEarlierEvents`). With a store that is plainly old, the ban now waits as after a lost disk, even if nothing has come (`RecoveryTest.orIfNoneOfItComesForHalfAMinute`, which fails without that). After an image of the disk, a catch-up of which nothing has come in 14 s is still withdrawn, as [the documents say](../../docs/starting.md).
 
 The test failed without the fix on the draw of the fix's own commit. Later changes redraw it, and it was not checked
 again, so it may pass without the fix now. A test that holds a parcel half received on purpose is still wanted.

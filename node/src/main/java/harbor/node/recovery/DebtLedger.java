@@ -84,7 +84,7 @@ public final class DebtLedger {
     long end = marks.get(OrderMarks.LOG_END);
     this.markedEnd = marks.isCopy() || log.arrivals().hasArrival(end) ? 0 : end;
     this.beganNew = state.storeAge() == StoreAge.NEW;
-    this.noted = Loss.NOTE.readOr(storage.store, Loss.NONE);
+    this.noted = Loss.read(storage.store);
     this.loss = noted;
   }
 
@@ -155,7 +155,7 @@ public final class DebtLedger {
 
     Loss due = loss;
     if (due.equals(noted)) return;
-    Loss.NOTE.write(storage.store, due.isOpen() ? due : null);
+    due.write(storage.store);
     storage.group().answers.add(() -> noted = due);
   }
 

@@ -2,8 +2,11 @@ package harbor.node.recovery;
 
 import harbor.node.store.Codec;
 import harbor.node.store.Note;
+import harbor.node.store.Store;
 import harbor.room.identity.UserId;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -17,8 +20,12 @@ import java.util.TreeSet;
 record Loss(Evidence evidence, long logEnd, boolean isRefilled, Set<UserId> heard) {
   static final Loss NONE = new Loss(Evidence.NONE, 0, false, Set.of());
 
-  static final Note<Loss> NOTE =
+  private static final Note<Loss> NOTE =
       new Note<>("recovering.until.home", new Codec<>(Loss::ofWord, Loss::word));
+
+  /** The log's end, and then the badges' numbers. A store of an earlier release has none. */
+  private static final Note<List<Long>> HEARD_NOTE =
+      new Note<>("recovering.heard", Codec.LONG.list(" "));
 
   /** The weakest first. */
   enum Evidence {
@@ -33,6 +40,21 @@ record Loss(Evidence evidence, long logEnd, boolean isRefilled, Set<UserId> hear
 
   static Loss by(Evidence evidence, long logEnd) {
     return new Loss(evidence, logEnd, false, Set.of());
+  }
+
+  static Loss read(Store store) {
+    Loss loss = NOTE.readOr(store, NONE);
+    List<Long> numbers = HEARD_NOTE.readOr(store, List.of(0L));
+    Set<UserId> heard = new TreeSet<>();
+    for (long badge : numbers.subList(1, numbers.size())) heard.add(new UserId((int) badge));
+    return new Loss(loss.evidence, numbers.get(0), loss.isRefilled, heard);
+  }
+
+  void write(Store store) {
+    List<Long> numbers = new ArrayList<>(List.of(logEnd));
+    for (UserId each : heard) numbers.add((long) each.number());
+    NOTE.write(store, isOpen() ? this : null);
+    HEARD_NOTE.write(store, isOpen() ? numbers : null);
   }
 
   boolean isOpen() {

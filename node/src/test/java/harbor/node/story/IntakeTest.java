@@ -44,6 +44,7 @@ class IntakeTest {
     MemoryStore aside = isTheLatest ? home.disk.copy() : earlier;
     home.restartWith(new MemoryStore());
     venue.pass(MINUTE);
+    home.restart();
 
     aside.events().placedAfter(0, 100).forEach(each -> home.publish(each.event()));
     home.tell(replica -> replica.debts().noteTakenIn(aside.events().latestArrival()));
