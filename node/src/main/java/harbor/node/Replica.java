@@ -439,7 +439,7 @@ public final class Replica implements Note.Source {
 
   /** Those that are given in one turn of the node are stored in one commit. */
   public void upload(Upload upload) {
-    chores.add(upload.writeTo(storage, isHome(device)));
+    chores.add(upload.writeTo(storage, isHome(device), this::canStore));
   }
 
   /**

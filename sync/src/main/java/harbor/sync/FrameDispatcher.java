@@ -236,7 +236,7 @@ final class FrameDispatcher {
       custody.receipts.heard(question, from);
     } else if (item instanceof Item.Claim claim) {
       custody.custodian.pressed(claim.hint(), from);
-      eventReceiver.heardOf(claim.hint(), from, false, 0);
+      if (custody.custodian.fetchesFor(from)) eventReceiver.heardOf(claim.hint(), from, false, 0);
     } else if (item instanceof Item.Deposit deposit) {
       custody.custodian.heard(deposit, from);
     } else if (item instanceof Item.Depositing answer) {

@@ -3,6 +3,7 @@ package harbor.node.signing;
 import harbor.node.commit.Group;
 import harbor.node.commit.StoredHistory;
 import harbor.node.commit.Write;
+import harbor.node.delivery.HeldAtHome;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.room.Admission;
@@ -15,6 +16,7 @@ import harbor.sync.lane.Arrival;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,11 +37,11 @@ public record Upload(
    */
   public record Outcome(Delivery delivery, @Nullable Verdict verdict) {}
 
-  public Write writeTo(StoredHistory storage, boolean atHome) {
+  public Write writeTo(StoredHistory storage, boolean atHome, BooleanSupplier canStore) {
     return new Write() {
       @Override
       public Runnable apply(Group group) throws Refused {
-        Delivery delivery = store(storage, group, atHome);
+        Delivery delivery = store(storage, group, atHome, canStore.getAsBoolean());
         Placed placed = storage.history().placed(event.id());
         Verdict verdict = placed == null ? null : storage.history().verdict(placed);
         return () -> outcome.complete(new Outcome(delivery, verdict));
@@ -57,7 +59,8 @@ public record Upload(
     };
   }
 
-  private Delivery store(StoredHistory storage, Group group, boolean atHome) throws Refused {
+  private Delivery store(StoredHistory storage, Group group, boolean atHome, boolean canStore)
+      throws Refused {
     List<RoomEvent> whole = new ArrayList<>(List.of(event));
     if (storage.history().placed(event.id()) == null) whole.addAll(setUp);
     storage.history().requireAllowanceFor(whole);
@@ -68,14 +71,21 @@ public record Upload(
       // A copy that cannot be shown is no safety: nodes give no receipt for such a one either.
       if (storage.history().placed(event.id()) == null) return Delivery.ONLY_ON_THIS_DEVICE;
       // It came from another node, so two have held it.
-      return atHome ? Delivery.REACHED_HOME : Delivery.LEFT_THIS_DEVICE;
+      if (atHome) return Delivery.REACHED_HOME;
+      // With no line, only the receipt that is sought for an own event tells of the home server.
+      if (canStore && !HeldAtHome.isRecorded(event, storage))
+        follow(new OwnEvent(event.id(), null, Delivery.LEFT_THIS_DEVICE), storage, group);
+      return Delivery.LEFT_THIS_DEVICE;
     }
     if (admission != Admission.STORED && admission != Admission.ALREADY_HELD) {
       throw new Refused(Refused.Reason.MALFORMED, "the event was not admitted: " + admission);
     }
-    OwnEvent own = new OwnEvent(event.id(), transaction, Delivery.ONLY_ON_THIS_DEVICE);
+    follow(new OwnEvent(event.id(), transaction, Delivery.ONLY_ON_THIS_DEVICE), storage, group);
+    return Delivery.ONLY_ON_THIS_DEVICE;
+  }
+
+  private static void follow(OwnEvent own, StoredHistory storage, Group group) {
     storage.store.putOwn(own);
     group.deliveries.add(own);
-    return own.delivery();
   }
 }

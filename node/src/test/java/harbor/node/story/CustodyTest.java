@@ -199,6 +199,25 @@ class CustodyTest {
     assertThat(told == null ? null : told.delivery()).isNotEqualTo(ONLY_ON_THIS_DEVICE);
   }
 
+  @Test
+  void aGatewayWithNoLineLearnsThatAMessageWhichCameInElsewhereIsAtHome() {
+    venue.home();
+    Peer host = venue.gateway("gateway");
+    venue.internet.connect(ana);
+    venue.internet.connect(ben);
+    venue.air.hall(ben, host);
+    RoomEvent note = ana.post("Hello");
+    venue.within(120_000, () -> host.shows(note));
+
+    venue.within(300_000, () -> upload(note, host) == REACHED_HOME);
+  }
+
+  private static Delivery upload(RoomEvent event, Peer host) {
+    Upload upload = new Upload(event, "t", List.of(), new CompletableFuture<>());
+    host.tell(each -> each.upload(upload));
+    return upload.outcome().join().delivery();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aMessageThatCameInTheVenuesFileHasNotLeftUntilANodeSaysSo(boolean isSalvaged) {

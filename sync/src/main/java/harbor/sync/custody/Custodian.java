@@ -118,7 +118,7 @@ public final class Custodian {
     held.forEach(context::countLengthOf);
     for (Event event : held) context.held.raise(event, HeldSet.Stage.CARGO);
     claimed(hint, held, claimant);
-    if (!pending.containsKey(hint) || !context.canStore()) return;
+    if (!pending.containsKey(hint) || !fetchesFor(claimant)) return;
     Lane lane = claimant.lane;
     if (lane.isBroadcast() && !air.servesAllAtOnce(lane)) return;
     long pressedMillis =
@@ -128,7 +128,12 @@ public final class Custodian {
   }
 
   public void heard(Item.Deposit deposit, Neighbour claimant) {
-    if (context.canStore()) deposits.heard(deposit, claimant);
+    if (fetchesFor(claimant)) deposits.heard(deposit, claimant);
+  }
+
+  /** Whether it takes in events only to give a receipt, which on mobile data is within the cap. */
+  public boolean fetchesFor(Neighbour claimant) {
+    return context.canStore() && !(claimant.lane.isStream() && context.mobileData.isUsedUp());
   }
 
   public void stored(Event event) {

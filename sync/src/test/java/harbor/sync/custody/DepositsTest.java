@@ -41,6 +41,18 @@ class DepositsTest {
   }
 
   @Test
+  void aPhoneAtItsCapFetchesNothingOverMobileDataForAReceipt() {
+    Rig ben = new Rig(BEN, List.of(ANA.enrolment()));
+    Tap link = attach(ben);
+    ben.sync.mobileData().setCapBytes(0);
+
+    ben.hear(link, ANA, new Item.Claim(null, second.id().hint()), depositOf(both));
+    ben.pass(30_000);
+
+    assertThat(link.sent(Item.Want.class)).isEmpty();
+  }
+
+  @Test
   void anotherEventWithTheSameHintDoesNotPassForTheOneDeposited() {
     List<Event> twins = Samples.twins(20);
     Rig ben = new Rig(BEN, List.of(ANA.enrolment(), twins.get(0)));
