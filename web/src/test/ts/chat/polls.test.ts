@@ -6,6 +6,7 @@ import { loneMessage, messagesIn } from "../../../main/ts/chat/model/messages";
 import type { Session } from "../../../main/ts/chat/model/Session";
 import { isByChair } from "../../../main/ts/chat/stage/chairs";
 import { chairsOf, dismissChair, makeChair } from "../../../main/ts/chat/stage/hallChairs";
+import { ownVoteOn, uncountedVoteInWords } from "../../../main/ts/chat/stage/ownVote";
 import { choicesIn, pollIn, tallyOf, textOf } from "../../../main/ts/chat/stage/polls";
 import { tagsIn } from "../../../main/ts/chat/stage/tags";
 import { holdsAllVotesOn } from "../../../main/ts/chat/stage/useStage";
@@ -132,4 +133,22 @@ test("an unwitnessed edit lies beside its message until it is restored or delete
 test("a question's tags are not shown, and the same line in any other message is", () => {
   assert.equal(messageOf("❓ Why?\n#harbor talk=0123456789ab unnamed").text, "❓ Why?");
   assert.equal(messageOf("Why?\n#harbor hidden").text, "Why?\n#harbor hidden");
+});
+
+test("whoever's last ballot is ordered after the closing is told so", async () => {
+  const { session } = await open([]);
+  const message = messageOf("📊 Tea?\n1️⃣ Yes\n2️⃣ No");
+  const poll = pollIn(message)!;
+  const wordsAfter = (...keys: string[]) => {
+    message.reactions = keys.map((key, i) =>
+      eventAt(2 + i, { sender: ANA, content: { "m.relates_to": { key } } }),
+    );
+    const own = ownVoteOn(session.room("!room")!, message, (key) => !!choicesIn(key, poll));
+    return uncountedVoteInWords(own, poll, tallyOf(poll, message, () => true).ballots.get(ANA) ?? []);
+  };
+
+  for (const keys of [["🔒"], ["1️⃣", "🔒"], ["1️⃣", "∅", "🔒"], ["1️⃣", "🔒", "1️⃣"]])
+    assert.equal(wordsAfter(...keys), false, `${keys}`);
+  for (const keys of [["🔒", "1️⃣"], ["1️⃣", "🔒", "2️⃣"], ["1️⃣", "🔒", "∅"]])
+    assert.equal(wordsAfter(...keys), "Your last vote came too late to count.", `${keys}`);
 });

@@ -221,6 +221,20 @@ test("the loser of a split is marked as replaced, and ends with the winner", asy
   assert.deepEqual(replacements, ["$22", "$22", undefined]);
 });
 
+test("an edit that is later than a correction gives the words, as the node says", async (t) => {
+  const [west, correction] = [eventAt(12, { content: { body: "WEST" } }), settingAt(13, "pin.10", "urgent $12")];
+  const edit = eventAt(14, editOf(idAt(10), "SOUTH"));
+  const stepOf = (event: RoomEvent) => ({ event_id: event.event_id, order: orderOf(event) });
+  const edited = { ...told("SOUTH").chunk[0], wordings: [idAt(10), idAt(12)], pin: stepOf(correction), edit: stepOf(edit) };
+  const { sync, banners, session } = await reader(t, { urgent: { chunk: [edited] } });
+  await sync(roomSync([west, correction]));
+  assert.deepEqual(banners(), ["WEST"]);
+
+  await sync(roomSync([edit]));
+  assert.deepEqual(banners(), ["SOUTH"]);
+  assert.equal(replacementOf(session.room("!room")!, idAt(12)), idAt(10));
+});
+
 test("what an earlier release kept of a corrected one leaves its correction running", async (t) => {
   const [pin, link] = [settingAt(21, "pin.20", "urgent"), settingAt(22, "pin.10", "$20")];
   const step = (event: RoomEvent) => ({ event_id: event.event_id, order: orderOf(event) });

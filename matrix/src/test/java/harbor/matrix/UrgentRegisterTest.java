@@ -3,6 +3,7 @@ package harbor.matrix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import harbor.matrix.view.Ids;
 import harbor.room.Action;
 import harbor.room.event.JoinRule;
 import harbor.room.identity.Role;
@@ -48,6 +49,16 @@ class UrgentRegisterTest {
     void pin(String message, String value) {
       organiser.setClock(nowMillis += 1_000);
       organiser.does(room, new Action.Configure("pin." + message.substring(1), value));
+    }
+
+    String edit(String message, String text) {
+      organiser.setClock(nowMillis += 1_000);
+      return organiser.does(room, new Action.Edit(Ids.parseEvent(message), text));
+    }
+
+    void delete(String event) {
+      organiser.setClock(nowMillis += 1_000);
+      organiser.does(room, new Action.Redact(Ids.parseEvent(event), ""));
     }
 
     String raise(String text) {
@@ -105,6 +116,51 @@ class UrgentRegisterTest {
 
     assertThat(east.banners()).isEmpty();
     assertThat(west.banners()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ofAnEditAndACorrectionBeyondASplitTheLaterWins(boolean isEditLater) {
+    String first = east.raise("North");
+    heal();
+    if (!isEditLater) east.edit(first, "Edited");
+    west.pin(first, "urgent " + west.say("Corrected"));
+    if (isEditLater) east.edit(first, "Edited");
+
+    heal();
+
+    for (Hall hall : List.of(east, west))
+      assertThat(hall.banners()).containsExactly(isEditLater ? "Edited" : "Corrected");
+  }
+
+  @Test
+  void anEditedWordingIsInForceUntilItOrItsEditIsDeleted() {
+    String first = east.raise("North");
+    String second = east.say("Corrected");
+    east.pin(first, "urgent " + second);
+    east.delete(east.edit(first, "Regretted"));
+    assertThat(east.banners()).containsExactly("Corrected");
+
+    east.edit(first, "Edited");
+    east.delete(second);
+    assertThat(east.banners()).containsExactly("Edited");
+
+    east.delete(first);
+    assertThat(east.banners()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEditRaisesNothingThatHasEnded(boolean byDeletion) {
+    String first = east.raise("North");
+    String second = east.say("Corrected");
+    east.pin(first, "urgent " + second);
+    if (byDeletion) east.delete(second);
+    else east.pin(first, "");
+
+    east.edit(first, "It was a false alarm");
+
+    assertThat(east.banners()).isEmpty();
   }
 
   @Test

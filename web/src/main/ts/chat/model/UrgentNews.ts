@@ -48,6 +48,10 @@ type Kept = Announcement & { dismissed?: boolean; end?: Step };
 const stepOf = (event: RoomEvent): Step => ({ event_id: event.event_id, order: orderOf(event) });
 const latestOf = ({ pin, edit }: Announcement) => [pin.order, edit?.order ?? ""].sort()[1]!;
 
+/** The event that gave it its present words, which are what is counted. */
+export const editionOf = ({ pin, edit }: Announcement) =>
+  (edit && edit.order > pin.order ? edit : pin).event_id;
+
 /**
  * The urgent announcements that are running, for members of the announcements and for others. They
  * are kept in the browser, so they show with no host. A dismissal holds for one wording and one pin.
@@ -248,13 +252,15 @@ const lastWriteOf = ({ pin, end }: Kept) => (end ?? pin).order;
 
 const editOf = ({ edit }: Announcement) => edit?.order ?? "";
 
+const hasLaterWords = (one: Kept, other: Kept) =>
+  one.event_id === other.event_id ? editOf(one) > editOf(other) : latestOf(one) > latestOf(other);
+
 const isAsLate = (one: Kept, other: Kept) =>
-  lastWriteOf(one) >= other.pin.order &&
-  (one.event_id !== other.event_id || editOf(one) >= editOf(other));
+  lastWriteOf(one) >= other.pin.order && (!!one.end || !hasLaterWords(other, one));
 
 /** The later edit under the later pin. Each side of a split may have one of the two. */
 const merged = (kept: Kept, now = kept): Kept => ({
-  ...(now.event_id === kept.event_id && editOf(now) > editOf(kept) ? now : kept),
+  ...(hasLaterWords(now, kept) ? now : kept),
   pin: now.pin.order > kept.pin.order ? now.pin : kept.pin,
 });
 
@@ -269,20 +275,25 @@ function groundsIn(room: Room) {
     timeline.gaps.value,
     registersIn(room).map(({ write }) => write.event.event_id),
     loadedIn(room) ??
-      urgentIn(room).map(({ wording }) => [
+      urgentIn(room).map(({ wording, wordings }) => [
         timeline.get(wording),
-        timeline.changesTo(wording),
+        wordings.map((each) => timeline.changesTo(each)),
         timeline.withdrawnElsewhere.value.size,
       ]),
   ];
 }
 
-/** Undefined if any lies before what is loaded, so that only the node can tell how it reads. */
+/** Undefined if only the node can tell how one reads: it lies before what is loaded, or a replaced wording was changed since. */
 function loadedIn(room: Room): Told | undefined {
   const running: Announcement[] = [];
   for (const { wordings, wording, write } of urgentIn(room)) {
     const message = room.message(wording);
     if (!message || !areLoaded(room, wordings)) return undefined;
+    const isChanged = (id: string) =>
+      [room.message(id)!.edit, room.message(id)!.deletion].some(
+        (change) => change && orderOf(change) > orderOf(write.event),
+      );
+    if (wordings.some((id) => id !== wording && isChanged(id))) return undefined;
     if (!isReadable(message)) continue;
     running.push({
       room_id: room.id,

@@ -67,7 +67,9 @@ function writesIn(room: Room) {
 
 /** The message that has taken this one's place in an announcement. */
 export function replacementOf(room: Room, message: string): string | undefined {
-  const wording = registersIn(room).find((each) => each.wordings.includes(message))?.wording;
+  const wording =
+    room.session.urgent.find(message)?.event_id ??
+    registersIn(room).find((each) => each.wordings.includes(message))?.wording;
   return wording === message ? undefined : wording;
 }
 

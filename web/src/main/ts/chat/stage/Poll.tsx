@@ -6,7 +6,7 @@ import type { Room } from "../model/Room";
 import { FormDialog } from "../ui/FormDialog";
 import { Icon } from "../ui/Icon";
 import { isByChair, isChair } from "./chairs";
-import { ownVoteOn, type Target } from "./ownVote";
+import { ownVoteOn, type Target, uncountedVoteInWords } from "./ownVote";
 import { ballotFor, choicesIn, closingWith, type Poll, type Result, tallyOf } from "./polls";
 import { resultInWords } from "./resultInWords";
 
@@ -81,7 +81,9 @@ export function PollView({ room, target, poll, result, counted, mayClose, isPart
       <span class="quiet">
         {sentences(
           !isPartial && resultInWords(poll, { ...result, voters }),
-          !result.closed && (own.warning || t("Votes are not secret.")),
+          result.closed
+            ? !isPartial && uncountedVoteInWords(own, poll, counted)
+            : own.warning || t("Votes are not secret."),
         )}
       </span>
       {isOpen && mayClose && (

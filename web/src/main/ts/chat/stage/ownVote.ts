@@ -2,6 +2,7 @@ import { t } from "../../common/i18n";
 import { nodeOf } from "../conversation/DeliveryMark";
 import type { RoomEvent } from "../model/events";
 import type { Room } from "../model/Room";
+import { choicesIn, type Poll } from "./polls";
 
 /** What is voted on. Of its reactions, only the user's own matter. */
 export interface Target {
@@ -38,4 +39,16 @@ export function ownVoteOn(room: Room, message: Target, isVote: (key: string) => 
         );
   const lastKey = [...own.map(keyOf), ...unsent.map(({ key }) => key)].pop();
   return { sent, lastKey, unsent, takingBack, isTakenBack, warning };
+}
+
+/** For a poll that is closed, if the user's last ballot is not the one in its result. */
+export function uncountedVoteInWords(
+  { lastKey, unsent, warning }: ReturnType<typeof ownVoteOn>,
+  poll: Omit<Poll, "talk">,
+  counted: number[],
+) {
+  const chosen = choicesIn(lastKey ?? "", poll);
+  if (!chosen || `${chosen.sort()}` === `${[...counted].sort()}`) return false;
+  // One that is signed already may yet be ordered before the closing.
+  return unsent.length > 0 ? warning : t("Your last vote came too late to count.");
 }

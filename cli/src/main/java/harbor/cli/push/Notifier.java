@@ -1,5 +1,7 @@
 package harbor.cli.push;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.cli.words.Phrases;
 import harbor.matrix.account.Mentions;
 import harbor.matrix.account.UrgentAnnouncement;
@@ -68,14 +70,21 @@ final class Notifier implements Listener {
     replica.followers().followedByAll().forEach(this::recallAlarms);
   }
 
-  /** Those that run at a start may have been pushed before it. */
+  /** Those that run at a start may or may not have been pushed. A browser drops a repeat. */
   private void recallAlarms(EventId announcements) {
     Room room = replica.room(announcements);
     if (room == null) return;
     for (UrgentAnnouncement each : UrgentAnnouncement.allIn(room, replica)) {
       editions.put(each.id(), new Edition(each.pin().id(), each.text()));
       wording.noteRaised(each.id());
+      long ageMillis = ageOf(requireNonNull(replica.history().placed(each.edition())));
+      if (ageMillis <= PushQueue.LIFETIME.toMillis())
+        admit(new News(each.id(), announcements, true), Math.max(ageMillis, LateNews.LATE_MILLIS));
     }
+  }
+
+  private static long ageOf(Placed placed) {
+    return System.currentTimeMillis() - Math.max(placed.event().clock(), placed.time());
   }
 
   @Override
@@ -92,7 +101,7 @@ final class Notifier implements Listener {
 
   private void consider(Placed placed) {
     if (subscriptions.isEmpty() || !NEWS.contains(placed.kind())) return;
-    long ageMillis = System.currentTimeMillis() - Math.max(placed.event().clock(), placed.time());
+    long ageMillis = ageOf(placed);
     boolean isRecent = ageMillis <= PushQueue.LIFETIME.toMillis();
     Room room = isRecent || !editions.isEmpty() ? replica.room(placed.room()) : null;
     if (room == null) return;

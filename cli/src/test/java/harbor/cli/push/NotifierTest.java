@@ -262,7 +262,7 @@ class NotifierTest {
   }
 
   @Test
-  void anAlarmThatRanBeforeARestartIsTakenBackAndOneThatHadEndedIsNot() throws Exception {
+  void anAlarmThatRunsAtARestartIsPushedAndTakenBackAndOneThatHadEndedIsNot() throws Exception {
     EventId over = raiseAlarm("Fire");
     assertThat(nextBody()).isEqualTo("Fire");
     act(olga, news, pin(over, ""));
@@ -270,6 +270,7 @@ class NotifierTest {
     EventId alarm = raiseAlarm("North door");
     assertThat(nextBody()).isEqualTo("North door");
     node.tell(replica -> notifier = new Notifier(node, replica, subscriptions, queue));
+    assertThat(nextBody()).isEqualTo("North door");
 
     act(olga, news, pin(alarm, ""));
 

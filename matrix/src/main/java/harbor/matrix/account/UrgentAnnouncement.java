@@ -1,5 +1,7 @@
 package harbor.matrix.account;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
@@ -9,12 +11,15 @@ import harbor.room.Room;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -135,8 +140,41 @@ public record UrgentAnnouncement(List<String> wordings, Placed pin, Entry messag
     }
     List<Written> registers = new ArrayList<>();
     for (PinRegister each : PinRegister.fold(writes))
-      registers.add(new Written(each, events.get(each.write())));
+      registers.add(withEdits(new Written(each, events.get(each.write())), room, replica));
     return registers;
+  }
+
+  /**
+   * An organiser's edit of a wording that was raised puts it in force, as a correction would, if the
+   * announcement was running then. So of an edit and a correction beyond a split the later wins.
+   */
+  private static Written withEdits(Written written, Room room, Replica replica) {
+    PinRegister register = written.register();
+    Placed wording = messageOf(register.wording(), room, replica);
+    if (!register.isUrgent() || wording == null || register.wordings().size() == 1) return written;
+    Set<String> raised = raisedIn(room);
+    TreeMap<OrderKey, Placed> edited = new TreeMap<>();
+    for (String name : register.wordings()) {
+      Placed message = raised.contains(name) ? messageOf(name, room, replica) : null;
+      if (message == null) continue;
+      for (EventId id : room.editsOf(message.id())) {
+        Placed edit = requireNonNull(replica.history().placed(id));
+        Placed deletion = room.entry(edit).redaction();
+        boolean stands = deletion == null || !id.equals(deletion.target());
+        if (stands && replica.history().isStaff(id.author())) edited.put(edit.key(), message);
+      }
+    }
+    for (Map.Entry<OrderKey, Placed> edit : edited.tailMap(written.write().key()).entrySet())
+      if (!isDeletedBy(edit.getKey(), wording, room)
+          && !isDeletedBy(edit.getKey(), edit.getValue(), room)) wording = edit.getValue();
+    return new Written(
+        new PinRegister(register.wordings(), Ids.event(wording.id()), true, register.write()),
+        written.write());
+  }
+
+  private static boolean isDeletedBy(OrderKey moment, Placed message, Room room) {
+    Placed deletion = room.entry(message).redaction();
+    return deletion != null && deletion.key().compareTo(moment) < 0;
   }
 
   private static @Nullable UrgentAnnouncement ifRunning(
@@ -190,6 +228,12 @@ public record UrgentAnnouncement(List<String> wordings, Placed pin, Entry messag
   /** Of the wording in force. */
   public EventId id() {
     return message.placed().id();
+  }
+
+  /** The event that gave it its present words: its edit, or else its pin. */
+  public EventId edition() {
+    Placed edit = message.edit();
+    return edit != null && edit.key().compareTo(pin.key()) > 0 ? edit.id() : pin.id();
   }
 
   public String text() {

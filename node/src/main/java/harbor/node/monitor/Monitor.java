@@ -28,6 +28,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -174,7 +175,8 @@ public final class Monitor {
         .showings()
         .listGatewaysBy(
             () ->
-                serverRoster.servers(Role.GATEWAY, replica.history()).stream()
+                Stream.of(Role.GATEWAY, Role.HOME)
+                    .flatMap(role -> serverRoster.servers(role, replica.history()).stream())
                     .collect(Collectors.toMap(Reading.Gateway::user, Reading.Gateway::name)));
     streams.resume(replica);
     for (UserId user : replica.history().users())
