@@ -5,6 +5,7 @@ import { orderOf, type RoomEvent } from "../../../main/ts/chat/model/events";
 import { fold } from "../../../main/ts/chat/model/pinRegisters";
 import { pinsIn, replacementOf } from "../../../main/ts/chat/model/pins";
 import { Session } from "../../../main/ts/chat/model/Session";
+import { pathOf } from "../../../main/ts/chat/notices/heed";
 import { Refusal } from "../../../main/ts/common/api";
 import { MEMBERS, open, whole } from "./app";
 import {
@@ -233,6 +234,7 @@ test("an edit that is later than a correction gives the words, as the node says"
   await sync(roomSync([edit]));
   assert.deepEqual(banners(), ["SOUTH"]);
   assert.equal(replacementOf(session.room("!room")!, idAt(12)), idAt(10));
+  assert.match(pathOf(session.urgent.shown.value[0]!, "shown"), /%2414.shown$/);
 });
 
 test("what an earlier release kept of a corrected one leaves its correction running", async (t) => {

@@ -3,14 +3,14 @@ import { effect, signal, untracked } from "@preact/signals";
 import { HARBOR } from "../../common/api";
 import { keepTrying } from "../model/requests";
 import type { Session } from "../model/Session";
-import type { Announcement } from "../model/UrgentNews";
+import { type Announcement, editionOf } from "../model/UrgentNews";
 
 const REMEMBERED_MAX = 50;
 /** A whole hall shows it at once. */
 const SPREAD_MILLIS = 2_000;
 
-export const pathOf = ({ pin }: Announcement, part: string) =>
-  `${HARBOR}/urgent/${encodeURIComponent(pin.event_id)}/${part}`;
+export const pathOf = (announcement: Announcement, part: string) =>
+  `${HARBOR}/urgent/${encodeURIComponent(editionOf(announcement))}/${part}`;
 
 export const isOwn = (session: Session, { room_id, event_id }: Announcement) =>
   session.room(room_id)?.message(event_id)?.sender === session.user;
@@ -40,29 +40,29 @@ export function soundUrgentNews(session: Session, sound: () => void): () => void
   });
 }
 
-/** Tells one host of each that has been on the screen, and so is counted once. */
+/** Tells one host of each wording that has been on the screen, and so is counted once. */
 export function tellOfShownNews(session: Session): () => void {
   const told = ledger(session, "urgent-counted");
   const isVisible = signal(!document.hidden);
   const look = () => (isVisible.value = !document.hidden);
   const telling = new Map<string, () => void>();
   const tell = (announcement: Announcement) => {
-    const pin = announcement.pin.event_id;
+    const edition = editionOf(announcement);
     let stop = () => clearTimeout(timer);
     const timer = setTimeout(() => {
       stop = keepTrying(async () => {
-        const isRunning = session.urgent.running.peek().some((it) => it.pin.event_id === pin);
-        if (!isRunning || told.has(pin)) return;
+        const isRunning = session.urgent.running.peek().some((it) => editionOf(it) === edition);
+        if (!isRunning || told.has(edition)) return;
         await session.request("POST", pathOf(announcement, "shown"), {});
-        told.add(pin);
+        told.add(edition);
       });
     }, Math.random() * SPREAD_MILLIS);
-    telling.set(pin, () => stop());
+    telling.set(edition, () => stop());
   };
   document.addEventListener("visibilitychange", look);
   const stopWatching = effect(() => {
     for (const each of isVisible.value ? session.urgent.running.value : [])
-      if (!telling.has(each.pin.event_id)) tell(each);
+      if (!telling.has(editionOf(each))) tell(each);
   });
   return () => {
     document.removeEventListener("visibilitychange", look);

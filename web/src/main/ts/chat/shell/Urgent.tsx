@@ -8,7 +8,7 @@ import { mayPin, setPin } from "../model/pins";
 import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { UrgentAnnouncement } from "../model/UrgentAnnouncement";
-import type { Announcement } from "../model/UrgentNews";
+import { type Announcement, editionOf } from "../model/UrgentNews";
 import { versionFor } from "../text/multilingual";
 import { ActionButton } from "../ui/ActionButton";
 import { Icon, IconButton } from "../ui/Icon";
@@ -103,7 +103,7 @@ export function UrgentActions({ room, id }: { room: Room; id: string }) {
         </button>
       )}
       {corrected && (
-        <UrgentReach key={corrected.pin.event_id} session={room.session} announcement={corrected} />
+        <UrgentReach key={editionOf(corrected)} session={room.session} announcement={corrected} />
       )}
     </div>
   );

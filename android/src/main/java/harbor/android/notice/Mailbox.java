@@ -131,7 +131,7 @@ public final class Mailbox implements harbor.node.Listener {
     if (message.roomEvent().sender().equals(owner)) return;
     tell(urgent.message(), room, Importance.URGENT);
     if (notices.showsUrgent())
-      replica.showings().noteShown(urgent.pin().id(), replica.device().id(), refusal -> {});
+      replica.showings().noteShown(urgent.edition(), replica.device().id(), refusal -> {});
   }
 
   private void consider(Placed placed, Room room) {

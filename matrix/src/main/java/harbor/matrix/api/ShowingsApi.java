@@ -16,7 +16,7 @@ import harbor.room.graph.Placed;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** On how many pages and phones an urgent announcement has been shown. It is named by its pin. */
+/** On how many pages and phones an urgent announcement has been shown. It is named by its pin or its edit, and the count is of its present words. */
 final class ShowingsApi {
   static final String SHOWN = "/urgent/:pin/shown";
 
@@ -31,7 +31,7 @@ final class ShowingsApi {
     EventId pin = Ids.parseEvent(exchange.call().path("pin"));
     return exchange
         .node()
-        .ask(replica -> replica.showings().isUrgentPin(pin))
+        .ask(replica -> replica.showings().isUrgentEdition(pin))
         .thenCompose(
             isKnown -> {
               if (!isKnown) throw Refusals.unknownEvent();
@@ -49,17 +49,19 @@ final class ShowingsApi {
         replica -> {
           if (!replica.history().isStaff(exchange.session().user()))
             throw MatrixError.forbidden("This is for organisers.");
-          return replica.showings().ask(pin, wordingOf(pin, replica));
+          UrgentAnnouncement running = namedBy(pin, replica);
+          Placed edit = running.message().edit();
+          return replica.showings().ask(running.edition(), running.pin().id(), edit == null ? running.id() : edit.id());
         },
         ShowingsApi::json);
   }
 
-  private static EventId wordingOf(EventId pin, Replica replica) {
+  private static UrgentAnnouncement namedBy(EventId pin, Replica replica) {
     Placed placed = replica.history().placed(pin);
     Room room = placed == null ? null : replica.room(placed.room());
     if (room != null)
       for (UrgentAnnouncement each : UrgentAnnouncement.allIn(room, replica))
-        if (each.pin().id().equals(pin)) return each.id();
+        if (each.pin().id().equals(pin) || each.edition().equals(pin)) return each;
     throw Refusals.unknownEvent();
   }
 

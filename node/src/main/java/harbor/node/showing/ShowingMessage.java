@@ -9,7 +9,7 @@ import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import java.util.List;
 
-/** The datagrams of {@link Showings}. An announcement is named by its pin in force. */
+/** The datagrams of {@link Showings}. An announcement is named by its pin in force, or by its edit if that is later. */
 sealed interface ShowingMessage {
   /** So that a question fits into the smallest frame of a Wi-Fi. */
   int ASKED_MAX = 100;
@@ -20,10 +20,13 @@ sealed interface ShowingMessage {
   /** The server has counted that. */
   record Counted(EventId pin) implements ShowingMessage {}
 
+  /** What is counted, and the two events that a server must hold to show those words. */
+  record Subject(EventId edition, EventId pin, EventId wording) {}
+
   /**
    * @param asked the servers that have the question already
    */
-  record Question(long round, EventId pin, EventId wording, List<UserId> asked)
+  record Question(long round, Subject subject, List<UserId> asked)
       implements ShowingMessage {}
 
   record Reply(long round, Showings.Tally tally) implements ShowingMessage {}
@@ -39,8 +42,7 @@ sealed interface ShowingMessage {
           case 2 ->
               new Question(
                   in.fixed(Long.BYTES),
-                  EventId.read(in),
-                  EventId.read(in),
+                  new Subject(EventId.read(in), EventId.read(in), EventId.read(in)),
                   in.list(ASKED_MAX, UserId::read));
           default -> new Reply(in.fixed(Long.BYTES), tallyIn(in));
         };
@@ -61,8 +63,9 @@ sealed interface ShowingMessage {
     if (this instanceof Shown shown) shown.pin().write(out.u8(0));
     else if (this instanceof Counted counted) counted.pin().write(out.u8(1));
     else if (this instanceof Question question) {
-      question.pin().write(out.u8(2).fixed(Long.BYTES, question.round()));
-      question.wording().write(out);
+      question.subject().edition().write(out.u8(2).fixed(Long.BYTES, question.round()));
+      question.subject().pin().write(out);
+      question.subject().wording().write(out);
       out.list(question.asked(), UserId::write);
     } else if (this instanceof Reply reply) {
       Showings.Tally tally = reply.tally();

@@ -2,9 +2,9 @@ package harbor.node.showing;
 
 import harbor.node.showing.ShowingMessage.Question;
 import harbor.node.showing.ShowingMessage.Reply;
+import harbor.node.showing.ShowingMessage.Subject;
 import harbor.node.showing.Showings.State;
 import harbor.node.showing.Showings.Tally;
-import harbor.room.event.EventId;
 import harbor.room.identity.UserId;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.time.BoundedMap;
@@ -42,8 +42,8 @@ final class ShowingPoll {
 
     void send(ShowingMessage message, Neighbour to);
 
-    /** This node's, if it is a server, and if asked for a silent one for each gateway. */
-    List<Tally> tallies(EventId pin, EventId wording, boolean withRoll);
+    /** This node's, if it is a server, and if asked for a silent one for each other. */
+    List<Tally> tallies(Subject subject, boolean withRoll);
   }
 
   private static final class Poll {
@@ -74,7 +74,7 @@ final class ShowingPoll {
   private final UserId self;
   private final Timers timers;
   private final Random random;
-  private final Map<EventId, Poll> polls = new BoundedMap<>(POLLS_MAX);
+  private final Map<Subject, Poll> polls = new BoundedMap<>(POLLS_MAX);
 
   /** Where the replies of each round go. */
   private final Map<Long, Consumer<Tally>> rounds = new BoundedMap<>(ROUNDS_MAX);
@@ -87,14 +87,14 @@ final class ShowingPoll {
   }
 
   /** Returns what is known so far. */
-  List<Tally> ask(EventId pin, EventId wording) {
-    Poll poll = polls.computeIfAbsent(pin, first -> new Poll(timers.now()));
-    host.tallies(pin, wording, true).forEach(poll::take);
+  List<Tally> ask(Subject subject) {
+    Poll poll = polls.computeIfAbsent(subject, first -> new Poll(timers.now()));
+    host.tallies(subject, true).forEach(poll::take);
     if (timers.since(poll.askedAt) >= ROUND_GAP_MILLIS) {
       poll.askedAt = timers.now();
       long round = random.nextLong();
       rounds.put(round, poll::take);
-      passOn(new Question(round, pin, wording, List.of(self)));
+      passOn(new Question(round, subject, List.of(self)));
     }
     boolean isEarly = timers.since(poll.beganAt) < PATIENCE_MILLIS;
     return poll.tallies.values().stream()
@@ -107,7 +107,7 @@ final class ShowingPoll {
     if (rounds.containsKey(question.round())) return;
     Consumer<Tally> back = tally -> host.send(new Reply(question.round(), tally), from);
     rounds.put(question.round(), back);
-    host.tallies(question.pin(), question.wording(), isFromPhone).forEach(back);
+    host.tallies(question.subject(), isFromPhone).forEach(back);
     passOn(question);
   }
 
@@ -124,7 +124,7 @@ final class ShowingPoll {
       if (each.silentMillis() < LIVELY_MILLIS) asked.add(each.device.user());
     List<UserId> named =
         asked.stream().limit(ShowingMessage.ASKED_MAX).collect(Collectors.toList());
-    Question onward = new Question(question.round(), question.pin(), question.wording(), named);
+    Question onward = new Question(question.round(), question.subject(), named);
     for (Neighbour each : next) host.send(onward, each);
   }
 }

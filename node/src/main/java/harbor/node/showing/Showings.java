@@ -8,8 +8,10 @@ import harbor.node.showing.ShowingMessage.Counted;
 import harbor.node.showing.ShowingMessage.Question;
 import harbor.node.showing.ShowingMessage.Reply;
 import harbor.node.showing.ShowingMessage.Shown;
+import harbor.node.showing.ShowingMessage.Subject;
 import harbor.room.History;
 import harbor.room.Refused;
+import harbor.room.Room;
 import harbor.room.event.Body;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;
@@ -95,7 +97,7 @@ public final class Showings {
     channel.receiveWith((body, from) -> heard(ShowingMessage.decode(body), from));
   }
 
-  /** The names of the venue's gateways. */
+  /** The names of the venue's gateways and home servers. */
   public void listGatewaysBy(Supplier<Map<UserId, String>> roll) {
     this.roll = roll;
   }
@@ -112,6 +114,21 @@ public final class Showings {
         && history.verdict(placed).isAccepted();
   }
 
+  /** Whether that is such a pin, or an edit of a message that one names. Counts are kept by these. */
+  public boolean isUrgentEdition(EventId id) {
+    History history = storage.history();
+    Placed edit = history.placed(id);
+    if (edit == null || edit.kind() != Kind.EDIT) return isUrgentPin(id);
+    Room room = history.room(edit.room());
+    if (room == null || !history.verdict(edit).isAccepted()) return false;
+    for (Placed write : room.writesUnder("pin.")) {
+      Body.Setting pin = (Body.Setting) write.roomEvent().body();
+      boolean namesIt = (pin.key() + pin.value()).contains(String.valueOf(edit.target()));
+      if (namesIt && isUrgentPin(write.id())) return true;
+    }
+    return false;
+  }
+
   /** A page of this server has shown it, or this phone has, in its app or as a notification. */
   public void noteShown(EventId pin, DeviceId on, Consumer<@Nullable Refused> whenDurable) {
     if (storage.isHost) {
@@ -123,9 +140,14 @@ public final class Showings {
     telling.within(random.nextInt(SPREAD_MILLIS));
   }
 
-  /** Asks the servers anew, and returns what they have said so far. */
-  public List<Tally> ask(EventId pin, EventId wording) {
-    return poll.ask(pin, wording);
+  /**
+   * Asks the servers anew, and returns what they have said so far.
+   *
+   * @param edition the pin, or the edit if that is later: what is counted
+   * @param wording the event that has the words: the message, or its edit
+   */
+  public List<Tally> ask(EventId edition, EventId pin, EventId wording) {
+    return poll.ask(new Subject(edition, pin, wording));
   }
 
   private List<EventId> untold() {
@@ -168,7 +190,7 @@ public final class Showings {
     if (message instanceof Question question) {
       if (isFromServer || channel.hasRole(from.device, Role.ORGANISER))
         poll.heard(question, from, !isFromServer);
-    } else if (message instanceof Shown shown && isUrgentPin(shown.pin())) {
+    } else if (message instanceof Shown shown && isUrgentEdition(shown.pin())) {
       counts.change(
           shown.pin(),
           count -> count.phones += count.counted.add(from.device) ? 1 : 0,
@@ -209,13 +231,13 @@ public final class Showings {
     }
 
     @Override
-    public List<Tally> tallies(EventId pin, EventId wording, boolean withRoll) {
+    public List<Tally> tallies(Subject subject, boolean withRoll) {
       List<Tally> all = new ArrayList<>();
       if (!storage.isHost) return all;
       if (withRoll)
         roll.get().forEach((user, name) -> all.add(new Tally(user, name, State.SILENT, 0, 0)));
-      boolean holds = isUrgentPin(pin) && storage.history().placed(wording) != null;
-      ShowingCounts.Count count = counts.of(pin);
+      boolean holds = isUrgentPin(subject.pin()) && storage.history().placed(subject.wording()) != null;
+      ShowingCounts.Count count = counts.of(subject.edition());
       all.add(
           new Tally(
               own.user(),

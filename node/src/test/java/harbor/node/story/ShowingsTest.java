@@ -34,6 +34,7 @@ class ShowingsTest {
   private long wifiBytes;
   private EventId pin = EventId.VENUE;
   private EventId wording = EventId.VENUE;
+  private boolean isEdited;
 
   private final class Wifi implements Link {
     private final Peer owner;
@@ -89,7 +90,11 @@ class ShowingsTest {
   }
 
   private void show(Peer at, DeviceId on) {
-    at.tell(replica -> replica.showings().noteShown(pin, on, refusal -> {}));
+    at.tell(replica -> replica.showings().noteShown(edition(), on, refusal -> {}));
+  }
+
+  private EventId edition() {
+    return isEdited ? wording : pin;
   }
 
   private static DeviceId page(int number) {
@@ -101,7 +106,7 @@ class ShowingsTest {
     for (int round = 0; round <= rounds; round++) {
       conference.pass(round == 0 ? 0 : 4_000);
       told.clear();
-      asker.tell(replica -> told.addAll(replica.showings().ask(pin, wording)));
+      asker.tell(replica -> told.addAll(replica.showings().ask(edition(), pin, wording)));
     }
     return told.stream().collect(toMap(Tally::name, each -> each));
   }
@@ -166,6 +171,31 @@ class ShowingsTest {
     EventId fake = eve.actIn(own, new Action.Configure("pin." + own, "urgent")).id();
 
     assertThat(eve.replica().showings().isUrgentPin(fake)).isFalse();
+  }
+
+  @Test
+  void anEditIsCountedAnewAndAServerThatIsCutOffHasNotConfirmedIt() {
+    Peer east = onWifi(conference.gateway("East"));
+    Peer west = onWifi(conference.gateway("West"));
+    Peer ana = onWifi(conference.member("Ana"));
+    Peer olga = onWifi(organiser());
+    announce(olga);
+    east.tell(it -> it.showings().listGatewaysBy(() -> Map.of(west.device.user(), "West")));
+    for (int i = 0; i < 4; i++) show(i % 2 == 0 ? west : east, page(i));
+    assertThat(ask(olga, 1).values()).hasSize(2).allMatch(each -> each.pages() == 2);
+
+    wifi.removeIf(each -> each.owner.equals(west));
+    wording = olga.act(new Action.Edit(wording, "Stay in the hall")).id();
+    isEdited = true;
+    conference.pass(60_000);
+    show(east, page(1));
+    show(ana, ana.device.id());
+    conference.pass(300_000);
+
+    assertThat(ask(olga, 2).values())
+        .containsExactlyInAnyOrder(
+            new Tally(east.device.user(), "East", State.HOLDS, 1, 1),
+            new Tally(west.device.user(), "West", State.SILENT, 0, 0));
   }
 
   @Test
