@@ -144,11 +144,19 @@ test("whoever's last ballot is ordered after the closing is told so", async () =
       eventAt(2 + i, { sender: ANA, content: { "m.relates_to": { key } } }),
     );
     const own = ownVoteOn(session.room("!room")!, message, (key) => !!choicesIn(key, poll));
-    return uncountedVoteInWords(own, poll, tallyOf(poll, message, () => true).ballots.get(ANA) ?? []);
+    return uncountedVoteInWords(
+      own,
+      poll,
+      tallyOf(poll, message, () => true).ballots.get(ANA) ?? [],
+    );
   };
 
   for (const keys of [["🔒"], ["1️⃣", "🔒"], ["1️⃣", "∅", "🔒"], ["1️⃣", "🔒", "1️⃣"]])
     assert.equal(wordsAfter(...keys), false, `${keys}`);
-  for (const keys of [["🔒", "1️⃣"], ["1️⃣", "🔒", "2️⃣"], ["1️⃣", "🔒", "∅"]])
+  for (const keys of [
+    ["🔒", "1️⃣"],
+    ["1️⃣", "🔒", "2️⃣"],
+    ["1️⃣", "🔒", "∅"],
+  ])
     assert.equal(wordsAfter(...keys), "Your last vote came too late to count.", `${keys}`);
 });

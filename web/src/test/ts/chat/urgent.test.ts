@@ -223,10 +223,18 @@ test("the loser of a split is marked as replaced, and ends with the winner", asy
 });
 
 test("an edit that is later than a correction gives the words, as the node says", async (t) => {
-  const [west, correction] = [eventAt(12, { content: { body: "WEST" } }), settingAt(13, "pin.10", "urgent $12")];
+  const [west, correction] = [
+    eventAt(12, { content: { body: "WEST" } }),
+    settingAt(13, "pin.10", "urgent $12"),
+  ];
   const edit = eventAt(14, editOf(idAt(10), "SOUTH"));
   const stepOf = (event: RoomEvent) => ({ event_id: event.event_id, order: orderOf(event) });
-  const edited = { ...told("SOUTH").chunk[0], wordings: [idAt(10), idAt(12)], pin: stepOf(correction), edit: stepOf(edit) };
+  const edited = {
+    ...told("SOUTH").chunk[0],
+    wordings: [idAt(10), idAt(12)],
+    pin: stepOf(correction),
+    edit: stepOf(edit),
+  };
   const { sync, banners, session } = await reader(t, { urgent: { chunk: [edited] } });
   await sync(roomSync([west, correction]));
   assert.deepEqual(banners(), ["WEST"]);

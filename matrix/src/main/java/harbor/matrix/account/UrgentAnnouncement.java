@@ -145,8 +145,9 @@ public record UrgentAnnouncement(List<String> wordings, Placed pin, Entry messag
   }
 
   /**
-   * An organiser's edit of a wording that was raised puts it in force, as a correction would, if the
-   * announcement was running then. So of an edit and a correction beyond a split the later wins.
+   * An organiser's edit of a wording that was raised puts it in force, as a correction would, if
+   * the announcement was running then. So of an edit and a correction beyond a split the later
+   * wins.
    */
   private static Written withEdits(Written written, Room room, Replica replica) {
     PinRegister register = written.register();

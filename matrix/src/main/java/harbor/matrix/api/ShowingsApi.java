@@ -16,7 +16,10 @@ import harbor.room.graph.Placed;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** On how many pages and phones an urgent announcement has been shown. It is named by its pin or its edit, and the count is of its present words. */
+/**
+ * On how many pages and phones an urgent announcement has been shown. It is named by its pin or its
+ * edit, and the count is of its present words.
+ */
 final class ShowingsApi {
   static final String SHOWN = "/urgent/:pin/shown";
 
@@ -51,7 +54,9 @@ final class ShowingsApi {
             throw MatrixError.forbidden("This is for organisers.");
           UrgentAnnouncement running = namedBy(pin, replica);
           Placed edit = running.message().edit();
-          return replica.showings().ask(running.edition(), running.pin().id(), edit == null ? running.id() : edit.id());
+          return replica
+              .showings()
+              .ask(running.edition(), running.pin().id(), edit == null ? running.id() : edit.id());
         },
         ShowingsApi::json);
   }

@@ -9,7 +9,10 @@ import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import java.util.List;
 
-/** The datagrams of {@link Showings}. An announcement is named by its pin in force, or by its edit if that is later. */
+/**
+ * The datagrams of {@link Showings}. An announcement is named by its pin in force, or by its edit
+ * if that is later.
+ */
 sealed interface ShowingMessage {
   /** So that a question fits into the smallest frame of a Wi-Fi. */
   int ASKED_MAX = 100;
@@ -26,8 +29,7 @@ sealed interface ShowingMessage {
   /**
    * @param asked the servers that have the question already
    */
-  record Question(long round, Subject subject, List<UserId> asked)
-      implements ShowingMessage {}
+  record Question(long round, Subject subject, List<UserId> asked) implements ShowingMessage {}
 
   record Reply(long round, Showings.Tally tally) implements ShowingMessage {}
 

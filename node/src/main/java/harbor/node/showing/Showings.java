@@ -114,7 +114,9 @@ public final class Showings {
         && history.verdict(placed).isAccepted();
   }
 
-  /** Whether that is such a pin, or an edit of a message that one names. Counts are kept by these. */
+  /**
+   * Whether that is such a pin, or an edit of a message that one names. Counts are kept by these.
+   */
   public boolean isUrgentEdition(EventId id) {
     History history = storage.history();
     Placed edit = history.placed(id);
@@ -236,7 +238,8 @@ public final class Showings {
       if (!storage.isHost) return all;
       if (withRoll)
         roll.get().forEach((user, name) -> all.add(new Tally(user, name, State.SILENT, 0, 0)));
-      boolean holds = isUrgentPin(subject.pin()) && storage.history().placed(subject.wording()) != null;
+      boolean holds =
+          isUrgentPin(subject.pin()) && storage.history().placed(subject.wording()) != null;
       ShowingCounts.Count count = counts.of(subject.edition());
       all.add(
           new Tally(
