@@ -5,6 +5,7 @@ import { rowsOf } from "../../../main/ts/chat/conversation/rows";
 import { asWithdrawn, type RoomEvent } from "../../../main/ts/chat/model/events";
 import type { Room } from "../../../main/ts/chat/model/Room";
 import type { Removals } from "../../../main/ts/chat/model/Screening";
+import { queueOf } from "../../../main/ts/chat/reports/queue";
 import { pollIn } from "../../../main/ts/chat/stage/polls";
 import { Refusal } from "../../../main/ts/common/api";
 import { MEMBERS, open, whole } from "./app";
@@ -48,6 +49,55 @@ test("nothing that a blocked person writes shows in a direct conversation", asyn
   assert.doesNotMatch(shownIn(room), /walrus|Ben/);
   assert.equal(room.state.name.value, "Blocked person (u2)");
   assert.equal(room.state.members.value.get(BEN)!.name, "Ben");
+  session.stop();
+});
+
+test("a blocked person's later names for himself and a room show in no browser", async () => {
+  const before = [...DIRECT, memberAt(5, "@u3:harbor", "join", "Cy")];
+  const name = stateAt(6, "m.room.name", { name: "Crew" });
+  const renamings = [
+    memberAt(11, BEN, "join", "walrus"),
+    stateAt(12, "m.room.name", { name: "walrus" }),
+  ];
+  const names = ({ state }: Room) => [state.name.value, state.members.value.get(BEN)!.name];
+  const storage = memoryStorage();
+  const page = await open([], storage, {}, whole([], [...before, name]));
+  assert.deepEqual(names(page.room), ["Crew", "Ben"]);
+  page.session.blocked.block(BEN);
+
+  await page.sync(roomSync(renamings));
+
+  assert.deepEqual(names(page.room), ["Crew", "Ben"]);
+  assert.doesNotMatch(JSON.stringify(page.room.events.value.map((e) => e.content.name)), /walrus/);
+  page.session.stop();
+  const later = whole([], [...before, ...renamings]);
+  const reloaded = await open([], storage, {}, later);
+  assert.deepEqual(names(reloaded.room), ["Crew", "Ben"]);
+  reloaded.session.stop();
+  const other = await open([], undefined, {}, whole([], []));
+  other.session.blocked.block(BEN);
+  await other.sync(later);
+  assert.deepEqual(names(other.room), ["Room with Cy", "Blocked person (u2)"]);
+  other.session.stop();
+});
+
+test("neither a block nor a ban takes a report out of an organiser's queue", async () => {
+  const self = memberAt(1, ANA, "join", "Ana");
+  const state = [
+    { ...self, content: { ...self.content, "chat.harbor.staff": true } },
+    MEMBERS[1]!,
+    stateAt(3, "m.room.create", { creator: BEN, "chat.harbor.sealed": true }),
+    stateAt(4, "m.room.name", { name: "Report to the staff" }),
+  ];
+  const text = eventAt(10, { content: { body: "Report about @u3:harbor\nHelp" } });
+  const answers = { audience: { unchanged: true, grants: [] } };
+  const { session, room, sync } = await open([], undefined, answers, whole([text], state));
+
+  session.blocked.block(BEN);
+  assert.equal(room.posts.value[0]!.text, text.content.body);
+
+  await sync(undefined, removing(BAN));
+  assert.deepEqual(queueOf(session), [room]);
   session.stop();
 });
 

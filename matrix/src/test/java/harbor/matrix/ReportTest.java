@@ -3,9 +3,12 @@ package harbor.matrix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Matrix's endpoints for reports. */
 class ReportTest {
@@ -72,6 +75,60 @@ class ReportTest {
     assertThat(rename(report, "Urgent")).isEqualTo(403);
     assertThat(rename(other, "Report to the staff")).isEqualTo(403);
     assertThat(rename(other, "Lunch")).isEqualTo(200);
+  }
+
+  @Test
+  void anOrganiserWhoHasBlockedSomeoneStillGetsHerReportAndNothingElse() {
+    Client staff = olga.owner();
+    introduceOlga();
+    staff.put(
+        "/user/@u2:harbor/account_data/m.ignored_user_list",
+        "{'ignored_users': {'@u3:harbor': {}}}");
+    String other = ana.post("/createRoom", "{'invite': ['@u2:harbor']}").path("room_id").asText();
+    String report = fileAReport();
+    olga.receive(gateway.eventsIn(other));
+
+    assertThat(staff.get("/sync").at("/rooms/invite").fieldNames())
+        .toIterable()
+        .containsExactly(report);
+    staff.post("/join/" + report, "");
+    assertThat(staff.texts(report)).containsExactly("Report about @u4:harbor\nHelp");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReportOutlastsItsReportersBanFromTheVenue(boolean wasOpened) {
+    Client staff = olga.owner();
+    introduceOlga();
+    String report = fileAReport();
+    String filed = Client.HARBOR + "/rooms/" + report + "/filed";
+    assertThat(ana.call("GET", filed, "").status()).isEqualTo(403);
+    if (wasOpened) staff.post("/join/" + report, "");
+    Attendee otto = new Attendee(6, Role.ORGANISER, "Otto");
+    otto.hears(olga, report);
+
+    otto.bansFromTheVenue(new UserId(3));
+    otto.tells(olga);
+
+    assertThat(
+            staff
+                .get("/sync")
+                .at(wasOpened ? "/rooms/join" : "/rooms/invite")
+                .path(report)
+                .toString())
+        .contains("Report to the staff");
+    staff.post("/join/" + report, "");
+    assertThat(Client.bodies(staff.call("GET", filed, "").json().path("chunk")))
+        .containsExactly("Report about @u4:harbor\nHelp");
+  }
+
+  private String fileAReport() {
+    String report =
+        ana.post("/users/@u4:harbor/report", "{'reason': 'Help'}")
+            .path("chat.harbor.room_id")
+            .asText();
+    olga.receive(gateway.eventsIn(report));
+    return report;
   }
 
   private int rename(String room, String name) {

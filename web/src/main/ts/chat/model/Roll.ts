@@ -56,7 +56,7 @@ export class Roll {
   );
 
   constructor(
-    private readonly room: string,
+    readonly room: string,
     private readonly request: Request,
     private readonly listedName = (_user: string, given: string) => given,
   ) {}

@@ -1,5 +1,6 @@
 import { computed, signal } from "@preact/signals";
 import type { Readers } from "../sealing/Readers";
+import { isQueued } from "../reports/queue";
 import { asConversation, REPORT_ROOM } from "../reports/report";
 import { hexOf, userOf } from "../roaming/intents";
 import type { SavedRoom } from "../roaming/savedHistory";
@@ -86,7 +87,7 @@ export class Room {
   /** Whether it is an invitation from someone who is blocked or banned, or one that has come to nothing. */
   readonly unwanted = computed(() =>
     this.membership.value === "invite"
-      ? this.session.screening.hidesInvitationsOf(this.inviter.value)
+      ? this.session.screening.hidesInvitationsOf(this.inviter.value) && !isQueued(this)
       : this.membership.value === "leave" && this.wasNeverIn.value,
   );
   // Only those who have been in a room are told its levels.
@@ -276,7 +277,7 @@ export class Room {
 
   /** A message that was fetched by itself, as it is to be shown. */
   lone(event: RoomEvent): Message {
-    return this.session.screening.message(loneMessage(event));
+    return this.session.screening.message(loneMessage(event), isQueued(this));
   }
 
   /** Whether someone else names the user in it, or answers the user. */
@@ -321,7 +322,8 @@ export class Room {
   }
 
   private screened(events: readonly RoomEvent[]): RoomEvent[] {
-    return events.flatMap((event) => this.session.screening.event(event) ?? []);
+    const isToStaff = isQueued(this);
+    return events.flatMap((event) => this.session.screening.event(event, isToStaff) ?? []);
   }
 
   // The history leaves withdrawn events out, and the node explains one only if asked by its id. So

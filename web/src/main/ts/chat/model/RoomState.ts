@@ -56,7 +56,8 @@ export class RoomState implements Keeper {
       return this.joinedCount.value > 2
         ? t("{name} and others", { name: this.nameOf(partner) })
         : this.nameOf(partner);
-    return roomName(this.givenName.value ?? (this.isOrphaned.value ? this.someNames() : ""));
+    const hasLostName = this.isOrphaned.value || this.text("m.room.name", "", "name");
+    return roomName(this.givenName.value ?? (hasLostName ? this.someNames() : ""));
   });
   /** The other person, if it is a direct conversation that nobody has given a name. */
   readonly partner = computed(() => (this.givenName.value ? undefined : this.directWith.value));
@@ -70,10 +71,16 @@ export class RoomState implements Keeper {
     const isPair = this.joinRule.value === "invite" && this.joinedCount.value <= 2;
     return this.isOrphaned.value && isPair && this.others().length === 0 ? creator : undefined;
   });
-  readonly givenName = computed(() =>
-    this.shownText("m.room.name", "name", this.directWith.value !== undefined),
-  );
-  readonly topic = computed(() => this.shownText("m.room.topic", "topic"));
+  readonly givenName = computed(() => {
+    const event = this.settings.value.get("m.room.name ");
+    const isDirect = this.directWith.value !== undefined;
+    return event && this.screening.roomName(this.roll.room, event, isDirect);
+  });
+  readonly topic = computed(() => {
+    const event = this.settings.value.get("m.room.topic ");
+    const isShown = event && this.screening.showsSetting(event);
+    return isShown ? this.text("m.room.topic", "", "topic") : undefined;
+  });
   private readonly creator = computed(() => this.text("m.room.create", "", "creator"));
   /** Whether its creator is banned from the venue, which takes the name and settings that they gave. */
   readonly isOrphaned = computed(
@@ -198,13 +205,6 @@ export class RoomState implements Keeper {
     const names = others.slice(0, NAMED_MAX).map((user) => this.nameOf(user));
     if (others.length > NAMED_MAX) names.push("…");
     return names.length > 0 ? t("Room with {names}", { names: series(names) }) : "";
-  }
-
-  private shownText(type: string, field: string, isDirect?: boolean): string | undefined {
-    const event = this.settings.value.get(`${type} `);
-    return event && this.screening.showsSetting(event, isDirect)
-      ? this.text(type, "", field)
-      : undefined;
   }
 
   private keepAbsent(stays: (event: RoomEvent) => boolean) {

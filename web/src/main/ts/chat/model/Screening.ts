@@ -1,6 +1,7 @@
 import { computed, signal } from "@preact/signals";
 import { HARBOR } from "../../common/api";
 import { t } from "../../common/i18n";
+import { REPORT_ROOM } from "../reports/report";
 import { mayAnswerPoll } from "../stage/polls";
 import { isNotFound, type Keeper } from "./Absences";
 import { asWithdrawn, type RoomEvent, type StateEvent, verdictOf } from "./events";
@@ -17,6 +18,7 @@ export type Removals = Record<string, { why: Removal; users: string[] }>;
 
 const nameAfter = (removal: Removal) =>
   removal === "banned" ? t("Banned person") : t("Erased person");
+const blocked = (user: string) => t("Blocked person ({badge})", { badge: badgeOf(user) });
 /** The node's own verdict on their talk. */
 const REVOKED = "revoked";
 
@@ -26,14 +28,18 @@ const REVOKED = "revoked";
  *
  * |         | Talk    | Name                    | Invitations, topics, a direct conversation's name |
  * | ------- | ------- | ----------------------- | ---------------------------------------- |
- * | Blocked | Nothing | Only in lists of people | Hidden                                   |
+ * | Blocked | Nothing | As before, in lists     | Hidden                                   |
  * | Banned  | Markers | Never                   | Hidden, as is any room's name            |
  * | Erased  | Markers | Never                   | Shown                                    |
+ *
+ * A block hides nothing in a report from the staff (`isToStaff`).
  */
 export class Screening implements Keeper {
   /** A host that lacks an act takes nothing back, so this has those of all hosts and all visits. */
   private readonly removals = signal<Removals>({});
   private atHost: Removals = {};
+  /** What each person was last called while not blocked. */
+  private readonly lastNames = new Map<string, string>();
   private readonly removed = computed(() => {
     const removed = new Map<string, Removal>();
     for (const { why, users } of Object.values(this.removals.value))
@@ -61,21 +67,50 @@ export class Screening implements Keeper {
     return this.isBlocked(user) || this.removalOf(user) === "banned";
   }
 
-  /** For a list of people, where the user looks someone up to unblock, report or ban them. */
-  listedName(user: string, given: string): string {
+  /**
+   * For a list of people, where the user looks someone up to unblock, report or ban them. Someone
+   * who is blocked keeps the name that this browser showed before.
+   *
+   * @param isPrinted whether the given name is known to be the badge's, which nobody can change
+   */
+  listedName(user: string, given: string, isPrinted = false): string {
     const removal = this.removalOf(user);
-    return removal ? nameAfter(removal) : given;
+    if (removal) return nameAfter(removal);
+    if (this.isBlocked(user)) return this.nameAtBlock(user) ?? (isPrinted ? given : blocked(user));
+    if (given !== badgeOf(user)) this.lastNames.set(user, given);
+    return given;
+  }
+
+  private nameAtBlock(user: string): string | undefined {
+    const [last, kept] = [this.lastNames.get(user), this.names.get<string>(user)];
+    if (last && last !== kept) this.names.put(user, last);
+    return last ?? kept;
+  }
+
+  /** A room of many keeps the name that it had before someone who is blocked gave it another. */
+  roomName(room: string, event: StateEvent, isDirect: boolean): string | undefined {
+    const [given, kept] = [event.content.name as string | undefined, this.names.get<string>(room)];
+    if (given === REPORT_ROOM) return given;
+    if (this.removalOf(event.sender) === "banned") return undefined;
+    if (this.isBlocked(event.sender)) return isDirect ? undefined : kept;
+    if (given !== kept) this.names.put(room, given);
+    return given;
+  }
+
+  private get names(): Shelf {
+    return this.shelf.within("names");
   }
 
   /** For anywhere else. A name is words too, and its bearer can change it at will. */
   name(user: string, given: string): string {
     return this.isBlocked(user) && !this.removalOf(user)
-      ? t("Blocked person ({badge})", { badge: badgeOf(user) })
+      ? blocked(user)
       : this.listedName(user, given);
   }
 
   /** An event of a timeline, or undefined if it is to leave no trace. Deletions and bans all count. */
-  event(event: RoomEvent): RoomEvent | undefined {
+  event(event: RoomEvent, isToStaff = false): RoomEvent | undefined {
+    if (isToStaff && !this.removalOf(event.sender)) return event;
     if (event.redacts || !this.hidesWordsOf(event.sender)) return event;
     if (event.state_key !== undefined) return this.showsSetting(event) ? event : undefined;
     // Or a poll would have another result for whoever has blocked a voter, or its chair.
@@ -86,18 +121,15 @@ export class Screening implements Keeper {
   }
 
   /** A message that was read by itself, as for a quote or a search. */
-  message(message: Message): Message {
+  message(message: Message, isToStaff = false): Message {
     const { id, order, sender, time, withdrawn = REVOKED } = message;
-    if (!this.hidesWordsOf(sender)) return message;
+    if (!this.hidesWordsOf(sender) || (isToStaff && !this.removalOf(sender))) return message;
     const traits = this.isBlocked(sender) ? { isBlocked: true } : { withdrawn };
     return { id, order, sender, time, text: "", ...traits };
   }
 
-  /** A room of many keeps a name that someone who is blocked gave it, since it is found by that. */
-  showsSetting({ type, sender }: StateEvent, isDirect = false): boolean {
-    if (type !== "m.room.topic" && type !== "m.room.name") return true;
-    if (this.removalOf(sender) === "banned") return false;
-    return !this.isBlocked(sender) || (type === "m.room.name" && !isDirect);
+  showsSetting({ type, sender }: StateEvent): boolean {
+    return (type !== "m.room.topic" && type !== "m.room.name") || !this.hidesInvitationsOf(sender);
   }
 
   /** A stream lists them before its first sync unless there are none, and then at each change. */
@@ -132,5 +164,7 @@ export class Screening implements Keeper {
   private keep(removals: Removals) {
     this.removals.value = removals;
     this.shelf.put("removals", removals);
+    for (const user of this.names.names())
+      if (this.removed.peek().has(user)) this.names.remove(user);
   }
 }

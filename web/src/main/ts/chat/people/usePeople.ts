@@ -89,6 +89,8 @@ export function usePeople(session: Session, term: string): Found | undefined {
   if (found?.term !== term) return undefined;
   return {
     ...found,
-    people: found.people.filter(({ user }) => !session.screening.removalOf(user)),
+    people: found.people
+      .filter(({ user }) => !session.screening.removalOf(user))
+      .map((each) => ({ ...each, name: session.screening.listedName(each.user, each.name) })),
   };
 }

@@ -1,8 +1,11 @@
 import { useSignal } from "@preact/signals";
 import { useEffect, useMemo } from "preact/hooks";
+import { HARBOR } from "../../common/api";
 import { dotted, sentences, t } from "../../common/i18n";
 import { briefTime } from "../ui/words";
 import { FileView } from "../files/FileView";
+import type { RoomEvent } from "../model/events";
+import { loneMessage } from "../model/messages";
 import { isFinal, keepTrying, roomPath } from "../model/requests";
 import { badgeOf } from "../model/Roll";
 import type { Room } from "../model/Room";
@@ -46,7 +49,15 @@ export function ReportCard({ room, venue, opensUnasked }: Props) {
     [isIn, room.timeline.gaps.value],
   );
 
-  const { report: filed, status, by, isCopied } = caseOf(room);
+  const isBanned = session.screening.removalOf(room.reporter.value!) === "banned";
+  const withdrawn = useAnswer(
+    () =>
+      isIn && isBanned
+        ? session.request<{ chunk: RoomEvent[] }>("GET", HARBOR + roomPath(room.id, "filed"))
+        : undefined,
+    [isIn, isBanned, room.timeline.gaps.value],
+  )?.chunk.map(loneMessage);
+  const { report: filed, status, by, isCopied } = caseOf(room, withdrawn);
   const { subject = "", room: scene, event } = filed ?? {};
   const name = useName(session, filed?.subject);
   const sceneName = useAnswer(
@@ -74,7 +85,7 @@ export function ReportCard({ room, venue, opensUnasked }: Props) {
   };
   const shareStatus = () =>
     status === "unknown" ? undefined : postIn(room, [textOfStatus(status)]);
-  const [first] = room.posts.value;
+  const first = withdrawn?.[0] ?? room.posts.value[0];
   return (
     <article class="card report">
       <h3>

@@ -1,3 +1,4 @@
+import type { Message } from "../model/messages";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { caseIn } from "./report";
@@ -9,8 +10,11 @@ export const isStaff = ({ rooms, user }: Session) =>
 export const isQueued = (room: Room) =>
   room.reporter.value !== undefined && room.state.roll.isStaff(room.session.user);
 
-export const caseOf = (room: Room) =>
-  caseIn(room.posts.value, room.reporter.value ?? "", (user) => room.state.roll.isStaff(user));
+/** @param filed the reporter's messages, if a ban has withdrawn them */
+export const caseOf = (room: Room, filed: Message[] = []) =>
+  caseIn([...filed, ...room.posts.value], room.reporter.value ?? "", (user) =>
+    room.state.roll.isStaff(user),
+  );
 
 export const queueOf = (session: Session) =>
   session.rooms.value.filter(

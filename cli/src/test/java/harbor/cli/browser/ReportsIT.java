@@ -70,6 +70,39 @@ class ReportsIT extends BrowserTest {
   }
 
   @Test
+  void aReportThatNobodyHasOpenedOutlastsItsReportersBan() throws Exception {
+    String organiser = venue.addOrganiser("Olga");
+    Host gateway = startRoamingHosts(SmallVenue.GATEWAY).get(0);
+    Chat olga = arrive(gateway, organiser.replaceFirst(".*/(u\\d+)\\.badge.*", "$1"));
+    Chat ana = arrive(gateway, "u3");
+    olga.send("Welcome");
+    arrive(gateway, "u4").send("A walrus");
+    assertThat(ana.message("Welcome")).isVisible();
+    report(ana, "walrus", "He means me, the penguin");
+    olga.tab().awaitNotice("New report");
+    Host phone = start(organiser);
+    Shell.await(
+        "the ban",
+        () ->
+            eventsAt(phone) >= eventsAt(gateway)
+                && phone
+                    .node()
+                    .call("POST", "unstable/chat.harbor/ban", "{\"user_id\": \"@u3:harbor\"}")
+                    .has("event_id"));
+    ana.composer().waitFor(new Locator.WaitForOptions().setState(WaitForSelectorState.DETACHED));
+
+    follow(olga, "^Reports");
+
+    assertThat(queue(olga, "Open")).containsText("Reported by Banned person");
+    assertThat(queue(olga, "Open")).containsText("He means me, the penguin");
+    olga.tab().button("^Take$").click();
+    assertThat(queue(olga, "Taken")).containsText("A walrus");
+    olga.tab().audit("report-of-a-banned-reporter");
+    olga.page().reload();
+    assertThat(queue(olga, "Taken")).containsText("He means me, the penguin");
+  }
+
+  @Test
   void aPrivateMessageIsProvedWithItsEditAndALaterOrganiserIsGivenIt() throws Exception {
     venue.addOrganiser("Olga");
     venue.shell.runHarbor("venue badge v --role organiser Otto");

@@ -159,8 +159,8 @@ final class DirectoryApi {
   private static Listing listingOf(Room room, Set<String> ignored, Replica replica) {
     return new Listing(
         room.id(),
-        room.shownSetting(Body.Setting.NAME),
-        topicOf(room, ignored),
+        unlessIgnored(Body.Setting.NAME, room, ignored),
+        unlessIgnored(Body.Setting.TOPIC, room, ignored),
         replica.searches().joinedCount(room),
         RoomView.isOfficial(room, replica),
         room.creation().roomEvent().sender().isVenue(),
@@ -168,11 +168,11 @@ final class DirectoryApi {
         RoomView.isAnnouncements(room, replica));
   }
 
-  private static @Nullable String topicOf(Room room, Set<String> ignored) {
-    Placed topic = ignored.isEmpty() ? null : room.settings().get(Body.Setting.TOPIC);
-    return topic != null && ignored.contains(Ids.user(topic.roomEvent().sender()))
+  private static @Nullable String unlessIgnored(String key, Room room, Set<String> ignored) {
+    Placed setting = ignored.isEmpty() ? null : room.settings().get(key);
+    return setting != null && ignored.contains(Ids.user(setting.roomEvent().sender()))
         ? null
-        : room.shownSetting(Body.Setting.TOPIC);
+        : room.shownSetting(key);
   }
 
   private static JsonNode json(Found found) {

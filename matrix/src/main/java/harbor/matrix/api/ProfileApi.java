@@ -18,24 +18,26 @@ final class ProfileApi {
   private ProfileApi() {}
 
   static void addTo(Api api) {
-    api.add("GET", "/profile/:user", ProfileApi::name);
-    api.add("GET", "/profile/:user/displayname", ProfileApi::name);
+    api.add("GET", "/profile/:user", exchange -> name(exchange, true));
+    api.add("GET", "/profile/:user/displayname", exchange -> name(exchange, false));
     api.add("PUT", "/profile/:user/displayname", ProfileApi::rename);
   }
 
-  private static CompletableFuture<JsonNode> name(Exchange exchange) {
+  private static CompletableFuture<JsonNode> name(Exchange exchange, boolean isWhole) {
     UserId user = Ids.parseUser(exchange.call().path("user"));
     return exchange.read(
         replica -> {
           String name = replica.history().displayName(user);
-          if (name != null) return profile(name, replica.history().badgeOf(user));
+          if (name != null) return profile(name, replica.history().badgeOf(user), isWhole);
           throw Exchange.missing(replica, MatrixError.notFound("This node knows no such user."));
         },
         json -> json);
   }
 
-  private static JsonNode profile(String name, @Nullable Badge badge) {
+  private static JsonNode profile(String name, @Nullable Badge badge, boolean isWhole) {
     ObjectNode json = Json.object().put("displayname", name);
+    if (isWhole && badge != null && !name.equals(badge.name()))
+      json.put("chat.harbor.renamed", true);
     boolean isServer = badge != null && (badge.role() == Role.GATEWAY || badge.role() == Role.HOME);
     return isServer ? json.put("chat.harbor.server", true) : json;
   }

@@ -4,9 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
+import harbor.matrix.json.EventJson;
 import harbor.matrix.session.Secrets;
 import harbor.matrix.session.Session;
 import harbor.matrix.view.Ids;
+import harbor.matrix.view.ReportRooms;
+import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.node.commit.Request;
 import harbor.room.Action;
@@ -30,7 +33,7 @@ import java.util.stream.Collectors;
 
 /** Reports to the staff. Each is a sealed room with the organisers: docs/client-api.md. */
 final class ReportApi {
-  static final String ROOM_NAME = "Report to the staff";
+  static final String ROOM_NAME = ReportRooms.NAME;
   private static final String EVIDENCE = "harbor:evidence/";
   private static final int PIECE_LENGTH = 7_000;
   private static final int REASON_LENGTH_MAX = 2_000;
@@ -64,6 +67,7 @@ final class ReportApi {
         api.limited(SendLimits.Deed.REPORT, filing(ReportApi::ofUser)));
     api.addExtension("GET", "/staff", ReportApi::staff);
     api.addExtension("GET", "/rooms/:room/evidence/:event", ReportApi::evidence);
+    api.addExtension("GET", "/rooms/:room/filed", ReportApi::filed);
   }
 
   /**
@@ -185,6 +189,19 @@ final class ReportApi {
 
     staff.removeIf(user -> user.isVenue() || history.isBadgeRevoked(user));
     return staff.stream().limit(STAFF_MAX).collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static CompletableFuture<JsonNode> filed(Exchange exchange) {
+    return exchange.read(
+        replica -> {
+          RoomView view = exchange.readable(replica);
+          if (!view.mayReadAll() || !view.isReportToReader())
+            throw MatrixError.forbidden("Only an organiser who has joined a report can read that.");
+          return ReportRooms.withdrawnText(view.room(), replica.history()).stream()
+              .map(view::line)
+              .collect(Collectors.toList());
+        },
+        lines -> Json.object().set("chunk", EventJson.of(lines, exchange.session())));
   }
 
   private static CompletableFuture<JsonNode> evidence(Exchange exchange) {

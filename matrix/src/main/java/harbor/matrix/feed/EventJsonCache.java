@@ -10,6 +10,7 @@ import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.StateKey;
 import harbor.room.Entry;
 import harbor.room.event.EventId;
+import harbor.room.graph.Placed;
 import harbor.room.state.Verdict;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ final class EventJsonCache {
   private record Key(
       EventId id,
       Verdict verdict,
+      List<Boolean> stubs,
       boolean isRestored,
       @Nullable EventId edit,
       long editMillis,
@@ -76,11 +78,21 @@ final class EventJsonCache {
         });
   }
 
+  /** A text can be erased, and come back, with no change of any verdict. */
+  private static boolean isStub(@Nullable Placed placed) {
+    return placed != null && placed.event().isStub();
+  }
+
   private static Key keyOf(ClientEvent line) {
     Entry entry = line.entry();
     return new Key(
         line.id(),
         entry.verdict(),
+        List.of(
+            isStub(entry.placed()),
+            isStub(entry.edit()),
+            isStub(entry.foldedEdit()),
+            isStub(entry.redaction())),
         line.isRestored(),
         entry.edit() == null ? null : entry.edit().id(),
         line.editMillis(),

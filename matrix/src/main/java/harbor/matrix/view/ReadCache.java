@@ -110,6 +110,16 @@ public final class ReadCache implements Listener {
     forget();
   }
 
+  @Override
+  public void erased(EventId id) {
+    forget();
+  }
+
+  @Override
+  public void filledIn(Placed whole) {
+    forget();
+  }
+
   Entry entry(History history, Room room, EventId id) {
     Entry known = entries.get(id);
     if (known != null) return known;
