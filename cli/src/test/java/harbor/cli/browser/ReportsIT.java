@@ -73,23 +73,23 @@ class ReportsIT extends BrowserTest {
   void aReportThatNobodyHasOpenedOutlastsItsReportersBan() throws Exception {
     String organiser = venue.addOrganiser("Olga");
     Host gateway = startRoamingHosts(SmallVenue.GATEWAY).get(0);
-    Chat olga = arrive(gateway, organiser.replaceFirst(".*/(u\\d+)\\.badge.*", "$1"));
+    Host phone = start(organiser);
+    Chat olga = arrive(gateway, "u6");
     Chat ana = arrive(gateway, "u3");
     olga.send("Welcome");
     arrive(gateway, "u4").send("A walrus");
     assertThat(ana.message("Welcome")).isVisible();
     report(ana, "walrus", "He means me, the penguin");
     olga.tab().awaitNotice("New report");
-    Host phone = start(organiser);
     Shell.await(
         "the ban",
         () ->
-            eventsAt(phone) >= eventsAt(gateway)
+            phone.node().call("GET", "v3/sync", "").toString().contains("Report to the staff")
                 && phone
                     .node()
                     .call("POST", "unstable/chat.harbor/ban", "{\"user_id\": \"@u3:harbor\"}")
                     .has("event_id"));
-    ana.composer().waitFor(new Locator.WaitForOptions().setState(WaitForSelectorState.DETACHED));
+    assertThat(ana.composer()).hasCount(0);
 
     follow(olga, "^Reports");
 

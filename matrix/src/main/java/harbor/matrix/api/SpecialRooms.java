@@ -3,6 +3,7 @@ package harbor.matrix.api;
 import harbor.matrix.account.UrgentAnnouncement;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.view.Ids;
+import harbor.matrix.view.ReportRooms;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.room.Action;
@@ -22,12 +23,13 @@ final class SpecialRooms {
   private SpecialRooms() {}
 
   static void requireFitting(Action action, Room room, Exchange exchange, Replica replica) {
-    if (action instanceof Action.Configure change) requireSameKind(change, room);
+    if (action instanceof Action.Configure change) requireSameKind(change, room, replica);
     if (action instanceof Action.SetJoinRule set && set.rule() == JoinRule.PUBLIC && isDirect(room))
       throw MatrixError.forbidden("A direct conversation cannot be made public.");
     if (action instanceof Action.Invite invite) {
       requireParty(invite.user(), room);
-      if (isReport(room) && !invite.user().equals(room.id().author()))
+      if (ReportRooms.isReport(room, replica.history())
+          && !invite.user().equals(room.id().author()))
         requireStaff(List.of(invite.user()), exchange, replica);
     }
     if (!replica.history().isStaff(exchange.session().user())
@@ -47,14 +49,11 @@ final class SpecialRooms {
     return parties != null && !parties.isEmpty() && room.joinRule() == JoinRule.INVITE;
   }
 
-  private static boolean isReport(Room room) {
-    return room.isSealed() && ReportApi.ROOM_NAME.equals(room.setting(Body.Setting.NAME));
-  }
-
-  private static void requireSameKind(Action.Configure change, Room room) {
+  private static void requireSameKind(Action.Configure change, Room room, Replica replica) {
     if (room.isSealed()
         && change.key().equals(Body.Setting.NAME)
-        && ReportApi.ROOM_NAME.equals(change.value()) != isReport(room))
+        && ReportApi.ROOM_NAME.equals(change.value())
+            != ReportRooms.isReport(room, replica.history()))
       throw MatrixError.forbidden("A report keeps its name, and no other room can take it.");
     if (change.key().equals(RoomView.DIRECT)
         && room.joinRule() == JoinRule.INVITE

@@ -35,7 +35,8 @@ class EventJsonCacheTest {
   private final Random random = new Random(1);
   private final Device ana =
       Device.enrol(
-          PrintedBadge.issue(SigningKey.generate(random), new UserId(1), Role.ATTENDEE, "Ana", random),
+          PrintedBadge.issue(
+              SigningKey.generate(random), new UserId(1), Role.ATTENDEE, "Ana", random),
           SigningKey.generate(random));
   private final History history =
       new History(ana.venue(), new MemoryEventStore(), Notary.PLAIN, new History.Observer() {});
@@ -44,7 +45,8 @@ class EventJsonCacheTest {
   @Test
   void aTextThatIsErasedOrComesBackIsPrintedAsItIsNow() throws Refused {
     history.add(ana.enrolment());
-    EventId room = sign(EventId.VENUE, new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL, false)).id();
+    EventId room =
+        sign(EventId.VENUE, new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL, false)).id();
     Placed message = sign(room, new Action.Post("walrus", null));
     Placed edit = sign(room, new Action.Edit(message.id(), "penguin"));
 
@@ -67,7 +69,22 @@ class EventJsonCacheTest {
   private String print(Placed message, @Nullable Placed edit) {
     Entry entry = new Entry(message, Verdict.ACCEPTED, edit, null);
     ClientEvent line =
-        new ClientEvent(entry, ana.user(), null, null, null, null, null, null, MessageOptions.Type.TEXT, null, 0, false, false, null, null);
+        new ClientEvent(
+            entry,
+            ana.user(),
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            MessageOptions.Type.TEXT,
+            null,
+            0,
+            false,
+            false,
+            null,
+            null);
     Session reader = new Session(ana, "APP", ana.id());
     return new String(Json.bytes(cache.print(List.of(line), reader)), StandardCharsets.UTF_8);
   }
