@@ -23,3 +23,15 @@ Eight scripts on real processes lost messages that were marked as having left th
 | The past | Have the server name what it lacks | One round trip through all the strangers for each link, and a second route back to keep |
 | Twins | Offers and questions of eight bytes | Twice the air for all cargo |
 | All three | **Keep the cheap words as they are, and check them by the signed receipt. If that does not come, plead by eight bytes, and then for ever more of the past** | Chosen. It costs air only when a question has been in vain |
+
+## What it finds, and what it costs
+
+At `7b257e14`, five of the first 60 stories lose messages: seeds 25 and 46 by sy6, 32 by ca3, and 34 and 37 by ca1, to judge by their stories. They seldom draw sy1 or sy5, because in a quiet venue a comparison of the newest events finds the message by luck. `DutyToCarryTest` has those two, with comparisons jammed. Three earlier forms of it passed on the old code.
+
+The stories' first form also blamed the product when a gateway with no line had signed and relieved the carriers, and was then not brought back.
+
+| Simulated | `7b257e14` | With this, and the same release's other changes to sync |
+| --- | --- | --- |
+| 100 phones (`crowd`), in times the messages' bytes (limit 3) | 2.59 | 2.59 |
+| Receipts, offers and pleas in the fuzzer's seeds 1 to 130 | 1.22 MB | 1.51 MB |
+| All traffic in those | 90.1 MB | 90.7 MB |

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** an outside test of the core on phones
-- **Test:** `OneLossTest`
+- **Test:** `DutyToCarryTest`, `OneLossTest`
 - **Cost:** see [the decision](../duty-to-carry.md)
 
 **How it showed.** Sixty messages got one receipt on a Wi-Fi with no server, and their writer's phone was destroyed. Through a second stranger the gateway got the last 16, and the room showed none.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** an outside test of the core on phones
-- **Test:** `OneLossTest`
+- **Test:** `DutyToCarryTest`, `OneLossTest`
 - **Cost:** see [the decision](../duty-to-carry.md)
 
 **How it showed.** A guest's message left a gateway with no line on a stranger's receipt. A member fetched it too, and the gateway was destroyed. The two phones stayed together for a minute. The stranger then went online, and never handed the message over.

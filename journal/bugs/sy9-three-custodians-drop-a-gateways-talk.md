@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** an outside test of the core on phones
-- **Test:** `OneLossTest`
+- **Test:** `DutyToCarryTest`, `OneLossTest`
 - **Cost:** that of [sy5](sy5-bystander-calls-it-delivered.md)
 
 **How it showed.** Thirty guests wrote at a gateway with no line, three strangers gave the receipts, and the gateway was destroyed. Two minutes after all three had gone online, the room had a third of the messages.
