@@ -63,6 +63,30 @@ class RestoreIT extends BrowserTest {
   }
 
   @Test
+  void anEditOfAMessageThatCountsLiesFoldedBelowIt() throws Exception {
+    benTalksBeyondASplitAround(
+        () -> {
+          ben.choose(ben.message("In good time"), "Edit");
+          ben.composer().fill("In very good time");
+          ben.tab().button("^Save$").click();
+          assertThat(ben.message("In very good time")).containsText("edited");
+          assertThat(ben.message("In very good time")).hasAttribute("data-delivery", "only_on_this_device");
+          giveBenTheLevel(0, gateway, room);
+        });
+    bensPhone.enterHall();
+
+    olga.tab().button("An unconfirmed edit").waitFor();
+    assertThat(olga.page().locator("body")).not().containsText("very good");
+    olga.tab().button("An unconfirmed edit").click();
+    assertThat(olga.page().locator(".fold.of-edit")).containsText("In very good time");
+    olga.tab().audit("folded-edit");
+    olga.tab().button("^Restore$").click();
+
+    assertThat(olga.page().locator(".fold.of-edit")).hasCount(0);
+    assertThat(olga.message("In very good time")).containsText("edited");
+  }
+
+  @Test
   void afterABanAModeratorRestoresItWithOneTap() throws Exception {
     benTalksBeyondASplitAround(this::banBen);
     olga.page().evaluate("location.hash = '#/'");

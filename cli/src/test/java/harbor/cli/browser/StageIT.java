@@ -112,6 +112,13 @@ class StageIT extends BrowserTest {
     for (Tab each : east)
       assertThat(each.page().locator("main")).hasText("This link has been withdrawn.");
     olga.page().keyboard().press("Escape");
+    olga.button("Chair and speakers").click();
+    assertThat(olga.find(DIALOG, "Chair")).containsText("Chiara is a chair of East");
+    olga.audit("stage-chairs");
+    olga.button("Withdraw").click();
+    assertThat(olga.find(DIALOG, "Chair")).not().containsText("is a chair of East");
+    assertThat(chair.button("Put up")).hasCount(0);
+    olga.page().keyboard().press("Escape");
     goTo(olga, roomOf(organiser, "Announcements"));
     olga.button("Send an urgent announcement").click();
     olga.find(TEXTBOX, "^Announcement$").fill("Use the NORTH exit");
