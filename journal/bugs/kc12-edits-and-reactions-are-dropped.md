@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed. Edits are shown folded. Reactions and votes count only once a moderator restores them
 - **Found by:** the audit, which excused it
-- **Test:** `FoldTest.anUnwitnessedEditLiesFoldedBesideAMessageThatCountsAndAReactionIsOffered`, `polls.test.ts`
+- **Test:** `FoldTest.anUnwitnessedEditLiesFoldedBesideAMessageThatCountsAndAReactionIsOffered`, `polls.test.ts`, `RestoreIT`; open: `KeepTest.aReactionFromBeforeAMuteCountsThoughNoServerHadIt`
 - **Cost:** one more field on a message that has such an edit
 
 **How it showed.** Ben corrected a message beyond a split, and was then muted. Nobody ever saw the correction.

@@ -70,7 +70,8 @@ class RestoreIT extends BrowserTest {
           ben.composer().fill("In very good time");
           ben.tab().button("^Save$").click();
           assertThat(ben.message("In very good time")).containsText("edited");
-          assertThat(ben.message("In very good time")).hasAttribute("data-delivery", "only_on_this_device");
+          assertThat(ben.message("In very good time"))
+              .hasAttribute("data-delivery", "only_on_this_device");
           giveBenTheLevel(0, gateway, room);
         });
     bensPhone.enterHall();

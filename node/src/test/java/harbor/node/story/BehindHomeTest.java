@@ -22,9 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BehindHomeTest {
   private static final int MESSAGES = 300;
 
-  /** By one server, of one person. */
-  private static final int RESTORED_MAX = 256;
-
   private final Conference venue = new Conference(11);
   private final Peer home = venue.home();
   private final Peer ben = venue.member("ben");
@@ -58,7 +55,7 @@ class BehindHomeTest {
   void aBanWaitsOnlyUntilTheHomeServerHasBeenGoneForAMinute(String kind) {
     Peer host =
         online(kind.endsWith("phone") ? new Peer(venue, venue.organiser) : venue.gateway("hall"));
-    missBensTalk(RESTORED_MAX);
+    missBensTalk(MESSAGES);
     int more = kind.equals("partial phone") ? Item.Appetite.EVENTS_MAX : 0;
     home.restart();
     for (int i = 0; i < more; i++) home.publish(ben.post("word " + i));
@@ -77,7 +74,7 @@ class BehindHomeTest {
     assertThat(host.replica().status().catchingUp()).isTrue();
     home.restart();
     venue.pass(300_000);
-    assertThat(home.timeline()).as("the talk from before the ban").hasSize(RESTORED_MAX + more);
+    assertThat(home.timeline()).as("the talk from before the ban").hasSize(MESSAGES + more);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package harbor.node.story;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import harbor.room.limit.Allowance;
 import static harbor.node.store.Delivery.REACHED_HOME;
 import static java.util.Objects.requireNonNull;
@@ -263,6 +264,21 @@ class KeepTest {
     venue.air.hall(ana, gateway);
 
     venue.within(2 * MINUTE, () -> foldedAt(gateway).contains(said));
+  }
+
+  @Test
+  @ExpectedToFail(value = "KC12: it waits for a moderator", withExceptions = AssertionError.class)
+  void aReactionFromBeforeAMuteCountsThoughNoServerHadIt() {
+    Event question = ana.post("Tea?");
+    split();
+    Event vote = ana.act(new Action.React(question.id(), "+"));
+    venue.pass(MINUTE);
+    takeAnasRight(Loss.DEMOTION);
+    venue.pass(MINUTE);
+
+    home.publish(vote);
+
+    assertThat(home.replica().history().verdict(placedAtHome(vote))).isEqualTo(Verdict.ACCEPTED);
   }
 
   @Test
