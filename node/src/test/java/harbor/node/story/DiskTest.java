@@ -14,6 +14,7 @@ import harbor.room.Refused;
 import harbor.room.event.Event;
 import harbor.room.event.RoomEvent;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Question;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -181,17 +182,25 @@ class DiskTest {
     assertThat(ana.replica().status().catchingUp()).isFalse();
   }
 
-  @Test
-  void aWipedPhoneThatRestartsAloneWithPartOfItsHistoryDoesNotFork() {
+  /** A page shows her last message before the rest has come. Without one, it has to wait. */
+  @ParameterizedTest(name = "with a page: {0}")
+  @ValueSource(booleans = {false, true})
+  void aWipedPhoneThatRestartsAloneWithPartOfItsHistoryDoesNotFork(boolean getsAPage) {
     RoomEvent last = ana.post("First");
     for (int i = 0; i < 300; i++) last = ana.post("Number " + i);
     venue.meet(ana, ben);
 
     ana.restartWith(new MemoryStore());
     Set<Peer> hall = venue.air.hall(ana, ben);
+    if (!getsAPage)
+      venue.air.jam(
+          item -> item instanceof Item.Query query && query.question() instanceof Question.PageOf);
     venue.within(120_000, () -> ana.replica().status().eventsHeld() > 50);
+    if (getsAPage) venue.within(10_000, () -> !ana.timeline().isEmpty());
     hall.clear();
-    assertThat(ana.shows(last)).isFalse();
+    venue.air.jam(item -> false);
+    assertThat(ana.held()).hasSizeLessThan(300);
+    assertThat(ana.shows(last)).isEqualTo(getsAPage);
     ana.restart();
     venue.pass(20_000);
     assertThat(ana.ask(HELLO, null).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
