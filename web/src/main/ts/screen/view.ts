@@ -79,16 +79,16 @@ export class Shown {
     return [...new Set([...stage, ...this.alarms.idsFor(host)])].slice(0, SEEN_MAX);
   }
 
-  /** Any host's word on the alarms counts. */
+  /** Any host's word counts on the alarms, and on what is dropped. */
   hear(answer: Answer) {
     const { host, view } = answer;
+    this.dropped.take(standingIn(answer));
     this.alarms.take(host, [...view.ended, ...view.urgent], standingIn(answer));
   }
 
   /** The stage is that of the host which the screen is at. */
   take(answer: Answer, nowMillis: number) {
     const [next, last = next] = [answer.view, this.stage];
-    this.dropped.take(standingIn(answer));
     this.alarms.dropUntold([...next.ended, ...next.urgent], standingIn(answer));
     const lacked = this.decisions.filter((id) => next.lacks.includes(id));
     if (lacked.some((id) => !this.lacked.includes(id))) this.holdsUntil = nowMillis + HOLD_MILLIS;

@@ -74,7 +74,7 @@ function venue(context: TestContext) {
     const view = answerOf(host.held, JSON.parse(body).seen, host.fitness);
     for (const each of host.held)
       if (each.kind !== "edit" || view.urgent.some(({ edit }) => edit === each.id)) heard.add(each);
-    if (url.startsWith(watcher.host.value)) for (const id in view.undone) dropped.add(id);
+    for (const id in view.undone) dropped.add(id);
     return reply(view);
   });
   const watcher = new Watcher("link");
