@@ -397,7 +397,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [sv11](sv11-purge-costs-the-lease.md) | A purge cost the lease, again and again | fixed | `PostgresPurgeTest.theLeaseOutlastsALockOnTheEvents` | One more statement with each renewal |
 | [sv12](sv12-backup-fails-while-files-are-sent.md) | `backup` failed while files were being sent | fixed | `FileServingIT.backupsWorkWhileFilesAreHandedOverAndBringThemToARunningNode` | Each file is hashed as it is saved |
 | [sv13](sv13-end-on-a-full-disk.md) | The event's end deleted nothing on a tight or full disk | fixed | `ErasureWhenFullTest`, `FullDiskTest.aStoreThatHasFilledItsDiskCanStillEraseAndBeEmptied` | See [sv19](sv19-full-server-erases-nothing.md) |
-| [sv14](sv14-purge-keeps-the-text.md) | On PostgreSQL, a purge kept erased text if any transaction was open | fixed | `PostgresPurgeTest.aPurgeDoesNotCountWhileAnOlderTransactionIsOpen` | A purge waits up to 2 s for older transactions, and is repeated if they last |
+| [sv14](sv14-purge-keeps-the-text.md) | On PostgreSQL, a purge kept erased text if any transaction was open | fixed | `PostgresPurgeTest.aPurgeWaitsForAnOlderReaderWhoseViewStaysWholeAndForNoWriter` | A purge waits up to 2 s for older transactions, and is repeated if they last |
 | [sv15](sv15-damaged-file-hides-the-good-copy.md) | A damaged file on one server hid the good copy | fixed | `FileCustodyTest.aDamagedCopyHidesNoGoodOneAndIsReplaced` | A blob is hashed when a neighbour begins to fetch it, once in 10 s at most |
 | [sv16](sv16-one-badge-takes-the-room-for-files.md) | One badge took a server's room for files | fixed | `FileCustodyTest.unsentUploadsAreLimitedAndGiveWayToOtherPeoplesFiles` | A badge with 100 MB of unsent uploads must send some, or wait a day |
 | [sv17](sv17-repeat-of-a-sent-file-is-refused.md) | The repeat of a confirmed send was refused if it had a file | fixed | `FileServingIT.aRepeatIsConfirmedAfterAFailoverAndTheStandbyErasesItsFiles` | None measured |

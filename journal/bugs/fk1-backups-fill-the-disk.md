@@ -11,4 +11,6 @@
 
 **Fix.** `harbor backup --rotate` makes room first, from the oldest on, and never deletes the newest. It makes no backup that would leave the node under 640 MB. Earlier backups also leave as much free as they take, so that an hour's uploads fit on a large disk too. The file `backup-failed` is made before the work and removed after it, so the status page also learns of a backup that was killed.
 
+**What failed.** The first version took every `harbor-*.zip` for one of its own, so an operator's `harbor-before-upgrade.zip` passed for the newest (xd5, from an outside test of the fix). Only dated names count now.
+
 **Not done.** Each backup still has its own copy of the files. One shared copy would keep more backups, but a backup would no longer be one file that can be carried away.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** an outside test of the servers
-- **Test:** `PostgresPurgeTest.aPurgeDoesNotCountWhileAnOlderTransactionIsOpen`
+- **Test:** `PostgresPurgeTest.aPurgeWaitsForAnOlderReaderWhoseViewStaysWholeAndForNoWriter`
 - **Cost:** a purge waits up to 2 s for older transactions, and is repeated if they last
 
 **How it showed.** An erased text was still in the new file of its table, and nothing was logged.

@@ -78,7 +78,7 @@ final class Rotation {
     try (Stream<Path> files = Files.list(folder)) {
       return new ArrayDeque<>(
           files
-              .filter(each -> each.getFileName().toString().matches("harbor-.*\\.zip"))
+              .filter(each -> each.getFileName().toString().matches("harbor-[0-9][-0-9TZ]*\\.zip"))
               .sorted()
               .toList());
     }

@@ -42,7 +42,7 @@ class RotationTest {
   void theNewestStaysWhenThereIsNoRoomForAnother() throws IOException {
     backup(1, 100);
     Path newest = backup(2, 100);
-    Path notes = Files.writeString(folder.resolve("notes.txt"), "");
+    Path notes = Files.writeString(folder.resolve("harbor-before-upgrade.zip"), "");
     Rotation rotation = new Rotation(folder, () -> 800 * MB - used(), true);
 
     assertThatThrownBy(() -> rotation.makeRoomFor(100 * MB))

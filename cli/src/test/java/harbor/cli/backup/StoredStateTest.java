@@ -17,7 +17,9 @@ import harbor.node.store.MemoryStore;
 import harbor.node.store.Note;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
+import harbor.room.event.Body;
 import harbor.room.event.Device;
+import harbor.room.event.Event;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
@@ -65,6 +67,21 @@ class StoredStateTest {
                 .filter(row -> !row.isFile())
                 .map(row -> row.key() + " v" + row.version)
                 .toList());
+  }
+
+  /**
+   * An earlier release must refuse a store that it would misread. Once a schema is released its
+   * list is never edited: append a step to Migrations, and save the new list under the new number.
+   */
+  @Test
+  void theStoredFormsChangeOnlyWithTheSchemasNumber() throws Exception {
+    Field schema = Class.forName("harbor.node.store.Schema").getDeclaredField("VERSION");
+    schema.setAccessible(true);
+    Path saved = Path.of("src/test/stored-forms", schema.get(null) + ".txt");
+    List<String> forms = new ArrayList<>(List.of("events " + Event.VERSION, "rules " + Body.Rules.LATEST));
+    for (Note<?> note : notes()) forms.add("note '" + note.key() + "' " + note.version());
+
+    assertThat(forms).containsExactlyInAnyOrderElementsOf(Files.readAllLines(saved));
   }
 
   @Test
