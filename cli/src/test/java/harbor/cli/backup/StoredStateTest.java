@@ -78,7 +78,8 @@ class StoredStateTest {
     Field schema = Class.forName("harbor.node.store.Schema").getDeclaredField("VERSION");
     schema.setAccessible(true);
     Path saved = Path.of("src/test/stored-forms", schema.get(null) + ".txt");
-    List<String> forms = new ArrayList<>(List.of("events " + Event.VERSION, "rules " + Body.Rules.LATEST));
+    List<String> forms =
+        new ArrayList<>(List.of("events " + Event.VERSION, "rules " + Body.Rules.LATEST));
     for (Note<?> note : notes()) forms.add("note '" + note.key() + "' " + note.version());
 
     assertThat(forms).containsExactlyInAnyOrderElementsOf(Files.readAllLines(saved));
