@@ -1,0 +1,16 @@
+# xa2. A deleted topic comes back in the room's summary
+
+- **Status:** open
+- **Found by:** an outside test of the core
+- **Test:** none yet
+- **Cost:** none
+
+**What should hold.** A redaction hides an event everywhere.
+
+**How it showed.** Topic 1 is replaced by Ben's topic 2, and is then deleted. Ben is banned from the venue, which withdraws topic 2. `GET /rooms/R/summary` gives the deleted words as `topic` to anyone. `state`, `messages`, `sync` and `publicRooms` hide them.
+
+It showed on real processes in two runs of two, and not with the trigger left out. What is marked "by reading" was not run.
+
+**Cause.** `StateApi.summary` reads `room.setting(TOPIC)`, which ignores a redaction that is talk, and not `shownSetting`.
+
+**Fix to try.** Use `shownSetting`, and look at the other callers of `setting(NAME)` and `setting(TOPIC)`.
