@@ -71,6 +71,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Bounded carrying](bounded-carrying.md)
 - [Ferries](ferries.md), with [`ferries.patch`](ferries.patch)
 - [The home server's receipts](home-receipts.md)
+- [A receipt begins a duty to carry](duty-to-carry.md)
 
 ## Links
 
@@ -108,6 +109,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Gateways and home servers read each other's logs](servers-compare-logs.md)
 - [Unloading the rooms that nobody has opened](unloading-rooms.md)
 - [Only a server that has had no break makes a loss good](who-can-make-a-loss-good.md)
+- [A server is whole when it has no debts](debts.md), which supersedes the entry above
 - [A compact stream that all readers share](compact-stream.md)
 - [Gathering writes, and the JVM's own share](gathering-writes.md), with [`gathering-writes-shorter-hold.patch`](gathering-writes-shorter-hold.patch)
 - [Bulk work yields before talk is refused](bulk-before-talk.md)
@@ -203,6 +205,8 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [From a ticket export to a second gateway in a dozen commands](the-short-way.md)
 - [Why `node/` has these packages, and notes a type](node-layout.md)
 - [The audit's earlier runs](earlier-audits.md)
+- [The record's verdicts at `7b257e14`](verdicts-at-7b257e14.md)
+- [Leads from the outside tests](leads-from-the-outside-tests.md)
 
 ## Measurements
 

@@ -1,6 +1,6 @@
 # The bugs
 
-Each row links to the bug's own file, which says how it showed, what caused it and what was done. [The known issues](../../docs/known-issues.md) describe those that are open. [What they cost in all](../cost-of-the-fixes.md) is measured apart.
+Each row links to the bug's own file, which says how it showed, what caused it and what was done. [The known issues](../../docs/known-issues.md) describe those that are open, with others that have no file yet. A test that is marked † has since been renamed or removed. [What they cost in all](../cost-of-the-fixes.md) is measured apart.
 
 | Number | Bug | Status | Test | Cost of the fix |
 | --- | --- | --- | --- | --- |
@@ -14,24 +14,24 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [ap9](ap9-a-ban-brings-a-deleted-message-back.md) | A deleted message came back on its author's screen | fixed | `absent.test.ts` | None |
 | [ap10](ap10-a-notice-names-a-removed-reader.md) | A notice went on saying that someone could read after she was removed | fixed | `PrivateTalkIT.onceTheOtherHasLeftTheNotesSayThatNobodyReads` | None |
 | [ap11](ap11-a-taken-report-shows-as-open.md) | In an organiser's new browser a taken report showed as open | fixed | `report.test.ts`: a report is not called open if an organiser's answer cannot be read | None |
-| [ap12](ap12-a-corrected-announcement-stands-unmarked.md) | A corrected announcement stayed in the room, unmarked | fixed | `UrgentIT.twoCorrectionsLeaveOneBannerAlsoOnTheProjector` | None |
+| [ap12](ap12-a-corrected-announcement-stands-unmarked.md) | A corrected announcement stayed in the room, unmarked | fixed | `UrgentIT.twoCorrectionsLeaveOneBannerAlsoOnAHallsScreen` | None |
 | [ap13, ap30](ap13-ap30-small-faults-of-the-app.md) | Small faults of the screens | fixed | `returning.test.ts`, `mentions.test.ts`, `SpeakersIT`, `FilesIT` | None |
 | [ap20](ap20-lost-answer-loses-the-file.md) | One lost answer made the app lose a file | fixed | `FileSendingIT.aFileArrivesWhicheverAnswerIsLostAndWhereverThePageIsReloaded`, `files.test.ts` | The file of a discarded message stays in the browser for a day, not a minute |
 | [ap21](ap21-cancel-sends-the-file.md) | Cancel still sent the file | fixed | `FileSendingIT.neitherACancelledFileNorTheOneBehindADoubleTapIsSent` | The next file's form comes 0.8 s later |
 | [ap22](ap22-a-reload-hides-what-she-read.md) | Messages that she had read vanished after a reload | fixed | `absent.test.ts` | None |
-| [ap23](ap23-a-vote-looks-counted.md) | A vote that had not left its gateway looked counted | fixed | `SpeakersIT.aVoteSaysHowFarItHasComeAndAnEditedQuestionSaysSo` | None |
-| [ap24](ap24-a-waiting-vote-shows-nothing.md) | A vote that waited showed nothing, so a second tap took it back | fixed | `SpeakersIT.aVoteSaysHowFarItHasComeAndAnEditedQuestionSaysSo` | None |
+| [ap23](ap23-a-vote-looks-counted.md) | A vote that had not left its gateway looked counted | fixed | `SpeakersIT.aVoteSaysHowFarItHasComeAndAnEditedQuestionSaysSo` † | None |
+| [ap24](ap24-a-waiting-vote-shows-nothing.md) | A vote that waited showed nothing, so a second tap took it back | fixed | `SpeakersIT.aVoteSaysHowFarItHasComeAndAnEditedQuestionSaysSo` † | None |
 | [ap25](ap25-a-caption-is-no-question.md) | A question in a file's caption was left out | fixed | `SpeakersIT.aFilesCaptionIsAQuestion` | None |
-| [ap26](ap26-an-edited-question-is-unmarked.md) | An edited question kept its votes, unmarked | fixed | `SpeakersIT.aVoteSaysHowFarItHasComeAndAnEditedQuestionSaysSo` | None |
+| [ap26](ap26-an-edited-question-is-unmarked.md) | An edited question kept its votes, unmarked | fixed | `SpeakersIT.aVoteSaysHowFarItHasComeAndAnEditedQuestionSaysSo` † | None |
 | [ap27](ap27-a-second-device-counts-everything-unread.md) | A second device at another gateway counted everything as unread | fixed | `RoamingIT.aSecondDeviceAtAnotherGatewayKnowsWhatSheHasRead` and `aPageThatStaysOpenHearsWhatSheReadsAtAnotherGateway`; `OwnStateIT` | A user's further browser calls at each host whenever its page is opened |
 | [ap28](ap28-search-misses-a-files-name.md) | Search missed the name of a file that had a caption | fixed | `FilterTest.aFileIsFoundByItsUrlAndItsName` | None |
 | [ap29](ap29-a-word-after-a-fence-is-dropped.md) | The first word of a block of code was dropped | fixed | `text.test.ts` | None |
 | [ap40](ap40-the-end-leaves-a-signed-out-users-texts.md) | The event's end left a signed-out user's texts in the browser | fixed | `SignOutIT.afterTheEndHerBadgeShowsWhatWasUnsentAndEmptiesTheBrowser` | If someone else hears of the end in that browser first, her unsent messages are deleted unseen |
 | [ap50](ap50-unban-publishes-abuse.md) | An unban published what was written during the ban | fixed | `KeepTest.anUnbanDoesNotPublishWhatWasWrittenDuringTheBan` | What someone wrote in good faith, in a hall that had not heard of a mistaken ban, needs a moderator to restore it by its id |
-| [ap51](ap51-the-projector-hides-the-alarm.md) | The projector hid an urgent announcement | fixed | `UrgentIT.twoCorrectionsLeaveOneBannerAlsoOnTheProjector` | None |
+| [ap51](ap51-the-projector-hides-the-alarm.md) | The projector hid an urgent announcement | fixed | `UrgentIT.twoCorrectionsLeaveOneBannerAlsoOnAHallsScreen` | None |
 | [ap52](ap52-the-status-page-misses-a-dead-home.md) | The status page missed a dead home server | fixed | `MonitoringIT.aHomeServerThatDiesIsNamedByTheOther` | None |
 | [ap53](ap53-two-desks-replace-one-badge.md) | Two desks replaced one badge with no warning | fixed | `TwoDesksTest.aBadgeThatOneDeskHasReplacedIsRetiredAtTheOtherAndNotReplacedAgain`, `ofTwoReplacementsThatWereMadeApartOneIsListedToBeRetired` | That of tc4 |
-| [ap54](ap54-two-corrections-contradict-each-other.md) | Two corrections of one announcement left two banners | fixed | `UrgentIT.twoCorrectionsLeaveOneBannerAlsoOnTheProjector` | None |
+| [ap54](ap54-two-corrections-contradict-each-other.md) | Two corrections of one announcement left two banners | fixed | `UrgentIT.twoCorrectionsLeaveOneBannerAlsoOnAHallsScreen` | None |
 | [ap56](ap56-a-desk-issues-a-second-badge.md) | A desk dropped a new badge's only copy, or issued a second | fixed | `DeskIT.noReloadNorLostAnswerNorListedNameMakesASecondBadge` | The tab's session storage holds a new badge until Done, and the desk's memory the last 16 |
 | [ap57](ap57-the-status-page-miscounts.md) | The status page miscounted after a replacement and a restart | fixed | `MonitoringIT.theFiguresLeaveOutARevokedBadgeAndOutlastARestart` | A server writes one note a minute, and after a start reads up to 2,048 earlier events at each reading |
 | [ap58](ap58-small-faults-of-the-desk-and-the-app.md) | Seven small faults of the desk and the app | fixed | `DeskIT.noReloadNorLostAnswerNorListedNameMakesASecondBadge`, `aVolunteerWithNoNetworkFindsPeopleAndPrintsBadgesThatWorkAnywhere`; `ReplacementBadgeTest.aTalkThatMovesLeavesTheTopicThatTheAppGaveItsRoom`; `UrgentIT.aLongOneAmongThreeHasAShadowWhereItIsCutOff`, `RoomsIT`, `RestoreIT` | None |
@@ -43,7 +43,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [CN4](cn4-attendee-cancels-an-urgent-push.md) | Any attendee could cancel an urgent announcement's waiting push | fixed | `NotifierTest.anAttendeesPinCancelsNoAlarm` | Each attempt asks the node's thread for its words |
 | [cn5](cn5-contains-url-answers-wrongly.md) | The `contains_url` filter answered wrongly | fixed | `FilterTest.aFileIsFoundByItsUrlAndItsName` | None |
 | [cn6](cn6-home-server-sits-on-an-enrolment.md) | A home server did not pass on an enrolment or a revocation until its next digest | fixed | `HomeRelayTest` | Each enrolment is pushed on the streams that take other rooms' talk, which fetched it after a digest before |
-| [cn7](cn7-a-new-store-loses-hosted-keys.md) | A host's new store made its stock clients' private talk unreadable for good | fixed | `RestoredDevicesIT`, `SignInKeysTest.aGuestReadsOnAfterHerHostHasLostItsStoreWithNoBackup` | A restore leaves one more file, `restored-devices`, until the node has taken it in. A server keeps one more, `hosted-devices`, and a hosted login or logout waits for it to be synced. That file and `keys/` together open what `store/` and `keys/` do |
+| [cn7](cn7-a-new-store-loses-hosted-keys.md) | A host's new store made its stock clients' private talk unreadable for good | fixed | `RestoredDevicesIT`, `SignInKeysTest.aGuestReadsOnAfterHerHostHasLostItsStoreWithNoBackup` † | A restore leaves one more file, `restored-devices`, until the node has taken it in. A server keeps one more, `hosted-devices`, and a hosted login or logout waits for it to be synced. That file and `keys/` together open what `store/` and `keys/` do |
 | [CN8 (FI1)](cn8-fi1-ended-alarm-is-pushed.md) | After a restore or an outage, an alarm that had ended was pushed | fixed | `NotifierTest.anAlarmThatComesLateWithItsEndIsNotPushed`, `norIsOneWhoseEndCameFirst`, `LateNewsTest` | What reaches the home server over 5 s late is pushed 2 s later at least. While the server is catching up, it waits for up to five times its lateness, and ten minutes at most |
 | [CN9 (FI3, ST5)](cn9-silent-push-service-holds-up-all.md) | One silent push service held up all the others | fixed | `NotifierTest.aSilentServiceHoldsUpNoOther` | Up to 256 threads for each service while it is busy, where there were 128 in all |
 | [cn10](cn10-a-bot-never-hears-what-had-a-late-key.md) | A bot never heard private messages whose key came late | fixed | `SealedRoomsTest.aStockClientHearsEveryTextWhoseKeyCameLateAndNoStandIn` | After a grant, each stock client's syncs search the room, a page at a time |
@@ -92,7 +92,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [H11](h11-wrong-clock-pins-notifications.md) | A clock that was ahead pinned the choice of notifications | fixed | `session.test.ts`: "a choice of notifications is later than the last" | None measured |
 | [K1 (R5, R6)](k1-r5-r6-overdraft-erases-what-others-rely-on.md) | A badge could erase other people's messages, and undo its own bans, by overdrawing its allowance | fixed | `RetentionTest` in `room` and in `node`, `LateFloodTest`, `OverdraftTest`, `AllowanceTest.anOverdrawnBadgeLosesAllThatNobodyRetainsButAReplyStays`, `OldHistoryContract` | A hostile badge can add three allowances to a disk, not one, and a staff badge more; ten hostile badges took 103 MiB of heap, where they took 56; schema 7 adds a row for each event that cites another badge; the rules of placing change, so nodes must be upgraded together |
 | [K2 (R8)](k2-r8-reply-before-its-target.md) | Any member could put a reply before the message that it answers | fixed | `AnswersTest`, and `Promises.followsWhatItAnswers` in `ConvergenceTest` | A change of protocol: such events are rejected, and a message in a thread waits for the thread's root. No event's bytes change |
-| [K3](k3-scenarios-left-out-of-ci.md) | CI left out nine of the 34 scenarios | partly fixed | `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief`, `connectionsAloneKeepThemAndEndWithTheSameViews`; expected to fail: `AcceptanceTest.crowdedFloorsKeepTheScenariosOwnLimitsToo`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits` | `AcceptanceTest` takes about three times as long. The two Summits take 65 minutes of processor time and 16 GB |
+| [K3](k3-scenarios-left-out-of-ci.md) | CI left out nine of the 34 scenarios | partly fixed | `SummitRadiosIT.aRealPhonesRadioKeepsItsPromises`, `connectionsAloneLoseNothingAndKeepTheOrder`, `AcceptanceTest`; expected to fail: `SummitRadiosIT.connectionsAloneKeepTheirPromises`. They run with `scripts/test --large`, and not in CI | `AcceptanceTest` takes about three times as long. The two Summits take 65 minutes of processor time and 16 GB |
 | [K4 (Y8)](k4-y8-pocket-without-connections.md) | A phone in a pocket that had no connections did not catch up, and did not pass events on | fixed | `PocketsWithoutConnectionsTest`, `SleeperTest`, `ExtrasTest.venuesWithOneExtraKeepEveryPromise` | A new item on the wire (extension kind 4); what is meant for such a phone takes ten times the air, up to 80% of the sender's pace; a stranger can claim that too, until a reserve is spent |
 | [K5 (P3, R6)](k5-p3-r6-venue-ban-erases-bystanders.md) | A ban from the venue erased other people's messages | fixed | `VenueBanTest.whatOthersSaidInHisRoomStays`, `VenueBanTest.theTalkOfThoseWhomHeInvitedStays`, `LateFloodTest` | A ban from the venue now has a cut, of 20 bytes for each tip, and is refused for a while after a lost disk, as other bans are; nodes must be upgraded together to agree |
 | [K6](k6-refusals-without-end.md) | A node that had lost its disk could refuse all writes for as long as it was alone | fixed | `BoundedWaitTest`, above all `underRandomFaultsNoRunRefusesForLongerThanTheBoundAndNobodysOrderBreaks` | A device whose own events are not back within the bound now forks its chain, which changes no order; a wiped moderator who is alone for 15 minutes can ban, and so withdraw what she had seen |
@@ -106,7 +106,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K10](k10-stores-and-leases.md) | A stuck holder kept the lease, a damaged store kept its unsent messages, a room could be half made, and damage to the log's end could go unnoticed | fixed | `LeaseTest.aHolderWhoseNodeIsStuckHandsTheLeaseOn`, `SalvageTest`, `BackupIT.messagesThatNeverLeftADamagedStoreAreGotOutOfIt`, `RoomsTest.norIsOneWhoseDiskFillsUpAsItIsMade`, `CommitMarkerTest.theWitnessOfACommitIsOnTheDiskBeforeTheCommitIsConfirmed`, `RoomsTest.norIsOneAmongWhoseEventsTheAllowanceEnds`, `BrowserKeyTest.aRoomWhoseMakingIsInterruptedIsNotLeftWithoutItsName`, `aRoomThatTheAllowanceHasNoRoomForIsNotMadeInPart`, `roaming.test.ts`: "a room whose host fails before its name is signed…" | Each commit to SQLite takes two syncs instead of one; a home server whose thread is busy with one thing for 30 s steps down |
 | [K11](k11-tests-pass-by-their-seed.md) | Some simulated tests passed on their own seed and failed on others | fixed | `WalkingTest.soItDoesOnOtherSeeds`, `HallsTest.soItIsOnOtherSeeds`, `StrangerTest.theLastEventsAreSmearedWhateverTheSeed`, `HubRecordTest.aHubThatHasBeenAwayIsClearAsSoonAsItIsBack`, `WalkingTest.soItDoesWhereBothRoomsBeginWithOneHubInTheDoorway` | In a crowd of up to 45, a room that is served from a doorway elects a hub of its own; no change of format |
 | [K12](k12-membership-promise-was-widened.md) | The model's promise that an accepted act is a member's had been widened to pass a story | fixed | `Promises.isByAMember` in `ConvergenceTest` | None measured |
-| [K12](k12-tests-were-loosened.md) | Several tests had been loosened, and one of them hid that a narrow channel misses the 10 s promise | fixed | `CrowdTest`, `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`, `FuzzTest.whatOnceFailed`, `BasinTest.nineInTenOfEveryRoomsMessagesComeInTimeWhateverTheSeed` | None measured |
+| [K12](k12-tests-were-loosened.md) | Several tests had been loosened, and one of them hid that a narrow channel misses the 10 s promise | fixed | `CrowdTest`, `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`, `FuzzTest.whatOnceFailed`, `BasinTest.nineInTenOfEveryRoomsMessagesComeInTimeWhateverTheSeed` † | None measured |
 | [K13](k13-tests-on-the-wall-clock.md) | Some tests depended on the wall clock or on chance, and could fail a sound build | partly fixed | `OtherHubTest`, `MirrorTest`, `ProcessesIT`; none that is expected to fail, since what is left fails only now and then | None measured |
 | [K14](k14-false-statements.md) | The documents made statements that were false or out of date | fixed | none; the documents were read against the code and this journal | None measured |
 | [K20](k20-runs-of-losses-cost-air.md) | Where frames are lost in runs, traffic exceeds three times the message bytes | **open** | expected to fail: `HarshLinksTest.aHundredPhonesKeepWithinThreeTimesTheTalkIfFramesAreLostInRunsOfEight` | None, since nothing was changed |
@@ -122,10 +122,10 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K30](k30-moving-test-races-two-messages.md) | `MovingIT` could fail by a race between two of its messages | fixed | `MovingIT.aBanWaitsForTheMessagesThatTheModeratorHasSeen` | None |
 | [KB2](kb2-revoke-trusts-a-phone.md) | `venue revoke --history` trusted a phone that held only its own rooms | fixed | `VenueCommandTest.norByAPhone` | A venue with no server needs `--force` |
 | [KB3](kb3-named-event-is-forgotten.md) | A phone forgot an event that had been named to it, and said that it lacked nothing | fixed | `UnmetWantsTest` | A neighbour who names events and never gives them keeps a phone saying that it is catching up, and sweeping once a minute |
-| [KB4](kb4-ban-withdraws-what-its-node-lacked.md) | A ban withdrew all of its subject's talk that the banning node lacked | fixed | `KeepTest.whatAGatewayHadBeforeTheActStaysAndWhatCameAfterwardsDoesNot`, `aServersKeepOverrulesTheBanThatItListsUnlessItIsAPardon`, `CutGuardTest.acrossRandomSplitsABanKeepsWhatAServerHadBeforeItAndNothingLater` | Version 4 of the rules. Abuse that the moderator never saw comes back, and must be deleted. A stolen gateway can give a banned user a voice until it is revoked. After a split, the talk can be hidden for a minute before it is restored |
+| [KB4](kb4-ban-withdraws-what-its-node-lacked.md) | A ban withdrew all of its subject's talk that the banning node lacked | fixed for what a server had | `KeepTest.whatAGatewayHadBeforeTheActStaysAndWhatCameAfterwardsDoesNot`, `aServersKeepOverrulesTheBanThatItListsUnlessItIsAPardon`, `CutGuardTest.acrossRandomSplitsABanKeepsWhatAServerHadBeforeItAndNothingLater` | Version 4 of the rules. Abuse that the moderator never saw comes back, and must be deleted. A stolen gateway can give a banned user a voice until it is revoked. After a split, the talk can be hidden for a minute before it is restored |
 | [KB5](kb5-two-bans-fall-and-talk-stays-withdrawn.md) | Two bans that undo each other leave talk withdrawn | fixed | `HonestHistoriesTest.whatTwoBansThatStrikeEachOthersGroundsLeaveRejectedCanStillBeRead` | A server also searches a room after a moderator's act that loses |
 | [KB6](kb6-invitation-beyond-restoring.md) | Someone who may change levels can invite a guest so that his talk cannot be restored | fixed | `KeepTest.soItDoesIfTheInvitationCitesLevelsThatHaveLost` | 20 bytes for each `KEEP`. A server announces version 4 of the rules with the first talk that it restores |
-| [KB7](kb7-stranger-brings-no-answers-in.md) | A stranger who walked to a cut-off group did not bring its talk in | partly fixed | `FerryTest`; expected to fail: `FerryTest.aStrangerBringsTheTalkInOnHerFirstVisit`, `aGroupWithAWifiOfItsOwnIsServedToo` | A walker fetches the recent talk of the rooms that a group wants, up to 1,000 events of each. Each end serves four walkers at a time |
+| [KB7](kb7-stranger-brings-no-answers-in.md) | A stranger who walked to a cut-off group did not bring its talk in | partly fixed | `FerryTest.aGroupWithAWifiOfItsOwnIsServedToo`; expected to fail: `FerryTest.aStrangerBringsTheTalkInOnHerFirstVisit` | A walker fetches the recent talk of the rooms that a group wants, up to 1,000 events of each. Each end serves four walkers at a time |
 | [KB8](kb8-fuzzing-with-eviction.md) | With room for 30 events, 84 of 200 fuzzed venues failed | partly fixed | `FullOfCargoTest`, `PledgesTest.aReceiptForAnEnrolmentKeepsItToo`; expected to fail: `EvictingPhonesTest.everyVenueFallsQuiet` | A receipt for an enrolment takes a pledge |
 | [KB8b](kb8b-hub-knows-no-member.md) | With no server, a hub that was a stranger to a room never brought two of its members together | fixed | `StrangerAsHubTest` | A node remembers one question for each of up to 1,024 rooms. A query that has found no keeper is passed on once more, if another asker is known to hold more |
 | [KB11](kb11-seeds-that-still-fail.md) | Some of the fuzzer's seeds still fail | partly fixed | `FuzzTest.whatOnceFailed` with `lone-phone-searches-too-slowly`, `NeighbourhoodTest`; expected to fail: `OpenSeedsTest` | About 120 bytes a second for six minutes, from a phone whose user writes with no neighbour, on a venue's Wi-Fi without multicast |
@@ -145,7 +145,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [KB31](kb31-an-organiser-enters-a-closed-room.md) | An organiser can enter any room that was ever public | no fix exists | `OfficialJoinTest.anOrganiserCanEnterARoomThatWasClosedLongAgo`, of the limit | None |
 | [KB32](kb32-a-signed-out-device-gets-keys.md) | A device that had signed out was still given every new key | fixed | `SignInKeysTest.aDeviceThatHasSignedOutIsGivenNoNewKey`, `PrivateTalkIT.aBrowserThatSignsOutWithNoHostLeavesTheReadersOnceItReachesOne` | A sign-out is an event of 106 bytes that weighs about 7 kB, so a badge has about 135 rounds of signing in and out, and not 160. Each of the user's sealed rooms makes a new epoch. An earlier release shows the event as the name U+FFFD, unless the user has chosen a name |
 | [KB33](kb33-a-browser-does-not-check-signatures.md) | A browser did not check each private post's signature | fixed | `sealing.test.ts`: a post whose signature is wrong is not shown, even among true ones | Two hashes for each post, and about five signature checks for each writer. Loading 10,000 messages took 1.4 to 1.5 s in five runs, against 0.8 to 1.1 s before. The machine was busy, and the two were not timed in turn |
-| [KB34](kb34-a-creator-spends-what-a-server-restores.md) | A room's creator can use up what a server restores for its members | partly fixed | `HostileKeepTest.norWhatTheyNeedInAnotherAttendeesRoom`, `DatingTest`; the limit: `DatingTest.aFastClockThatHadNobodyToAskLetsTalkFromAfterItsBanBeRestored` | A badge can cost a server one more account, about 110 kB |
+| [KB34](kb34-a-creator-spends-what-a-server-restores.md) | A room's creator can use up what a server restores for its members | partly fixed | `HostileKeepTest.norWhatTheyNeedInAnotherAttendeesRoom`, `DatingTest`; the limit: `DatingTest.aFastClockThatHadNobodyToAskLetsTalkFromAfterItsBanBeRestored`; expected to fail: `OpenSeedsTest.talkFromAfterABanIsRejected` | A badge can cost a server one more account, about 110 kB |
 | [KB35](kb35-hostile-badges-fill-a-phone.md) | Hostile badges take a phone past its bound, and a hundred stop its receipts | open | expected to fail: `HostileBadgesTest.soItDoesAfterAnInvitationThatIsNotAnswered`, `soSheDoesAfterTwoHundredBadgesHaveClaimedAllThatTheyCan` | None |
 | [KB36](kb36-liar-keeps-a-node-catching-up.md) | A liar in range keeps a node "catching up", and falsifies the directory's counts | open | expected to fail: `HostileBadgesTest.soIsOneThatIsRepeatedForAnHourAndNeverMadeGood` | None |
 | [KB40](kb40-lab-gives-phones-the-whole-set-up.md) | The lab started phones with the whole set-up, so its gates passed where real phones fail | fixed | `StartingDisksTest`, and every simulated test | A scenario that misses a limit is run twice in each build, once with each start |
@@ -172,7 +172,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [M43](m43-forged-signatures.md) | A stranger's forged signatures took the node's time outside their link's share | fixed | `ForgedSignaturesTest` | A link brings about 250 events for each commit at most, so a large catch-up takes more commits; its speed was not measured |
 | [M50](m50-sync-grows-with-its-rooms.md) | One long message in each of many rooms made a sync of tens of megabytes | fixed | `SyncSizeTest` | Once the timelines of a sync have 2 MiB, a room whose last event is more than its share has an empty limited timeline, and a stock client catches up in more syncs |
 | [M51](m51-guesses-lock-a-user-out.md) | A stranger at the same address could keep a user from signing in with a password | fixed | `HostingTest.aStrangerAtTheSameAddressCannotUseUpAnyonesSignIns` | A password can be guessed at the full rate of requests, as a token always could |
-| [M52](m52-forged-token-reads-every-room.md) | A made-up number in a sync token cost a query for each room of the venue, for each room of the user | fixed | `QueryPlanTest.arrivalNumbersAreReadOnceHoweverManyAreLookedFor`, `StoreContract.arrivalNumbersComeAndGoWithTheirEventsWhileTheStoreIsOpen` | 8 to 10 bytes of memory for each event, and one pass over an index, on a node that serves a stock client |
+| [M52](m52-forged-token-reads-every-room.md) | A made-up number in a sync token cost a query for each room of the venue, for each room of the user | fixed | `QueryPlanTest.arrivalNumbersAreReadOnceHoweverManyAreLookedFor` †, `StoreContract.arrivalNumbersComeAndGoWithTheirEventsWhileTheStoreIsOpen` | 8 to 10 bytes of memory for each event, and one pass over an index, on a node that serves a stock client |
 | [M53](m53-bot-misses-a-returned-message.md) | A bot never heard a message that was rejected as it came, and accepted during a gap | fixed | `StockGapTest.aBotHearsAMessageWhoseBanLosesToADemotionInAGap`, `StockGapTest.aBotHearsAMessageThatWasRejectedAsItCameAndIsAcceptedInAGap` | After a gap with a power event, the room is resolved again for each page of the search; a stock client's token has up to four more numbers; a bot may be given a message twice after an overdraft, or after four gaps within one catch-up |
 | [M54 (K10)](m54-keys-with-one-tag.md) | One badge could make each forged event cost 500 signature checks | fixed | `SharedTagTest` | A new rule, so nodes must be upgraded together: a badge with five different keys under one device tag is overdrawn |
 | [M55](m55-tls-key-updates.md) | A stranger's TLS key updates filled a host's heap and held its network thread | fixed | `HttpsTest.aClientIsServedButCannotUpdateItsKeysOrShakeHandsWithoutEnd`, `HomeListenerTest.aPeerThatKeepsUpdatingItsKeysIsDropped`, `TlsRecordLimitTest` | HTTPS is TLS 1.2 only, so a new connection takes one more round trip unless it resumes a session |
@@ -310,7 +310,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [pl4](pl4-request-is-skipped-after-a-brief-absence.md) | A phone that had been off the Wi-Fi for seconds waited half a minute for what it had missed | fixed | `BriefAbsenceTest`, `ProcessesIT.eachStepDoesToARealProcessWhatItSays` | On an idle Wi-Fi connection, an event that really was on its way may come twice |
 | [pl5](pl5-matching-phones-all-lack-the-same.md) | A few phones whose stores matched stopped looking for what they all lacked | fixed | `StrangersTest.aSingleMessageReachesEveryMember`, on those seeds | A phone that has once been partial, or has heard a loss alert among a few, sweeps each of its rooms at least every ten minutes until it restarts |
 | [pl6](pl6-nothing-asks-again.md) | An event that was given up, or whose source kept silent, was not asked for again | fixed | `UnnoticedLossTest.butOneDoesOnceThoseAreGivenUpThoughNoOtherDigestComes`, `SilentSourceTest` | One more sweep of the store after a want has been given up, if a digest had counted more |
-| [pl7](pl7-join-of-a-room-out-of-reach.md) | A room whose creation nobody in reach holds cannot be joined | open | `FuzzTest.soDoTheLastTwoWithPhonesThatHoldOnlyTheirOwnRooms`, expected to fail | None |
+| [pl7](pl7-join-of-a-room-out-of-reach.md) | A room whose creation nobody in reach holds cannot be joined | open | Expected to fail: `OpenSeedsTest.aRoomThatThePhoneHasNeverSeenIsJoinedInTime`; `FuzzTest`, seed 90, as a known miss | None |
 | [pq1](pq1-a-failed-push-stops-its-room.md) | A push that could not be made stopped all later ones of its room | fixed | `NotifierTest.aPushThatCannotBeMadeStopsNoLaterOneOfItsRoom` | None |
 | [pq2](pq2-a-waiting-push-and-a-rooms-tags-were-dropped.md) | A waiting push, a room's tags and a follower's new name were dropped | fixed | `NotifierTest.aDeletedMessageDoesNotTakeAnEarlierOnesWaitingPushAlong`, `OwnDataTest.aRoomsTagsComeAgainAfterANewJoin`, `aStreamGivesHerNewNameInARoomThatSheOnlyFollows` | Up to eight references for each waiting push |
 | [pq3](pq3-erased-text-is-served-from-memory.md) | A server gave other nodes a text that it had erased | fixed | `FileErasureTest.aServerGivesNobodyFromMemoryWhatItHasErased` | None |
@@ -344,28 +344,28 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [R87](r87-upgrade-from-a-merging-build.md) | An upgrade from a build of schema 6 to 8 can undo one of two concurrent changes of levels | no fix exists | none, since no release is affected | None |
 | [R88](r88-moderators-talk-waits-after-several-bans.md) | After bans of heavy talkers, the moderator's next message waited for a whole backlog | fixed | `HeldUpTalkTest.norDoesAModeratorsAfterSheHasBannedSeveralHeavyTalkers`, `norIsItLeftOutBecauseTheBacklogHasFilledTheLine`, `aBanDoesNotWaitForABacklogThatEndsInItsSubjectsJoin` | A hostile badge can send 64 kB of bans at once as talk, where it could send 16 kB. Under such a flood, 90% of other talk took 5 s at most, where it took 2 to 5 s |
 | [R89](r89-revocation-waits-for-a-lost-event.md) | A revocation did nothing on a node that lacked one of the events that it keeps | fixed | `VenueCommandTest.aRevocationBringsAlongWhatOnlyThatNodeHolds`, `HostingTest.soDoesOneWhoseRevocationKeepsAnEventThatTheHostLacks` | `venue.events` also holds those events that a revocation needs and that had not reached the home server, so it can hold talk of private rooms. No rule and no format changes |
-| [R90](r90-kept-lists-hold-up-talk-on-a-stream.md) | A few bans of heavy talkers held up everybody's talk on a thin uplink | fixed | `HeldUpTalkTest.theListsOfSeveralBansCrossAThinUplinkOnceAndBehindTalk`, `aNewPhoneGetsTheListsThatTalkWaitsForOnceAndAheadOfTheBacklog` | A list that its asker has dropped is sent again only after 10 s. Once the levels have changed, a new phone waits for the lists of earlier bans for as long as its line takes to carry them |
-| [R100](r100-digest-misses-deletions-and-revocations.md) | Two nodes gave the same state digest for different states | fixed | `VenueTest.theDigestTellsWhetherARevocationHasArrived`, `theDigestTellsWhetherTheTopicHasBeenDeleted` | The digest of a room with a deleted setting or a revoked member differs from that of an older build |
+| [R90](r90-kept-lists-hold-up-talk-on-a-stream.md) | A few bans of heavy talkers held up everybody's talk on a thin uplink | fixed | `HeldUpTalkTest.theListsOfSeveralBansCrossAThinUplinkOnceAndBehindTalk` †, `aNewPhoneGetsTheListsThatTalkWaitsForOnceAndAheadOfTheBacklog` † | A list that its asker has dropped is sent again only after 10 s. Once the levels have changed, a new phone waits for the lists of earlier bans for as long as its line takes to carry them |
+| [R100](r100-digest-misses-deletions-and-revocations.md) | Two nodes gave the same state digest for different states | fixed | `VenueTest.theDigestTellsWhetherARevocationHasArrived`, `theDigestTellsWhetherTheTopicHasBeenDeleted` † | The digest of a room with a deleted setting or a revoked member differs from that of an older build |
 | [R101](r101-stream-serves-a-tour-behind-the-backlog.md) | On a thin uplink, a new phone that joined a room late waited over a minute for its newest talk | fixed | `HeldUpTalkTest.aNewPhoneThatJoinsLateGetsTheNewestTalkAheadOfTheBacklog` | None measured |
 | [R102](r102-second-stream-to-the-home-server.md) | A busy node could open a second stream to the home server, and keep both | fixed | `HomeDiallerTest.aCallWhileAStreamIsOpenDoesNothing` | None measured |
 | [R103](r103-late-deletion-is-withdrawn.md) | A message showed again if its author deleted it just after her kick | partly fixed | `UnwitnessedTalkTest.anAuthorsDeletionCountsWheneverItWasMadeAndIsNoLineOfTheRoom`, `KeepTest.aDeletionOfWhatTheCutKeepsCountsUnlessAFinderMayHaveMadeIt`, `RestoreTest.nobodyGetsAVoiceThroughTheReasonOfALateDeletion`; the limit: `UnwitnessedTalkTest.aLostDeviceDeletesOnlyWhatItsRevocationDoesNotKeep` | With a modified client, someone who was kicked can still delete up to 256 of her own messages at each server |
-| [R104](r104-invitee-cannot-read-a-racing-message.md) | An invitee could not read a private message whose writer had not seen the invitation | fixed | `LateKeysTest.anInviteeReadsALaterMessageWhoseWriterHadNotHeardOfTheInvitation`, `WhoReadsTest`, `PrivateTalkIT.aBrowserGivesAnInviteeTheKeyOfAPostThatRacedHerInvitation` | One key share for each post that raced an invitation. Each has the room's clients read it again |
+| [R104](r104-invitee-cannot-read-a-racing-message.md) | An invitee could not read a private message whose writer had not seen the invitation | fixed, if the writer's device comes back | `LateKeysTest.anInviteeReadsALaterMessageWhoseWriterHadNotHeardOfTheInvitation`, `WhoReadsTest`, `PrivateTalkIT.aBrowserGivesAnInviteeTheKeyOfAPostThatRacedHerInvitation` | One key share for each post that raced an invitation. Each has the room's clients read it again |
 | [RE2](re2-purge-rests-after-a-restart.md) | After a restart, deleted text stayed far beyond `--erase-after` | fixed | `NodeStartTest` | None |
 | [re5](re5-link-is-released-unasked.md) | A message was shown before its sender's earlier ones, which were only slow | partly fixed | `SlowLinkTest`; the limit: `ifNobodyInReachHasItLaterTalkShowsFirstAndTheOrderEndsRight` | Up to eight requests on each link, and six sweeps of the room, before a release |
 | [RG1](rg1-gates-missed-since-the-fixes-to-sync.md) | After the fixes to sync, seven of the lab's gates missed a limit | fixed | `StrangerTest`, `StrainedConnectionsTest`, `BasinTest`, `RushTest`, `OverloadedConnectionsTest`, `StrangersReceiptsTest` | See each cause |
-| [RG11](rg11-stretched-connection-in-a-pocket.md) | A connection that a walk had stretched doubled a silent floor's traffic | fixed | `BluetoothTest.soDoesAPhoneThatScansLittleButMuchLater`, `ExtrasTest.aFloorWithWalkersAndPocketsFallsQuiet`, `ExtrasTest.soItDoesIfPhonesStartWithOnlyTheirOwnRooms` | Two groups that only such connections join can be left with fewer of them. A sound spare connection to a phone that seldom advertises may be closed and dialled anew |
+| [RG11](rg11-stretched-connection-in-a-pocket.md) | A connection that a walk had stretched doubled a silent floor's traffic | fixed | `BluetoothTest.soDoesAPhoneThatScansLittleButMuchLater`, `ExtrasTest.aFloorWithWalkersAndPocketsFallsQuiet`, `ExtrasTest.soItDoesIfPhonesStartWithOnlyTheirOwnRooms` † | Two groups that only such connections join can be left with fewer of them. A sound spare connection to a phone that seldom advertises may be closed and dialled anew |
 | [RG12](rg12-silent-hall-checks-every-badge.md) | In a silent hall every phone challenged all its peers at once, every three minutes | fixed | `FuzzTest.randomVenuesKeepEveryPromise`, seed 62 | A phone with 20 peers asks each every ten minutes. If a stranger takes over one address among so many, it is found that much later. The first failure still has all the others asked at once |
-| [RG13](rg13-heavy-talk-jams-its-own-subscriptions.md) | When heavy talk set in, copies of other rooms held up the subscriptions that would end them | partly fixed | `BasinTest`; expected to fail: `BasinTest.allThatHoldsForPhonesThatStartWithOnlyTheirOwnRooms` | A child that does need every room gets those of the first three round trips late, by name. A node sends each peer one more stand when heavy talk begins and when it ends. Flooded sweeps wait until five minutes after heavy talk. On lossy connections a keeper is first asked about 8 s later, if a relay has had news to give |
+| [RG13](rg13-heavy-talk-jams-its-own-subscriptions.md) | When heavy talk set in, copies of other rooms held up the subscriptions that would end them | partly fixed | `BasinTest`, with three known misses | A child that does need every room gets those of the first three round trips late, by name. A node sends each peer one more stand when heavy talk begins and when it ends. Flooded sweeps wait until five minutes after heavy talk. On lossy connections a keeper is first asked about 8 s later, if a relay has had news to give |
 | [RG14](rg14-gateway-sweeps-phones-that-are-behind.md) | On a full channel a gateway swept every phone that was behind | fixed | `OverloadedConnectionsTest.atTwiceTheCapacityDeliveryKeepsHalfItsBestRate` | While the channel is full, what only such a phone holds reaches the server by the phone's own pushes, offers and sweeps. A node on Wi-Fi whose last frame showed a queue sends no spare copies until it hears again, or for a minute |
 | [RG15](rg15-edge-of-a-room-misses-a-rush.md) | In a crowd of under 100, phones at the edge of their hub's range fetched a rush event by event | fixed | `RushTest` | Such a room may keep one more hub. `hall` took 2.4 to 2.7 times the message bytes on three seeds, where it took 2.2 to 2.3 |
 | [RG16](rg16-talk-stops-at-a-new-parent.md) | A walker's message stopped at her new parent | fixed | `NewChildTest`, `AcceptanceTest` (`small-rooms`) | One more name for such a message |
 | [RG17](rg17-one-hall-is-flooded-through-each-peer.md) | A phone flooded the same hall once through each of its peers | partly fixed | `ExtrasTest.venuesWithAllExtrasKeepEveryPromise`, seed 4 | If an answer from beyond such a peer comes too late by the longer way, it is missed until the next flood |
-| [RG18](rg18-a-parent-at-the-edge-of-range.md) | A phone kept a parent at the very edge of its range | fixed | `LaggingParentTest`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits` | A jam that lasts over 8 s can move a phone to a longer path for two minutes |
+| [RG18](rg18-a-parent-at-the-edge-of-range.md) | A phone kept a parent at the very edge of its range | fixed | `LaggingParentTest`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits` † | A jam that lasts over 8 s can move a phone to a longer path for two minutes |
 | [rs1](rs1-jam-before-a-word.md) | 500 phones that did not know each other jammed the channel before anyone spoke | partly fixed | `AcceptanceTest` (`keynote`, `keynote-narrow`, `keynote-hall`), `CrowdOfStrangersTest` | See [the roster](../a-coded-roster.md) |
 | [rs2](rs2-everyone-asks-who-is.md) | Everyone in earshot asked for the same enrolment | fixed | `CrowdOfStrangersTest.thoseWhoOverhearAStrangerDoNotAllAskWhoItIs` | In a crowd of over 45, a leaf that lacks many enrolments waits up to about three round trips before it asks |
 | [rs3](rs3-parcel-closed-too-soon.md) | On a connection, a parcel was given up while its lost share was still queued | fixed | `QueuedShareTest` | A parcel that its sender has really dropped is given up after 50 s, and not after about 14 |
 | [rs4](rs4-wide-count-hides-a-gap.md) | A wider count replaced a narrower one that still showed a gap | fixed | `FuzzTest.whatOnceFailed`, with `wider-count-hides-a-gap` | None |
-| [rs5](rs5-a-trickle-sets-a-whole-crowd-sweeping.md) | A slow catch-up set a whole crowd sweeping at once, and a narrow channel never recovered | fixed | `TrickleTest.soDoesOneThatHasSinceFoundItselfAmongStrangers`, `RollCallTest`, `AcceptanceTest` (`keynote-narrow`) | In its first minute among strangers, a leaf lets a hub dole catch-up out slowly. A leaf that has lost a part of the roll call sends up to 2 kB of names, at most twice in two minutes |
+| [rs5](rs5-a-trickle-sets-a-whole-crowd-sweeping.md) | A slow catch-up set a whole crowd sweeping at once, and a narrow channel never recovered | fixed | `TrickleTest.soDoesOneThatHasSinceFoundItselfAmongStrangers`, `RollCallTest` †, `AcceptanceTest` (`keynote-narrow`) | In its first minute among strangers, a leaf lets a hub dole catch-up out slowly. A leaf that has lost a part of the roll call sends up to 2 kB of names, at most twice in two minutes |
 | [rs6](rs6-enrolments-spend-the-reserve-before-a-rush.md) | A crowd's enrolments spent the reserve for answers, so its rush ended without parcels | fixed | `RosterTest`, `CrowdOfStrangersTest` | See [the roster](../a-coded-roster.md) |
 | [rtl1](rtl1-a-name-turns-a-sentence-round.md) | An English sentence that began with an Arabic name ran from right to left | fixed | `text.test.ts` | None |
 | [ru1](ru1-venue-ban-from-a-phone.md) | A ban from the venue on a phone undid its subject's acts in the rooms that the phone lacked | fixed | `CutGuardTest.aPartialPhoneSendsToAServerWhatSpansRoomsThatItLacksEvenAfterARestart` | On a phone that holds only its own rooms, an act on the whole venue needs a server among its neighbours, and is refused if its subject has something to lose in other rooms |
@@ -383,7 +383,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [st8](st8-upload-cut-by-the-idle-timer.md) | An upload got only what was left of its connection's idle minute | fixed | `ConnectionTest.anUploadHasAsLongAsItKeepsComingButNotIfItTrickles` | An upload at 4 kbit/s can hold its connection until the server needs that |
 | [st9](st9-a-small-workbook-takes-all-memory.md) | A small workbook took all of `venue make`'s memory | fixed | `HostileWorkbookTest` | A workbook is unpacked twice |
 | [ST10](st10-archive-decrypts-again.md) | The archive decrypted a file again for each message that named it | fixed | none of its own, since only the time differs. `ExportTest` covers the copying | None |
-| [st11](st11-welcomes-spend-a-badge.md) | 157 short messages in a private room that was filling ended their writer's badge | fixed | `LateKeysTest.aRoomThatFillsKeepsOneEpoch`, `inviteesWhoSignInOnlyAsTheyJoinCostSharesInProportionToTheirNumber`, `aLargeRoomsKeysNeverTakeTheLastOfABadge`, `SignInKeysTest.soCanOneInAPrivateRoomAndNoRunReadsAnEarlierOnesTalk`, `PrivateTalkIT.aBrowserKeepsItsEpochWhenAnInviteeOfALargeRoomSignsIn` | The digest of an audience is made otherwise, so each sealed room gets one new epoch after the upgrade, and the published vectors are new. Stored shares open as before. Someone who has only an eighth of her badge left makes no epoch and no grant in a room of more than 16. Once sign-ins have spent half a badge, a further one at the same host is not announced |
+| [st11](st11-welcomes-spend-a-badge.md) | 157 short messages in a private room that was filling ended their writer's badge | fixed | `LateKeysTest.aRoomThatFillsKeepsOneEpoch`, `inviteesWhoSignInOnlyAsTheyJoinCostSharesInProportionToTheirNumber`, `aLargeRoomsKeysNeverTakeTheLastOfABadge`, `SignInKeysTest.soCanOneInAPrivateRoomAndNoRunReadsAnEarlierOnesTalk` †, `PrivateTalkIT.aBrowserKeepsItsEpochWhenAnInviteeOfALargeRoomSignsIn` | The digest of an audience is made otherwise, so each sealed room gets one new epoch after the upgrade, and the published vectors are new. Stored shares open as before. Someone who has only an eighth of her badge left makes no epoch and no grant in a room of more than 16. Once sign-ins have spent half a badge, a further one at the same host is not announced |
 | [sv1](sv1-ban-at-a-home-that-is-behind.md) | A ban at a home server that was behind withdrew delivered talk | fixed | `CutGuardTest.underRandomFaultsFromEveryRole`, `aHomeServerWaitsForWhatAHallOrAnotherHomeServerHasAndTakesTalkMeanwhile`, `aHallThatIsCutOffAgainHoldsABanUpOnlyForAWhile` | A new extension of frames. Each act with a cut waits for a round trip to the farthest server, and up to 7 s for one that has just gone. It costs each server two small datagrams. A stolen gateway can hold up a ban in a room for a minute, and an act on the whole venue for 15, until it is revoked |
 | [sv2](sv2-backlog-of-files-never-arrives.md) | When many files waited, none arrived | fixed | `FileTransferTest.aBacklogArrivesFileByFileAndAReaderDoesNotWaitForIt`, `manyReadersOfDifferentPicturesShareAThinLineWithNoRepeats` | A new file is handed over behind the backlog, unless a reader asks for it |
 | [sv3](sv3-kill-loses-a-confirmed-file.md) | A kill lost a confirmed file | fixed | `FileCustodyTest.aKillBetweenAMessageAndItsPinLosesNoFile` | A stock client's send of a file waits for its pin. After each start a server, or a phone that has files, reads its history once in the background, 256 events every 25 ms |
@@ -407,14 +407,14 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [sv21](sv21-gateway-trusts-a-joining-home.md) | A gateway forgot that it was behind once it dialled a home server that was behind too | fixed | `CutGuardTest.aGatewayIsNotMadeLevelByAHomeServerThatIsBehindToo` | A new extension of frames, sent only while a home server is not level. Its gateways and phones say that they are catching up for that time |
 | [sv22](sv22-revoke-trusts-a-stuck-office.md) | `venue revoke` trusted an office whose home server was full and behind | fixed | `CutGuardTest.anOfficeIsNotLevelWhileAHomeServerIsFull` | The commands and the desk refuse while any home server is full or behind a gateway. `--force` overrides that for the commands |
 | [sv23](sv23-picture-never-crosses-a-thin-line.md) | One picture never crossed a line of 100 kbit/s | fixed | `FileTransferTest.onePictureCrossesAThinLineOnce`, `aBacklogCrossesTheWorstLineAndTalkGoesOn`, `aFileGoesOnFromWhereItsLineBroke`, `FileBacklogIT` | A source that has gone silent on a connection is left after about 17 s, not 3 s. Up to a sixteenth of the heap holds the blocks of downloads that have stalled |
-| [T1](t1-longer-delay-stops-wifi.md) | When the delay of connections rose and stayed, messages took up to half an hour on an empty channel | fixed | `UnevenLinksTest.wifiWithoutMulticastGoesOnWhenItsDelayRisesAndStays`, `SharedChannelTest.delayThatIsNoQueueHoldsTheRateDownOnlyForAWhile` | A real queue that stands for 30 to 60 s although a node holds back is taken for the path, and that node then holds back less |
+| [T1](t1-longer-delay-stops-wifi.md) | When the delay of connections rose and stayed, messages took up to half an hour on an empty channel | fixed | `UnevenLinksTest.wifiWithoutMulticastGoesOnWhenItsDelayRisesAndStays`, `SharedChannelTest.delayThatIsNoQueueHoldsTheRateDownOnlyForAWhile` † | A real queue that stands for 30 to 60 s although a node holds back is taken for the path, and that node then holds back less |
 | [T2](t2-slow-wifi-never-connects.md) | On guest Wi-Fi with a long round trip, some phones never connect to their gateway | fixed | `NeighbourhoodTest.onASlowLinkEveryPhoneFindsItsGatewayAndFindsItAgainAfterARestart`, `NeighbourhoodTest.onASlowLinkPhonesThatOnlyAnnounceThemselvesJoinUp`, `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown` | Protocol: a spare flag in an answer now says that it declines a proposal; on a slow link a dead peer is noticed up to 30 s later, and a phone without a gateway keeps two peers instead of four |
 | [T3](t3-burst-cuts-off-a-side-room.md) | Twenty busy seconds cut a side room off for fifteen minutes | fixed | `BusyVenueTest.aSideRoomIsNotCutOffWhenThePhoneInItsDoorwayTurnsToItsFeeder` | More connections while broadcasts are swamped |
 | [T5](t5-backlog-jams-a-slow-uplink.md) | When the internet returned at 100 kbit/s, new talk waited for minutes behind the backlog | fixed | `UnevenLinksTest.newTalkDoesNotWaitBehindTheBacklogOfAThinLine` | Catch-up on a stream starts with 8,000 bytes and doubles each round trip, where it started at 4 Mbit/s; four pings for each window |
-| [T6](t6-changeover-jams-the-gateway.md) | In `changeover`, announcements took 30 to 50 s to cross the gateway | fixed | `AcceptanceTest.theChangeoverKeepsItsPromisesForTheFloorAsAWhole` | Pockets get other rooms' joins later |
+| [T6](t6-changeover-jams-the-gateway.md) | In `changeover`, announcements took 30 to 50 s to cross the gateway | fixed | `AcceptanceTest.theChangeoverKeepsItsPromisesForTheFloorAsAWhole` † | Pockets get other rooms' joins later |
 | [T7](t7-long-messages-overrun-broadcasts.md) | Long messages overran Android's broadcasts while connections stayed idle | fixed | `BusyVenueTest.longMessagesInThePhonesOwnRoomTakeTheConnections` | A copy for each phone while such talk lasts |
-| [T20](t20-listing-not-shown-as-a-gap.md) | Under heavy talk, a phone that had heard a listing of events that it lacked did not say that it was catching up | fixed | `FedPhoneTest.inAFloodAListingOfWhatItLacksIsStillAGap` | Such a phone may say that it is catching up for events of rooms that it has not joined |
-| [ta1](ta1-a-first-private-message-dies-with-its-phone.md) | A first private message that had reached the home server was lost with its writer's phone | fixed | `LateKeysTest.aWriterGivesAnInviteeTheKeyOnHearingOfHerDeviceAndMayThenBeLost`, `KeyMarksTest`, `PrivateTalkIT.aMessageToSomeoneWhoHasNotSignedInIsOnlyInThisBrowserUntilSheHas` | A grant to an invitee who may never join |
+| [T20](t20-listing-not-shown-as-a-gap.md) | Under heavy talk, a phone that had heard a listing of events that it lacked did not say that it was catching up | fixed | `FedPhoneTest.inAFloodAListingOfWhatItLacksIsStillAGap` † | Such a phone may say that it is catching up for events of rooms that it has not joined |
+| [ta1](ta1-a-first-private-message-dies-with-its-phone.md) | A first private message that had reached the home server was lost with its writer's phone | fixed in its mark. The message is still lost with that phone | `LateKeysTest.aWriterGivesAnInviteeTheKeyOnHearingOfHerDeviceAndMayThenBeLost`, `KeyMarksTest`, `PrivateTalkIT.aMessageToSomeoneWhoHasNotSignedInIsOnlyInThisBrowserUntilSheHas` | A grant to an invitee who may never join |
 | [ta2](ta2-lost-server-strands-a-new-room.md) | One lost server stranded a phone's new room or direct chat | fixed | `PartialPhoneTest.aRestoredServerGetsBackARoomThatOnlyAPhoneHolds` | None of its own |
 | [ta3](ta3-gateway-releases-its-own-second-copy.md) | A gateway released the second copy of its own guests' messages, so losing that gateway lost them | fixed | `StrangersReceiptsTest.theSecondCopyOfAGatewaysOwnMessageOutlastsThatGateway`, `soDoesThatOfALoneHomeServersOwnMessage` | Where a server has no other in reach, phones keep their pledges for its guests' talk, up to their bound, and go on offering it |
 | [tb1](tb1-an-ended-alarm-comes-back.md) | An ended or corrected alarm came back at a host that was behind | fixed | `urgent.test.ts` | None |
@@ -440,20 +440,20 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [tc7](tc7-revocation-in-many-rooms.md) | A revocation by a level server silently withdrew talk and bans that the server held | fixed | `WholeCutTest`, `VenueCommandTest.aRevocationOfSomeoneInManyRoomsWithdrawsNothingThatTheHistoryHolds` | Such a badge cannot be retired at a desk. A node of an earlier release takes such a revocation to keep nothing, until it is upgraded |
 | [tc8](tc8-a-desk-ejects-the-organiser.md) | Retiring a badge at a desk threw the organiser out of the announcements | fixed | `DeskHandoverTest.sheStaysInTheAnnouncementsThatSheOnlyFollowed` | She is a member there afterwards, and no longer a follower |
 | [tc9](tc9-gateway-revocation-takes-talk.md) | Revoking a gateway with `--keep-nothing` withdrew attendees' delivered messages | fixed | `VenueCommandTest.keepingNothingNamesTheSanctionsThatFallAndSparesWhatAServerRestored` | Such a revocation needs `--history` or `--force` |
-| [tc10](tc10-a-desk-skips-a-closed-room.md) | A desk handed on no ban from a room that was closed at the time | fixed | `DeskHandoverTest.aBanIsHandedOnInARoomThatSheHasClosed`, `TwoDesksTest.aBanInAClosedRoomWaitsAtTheDeskUntilItIsHandedOn`, `aBanInAClosedRoomBindsTheReplacementFromItsOpening`, `ReopeningTest` | None |
+| [tc10](tc10-a-desk-skips-a-closed-room.md) | A desk handed on no ban from a room that was closed at the time | fixed for honest clients | `DeskHandoverTest.aBanIsHandedOnInARoomThatSheHasClosed`, `TwoDesksTest.aBanInAClosedRoomWaitsAtTheDeskUntilItIsHandedOn`, `aBanInAClosedRoomBindsTheReplacementFromItsOpening`, `ReopeningTest` | None |
 | [tc11](tc11-a-stroke-in-a-name-makes-a-second-badge.md) | A name that was corrected to ł, ø or đ got a second badge | fixed | `TicketExportsTest.aNameThatGainsAStrokeKeepsItsBadge` | None |
 | [td1](td1-second-ban-changes-what-is-restored.md) | A second ban published talk from after the first, or withdrew what had been restored | fixed | `KeepTest.aSecondSanctionPublishesNothingThatWasSaidAfterTheFirst`, `andWithdrawsNothingThatWasRestored` | A server lists up to 256 events of one person a second time |
 | [td4](td4-lifted-spam-ban-stops-restoring.md) | A ban for spam that was lifted stopped all later restoring for that person | fixed | `KeepTest.aBanForSpamThatWasLiftedBarsNoLaterTalk` | None |
-| [td5](td5-upgrade-revives-banned-talk.md) | After the upgrade, an unrelated act revived what an old ban had withdrawn | fixed | `KeepTest.whatABanWithdrewBeforeAnUpgradeStaysWithdrawn`, `soItDoesInAStoreThatIsFilledAnewThoughATipOfTheBanIsLost` | None |
+| [td5](td5-upgrade-revives-banned-talk.md) | After the upgrade, an unrelated act revived what an old ban had withdrawn | fixed | `KeepTest.whatABanWithdrewBeforeAnUpgradeStaysWithdrawn`, `soItDoesInAStoreThatIsFilledAnewThoughATipOfTheBanIsLost` † | None |
 | [TD6](td6-talk-waits-behind-a-ban.md) | A moderator's own talk waits behind her ban | fixed | `CutGuardTest.aModeratorsTalkPassesHerWaitingActUnlessThatIsToShutReadersOut` | Her message can come before the ban that she asked for first |
 | [td7](td7-flood-holds-up-its-ban.md) | A flood held up its own author's ban at the home server | fixed | `CutGuardTest.aFloodBehindAThinLineDoesNotHoldUpItsAuthorsBan` | A sanction in one room can be signed without all of its subject's backlog if he goes on writing. Servers restore 256 messages of it |
-| [te1](te1-an-heir-takes-the-keys-along.md) | An heir that signed out took another device's keys along | fixed | `SignInKeysTest.anHeirThatSignsOutDoesNotTakeHerKeysAlong` | None |
-| [te2](te2-an-heir-grants-no-key.md) | An heir granted no key | fixed | `SignInKeysTest.anHeirGrantsWhatARestoredDeviceOwes` | None |
+| [te1](te1-an-heir-takes-the-keys-along.md) | An heir that signed out took another device's keys along | fixed | `SignInKeysTest.anHeirThatSignsOutDoesNotTakeHerKeysAlong` † | None |
+| [te2](te2-an-heir-grants-no-key.md) | An heir granted no key | fixed | `SignInKeysTest.anHeirGrantsWhatARestoredDeviceOwes` † | None |
 | [te3](te3-second-copy-is-never-made-again.md) | A reader's cached copy passed for a file's second copy | fixed | `FileCustodyTest.aSecondCopyIsMadeAgainThoughAReaderHasOneOrTheHomeServerRestarts`, `aGatewaysStartCountsThoughItsEnrolmentComesLater` | After any server's start, each second copy is hashed and signed for again |
 | [te5](te5-an-invitation-lets-sign-ins-spend-a-badge.md) | One invitation let a script's sign-ins spend its badge | fixed | `SignInKeysTest.aBotWithNoPrivateTalkCanSignInWithoutEnd` | None |
-| [te6](te6-a-stock-clients-logout-never-counts.md) | A stock client's logout never counted as a sign-out | fixed | `SignInKeysTest.aStockClientsLogoutCountsUntilItLogsInAgain` | A damaged store that still has the mark of an earlier logout gives that device's keys to nobody, though it has logged in since |
-| [te7](te7-the-ninth-sign-in-shares-a-device.md) | The ninth sign-in was given a device that had signed out | fixed | `SignInKeysTest.aStockClientsLogoutCountsUntilItLogsInAgain`, `noTwoSignInsShareADeviceHoweverOftenTheBadgeHasSignedIn` | A badge that signs in again and again spends a fifth of its allowance, and not a twentieth. If some of its sign-ins log out, that can be nearly a half. Beyond 32 that are in use at one host, each ends an earlier one |
-| [te8](te8-restored-keys-never-reach-the-sync.md) | Restored keys never reached a client that was syncing | fixed | `SignInKeysTest.aRestoreHasAClientThatIsSyncingReadTheRoomAgain`, `aBotThatWasSyncingIsGivenAllThatARestoreHasOpened` | One more note for each restored guest. A bot that could read an inherited message already may be given it again after a restore |
+| [te6](te6-a-stock-clients-logout-never-counts.md) | A stock client's logout never counted as a sign-out | fixed | `SignInKeysTest.aStockClientsLogoutCountsUntilItLogsInAgain` † | A damaged store that still has the mark of an earlier logout gives that device's keys to nobody, though it has logged in since |
+| [te7](te7-the-ninth-sign-in-shares-a-device.md) | The ninth sign-in was given a device that had signed out | fixed | `SignInKeysTest.aStockClientsLogoutCountsUntilItLogsInAgain` †, `noTwoSignInsShareADeviceHoweverOftenTheBadgeHasSignedIn` | A badge that signs in again and again spends a fifth of its allowance, and not a twentieth. If some of its sign-ins log out, that can be nearly a half. Beyond 32 that are in use at one host, each ends an earlier one |
+| [te8](te8-restored-keys-never-reach-the-sync.md) | Restored keys never reached a client that was syncing | fixed | `SignInKeysTest.aRestoreHasAClientThatIsSyncingReadTheRoomAgain` †, `aBotThatWasSyncingIsGivenAllThatARestoreHasOpened` † | One more note for each restored guest. A bot that could read an inherited message already may be given it again after a restore |
 | [te9](te9-files-mark-stays-for-good.md) | A file held its message's mark back for good | fixed | `FileCustodyTest.aMessageThatWasSentAtTheOnlyServerWaitsForNoSecondOne` | At a home server, or a venue's only server, only the file's own mark and the app say that it has one copy |
 | [tf1](tf1-left-but-lost-with-its-phone.md) | A message that had left was lost with its phone, since only a lost gateway had its past | fixed | `StrangersReceiptsTest.itAlsoBringsWhatOnlyALostGatewayHad` | While no home server is in reach, each stranger that gives a receipt is handed all that the author has said in the room since then |
 | [tf2](tf2-directory-drops-later-pages.md) | A phone's directory dropped rooms that were on a later page | fixed | `PartialPhoneTest.butNotOneThatItWouldListOnALaterPage` | A closed room stays listed until a search has been read to its end |
@@ -461,7 +461,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [tf5](tf5-deposits-count-as-catching-up.md) | A new phone said "catching up" for as long as it took a server's deposits | fixed | `PartialPhoneTest.aPhoneIsNotCatchingUpWhileItTakesALoneServersDeposits` | None |
 | [TG1](tg1-restored-desk-without-a-ledger.md) | A desk that was restored from before its first badge issued numbers again | fixed | `BackupTest.soIsADeskThatHadIssuedNothingYet` | A gateway that was ever restored issues no badges if it is later made a desk |
 | [TG2](tg2-namesake-gets-her-badge.md) | `venue make` gave one person's badge to a later namesake | fixed | `VenueMakeTest.whoeverHasGainedAnEmailLosesNoBadgeToALaterNamesake` | None |
-| [TG3](tg3-purge-never-counts.md) | On a PostgreSQL whose transactions always overlap, a purge was repeated without end | fixed | `PostgresPurgeTest.aPurgeThatIsTriedAgainIsNotHeldBackByLaterTransactions` | None |
+| [TG3](tg3-purge-never-counts.md) | On a PostgreSQL whose transactions always overlap, a purge was repeated without end | fixed | `PostgresPurgeTest.aPurgeWaitsForAnOlderReaderWhoseViewStaysWholeAndForNoWriter`, since [li1](li1-a-purge-keeps-postgresql-down.md) replaced that purge | None |
 | [TG4](tg4-renamed-talk-loses-its-room.md) | A renamed talk lost its room to the talk that took its title | fixed | `ProgrammeTest.aTalkKeepsItsRoomWhenAnotherTakesItsTitle` | None |
 | [TG5](tg5-restart-forgets-the-hours-off.md) | A restart forgot the hours for which the machine was off, so erasure came late | fixed | `ErasureTest.soItDoesAfterAFurtherRestart`, `ErasurePropertyTest` | None |
 | [ua1](ua1-file-stranded-on-the-standby.md) | A file was stranded on the machine that stood by | fixed | `FileServingIT.aStandbyGivesTheHolderTheFilesThatNoOtherNodeHas` | The holder, and each standby that has files, keep one more connection to PostgreSQL, with one small query a second. The database needs room for 16 MB for each standby |
@@ -502,10 +502,10 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [uh6](uh6-revoked-home-never-connected.md) | The status page said that a revoked home server had never connected | fixed | `MonitoringIT.aHomeServerThatDiesIsNamedByTheOther` | A revoked server's successor is missed only once it has connected |
 | [uh7](uh7-one-long-text-in-many-cells.md) | A small workbook still took all memory | fixed | `HostileWorkbookTest.orRepeatsALongTextTooOften` | None |
 | [uh8](uh8-unlisted-holder-of-a-desks-badge.md) | `venue make` was silent about someone off the list whose badge was a desk's | fixed | `TwoDesksTest.theFolderActsOnTheBadgeThatADeskGaveHer` | None |
-| [ui1](ui1-new-store-restores-no-older-deletion.md) | A server with a new store does not restore a deletion that raced an older ban | fixed | `KeepTest.aNewStoreRestoresADeletionFromBeforeABan` | None |
-| [ui2](ui2-late-server-revives-a-deletion.md) | A server that was off during a ban of the last release revives a deletion that the ban had withdrawn | fixed | `KeepTest.aBanFromBeforeTheUpgradeIsFinalAtAServerThatHadMissedIt`, `whatABanWithdrewBeforeAnUpgradeStaysWithdrawn`, `soDoesWhatAKickWithdrew` | 20 bytes in each ban and kick. A ban from a phone that has not been upgraded is final, as it was |
-| [ui3](ui3-older-store-undoes-a-sign-out.md) | An older copy of a server's store undid its guests' sign-outs and logins | fixed | `SignInKeysTest.anOlderCopyOfTheStoreDoesNotUndoASignOut`, `norDoesItUndoALogin`, `norDoesItUndoARevocation`, `itBringsBackNoTokenOrPasswordThatHadEndedAndKeepsTheOthers`, `anOlderStoreBringsBackNoTokenOfABrowser`, `SignInFaultsTest` | One more note in the store for each guest, and two lines in `hosted-devices`. Drawing a password waits for that file, as a login does |
-| [ui4](ui4-ban-undoes-a-pardon.md) | A later ban withdraws talk that an unmute had pardoned | fixed | `KeepTest.whatAnUnmuteHasPardonedOutlastsALaterBan` | A search for withdrawn talk resolves the room up to four more times for one author |
+| [ui1](ui1-new-store-restores-no-older-deletion.md) | A server with a new store does not restore a deletion that raced an older ban | fixed | `KeepTest.aNewStoreRestoresADeletionFromBeforeABan` † | None |
+| [ui2](ui2-late-server-revives-a-deletion.md) | A server that was off during a ban of the last release revives a deletion that the ban had withdrawn | fixed | `KeepTest.aBanFromBeforeTheUpgradeIsFinalAtAServerThatHadMissedIt`, `whatABanWithdrewBeforeAnUpgradeStaysWithdrawn`, `soDoesWhatAKickWithdrew` † | 20 bytes in each ban and kick. A ban from a phone that has not been upgraded is final, as it was |
+| [ui3](ui3-older-store-undoes-a-sign-out.md) | An older copy of a server's store undid its guests' sign-outs and logins | fixed for a store, and not for a whole folder | `SignInKeysTest.anOlderCopyOfTheStoreDoesNotUndoASignOut`, `norDoesItUndoALogin`, `norDoesItUndoARevocation`, `itBringsBackNoTokenOrPasswordThatHadEndedAndKeepsTheOthers`, `anOlderStoreBringsBackNoTokenOfABrowser`, `SignInFaultsTest` | One more note in the store for each guest, and two lines in `hosted-devices`. Drawing a password waits for that file, as a login does |
+| [ui4](ui4-ban-undoes-a-pardon.md) | A later ban withdraws talk that an unmute had pardoned | fixed | `KeepTest.whatAnUnmuteHasPardonedOutlastsALaterBan` † | A search for withdrawn talk resolves the room up to four more times for one author |
 | [ui5](ui5-kill-loses-the-reserve.md) | A kill on a small disk lost the reserve for good | fixed | `FullDiskTest.aStoreThatHasFilledItsDiskCanStillEraseAndBeEmptied` | None |
 | [va1](va1-half-refilled-gateway-denies-a-member.md) | A half-refilled gateway told a member that she was not in the room | fixed | `CutGuardTest.norDoesItDenyAJoinOrAMessageThatItHasLost` | At such a server, someone who really may not write is told to try again until the line is back |
 | [vb1](vb1-overdraft-undoes-what-home-had.md) | An overdraft undid deletions that the home server had, beyond 16 rooms or devices | fixed | `KeepTest.norThoseInManyRoomsOrFromManyDevices` | A moderator who overdraws costs a server about 2.6 kB of its share for each room in which she has moderated |
@@ -523,7 +523,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [vc11](vc11-second-alarm-hides-the-first.md) | A second alarm replaced the first, and an edited mention kept its old words | fixed | `MessageNoticesTest.eachAlarmStaysUntilItIsEndedItselfAlsoAcrossARestart`, `aMentionHasTheWordsThatItsMessageHasNow`; `MainActivityTest` | None |
 | [vd1](vd1-resting-node-refuses-a-repeat.md) | A resting full node refused the repeat of a confirmed upload | fixed | `RefusalsWhenFullTest.aRepeatOfWhatItHoldsIsConfirmedMeanwhile` | None |
 | [vd2](vd2-full-node-drops-a-burst-of-deletions.md) | A full node dropped most of a burst of deletions | fixed | `ErasureWhenFullTest.aFullNodeHearsOfSixtyDeletionsAtOnce` | None |
-| [vd3](vd3-later-ban-takes-restored-late-talk.md) | A later ban withdrew late talk that a server had restored | fixed | `KeepTest.soDoesWhatCameLateAndWasRestoredAfterAKickOrAnUnban` | None |
+| [vd3](vd3-later-ban-takes-restored-late-talk.md) | A later ban withdrew late talk that a server had restored | fixed | `KeepTest.soDoesWhatCameLateAndWasRestoredAfterAKickOrAnUnban` † | None |
 | [vd4](vd4-gateway-goes-back-to-a-cut-off-home.md) | A gateway left a sound home server for one that was cut off from it | fixed | `HomeDiallerTest.butNotToOneThatIsCutOffFromItsPresentOne` | With several home servers, each tells its gateways of the others every 10 s, in up to 29 bytes |
 | [vd5](vd5-kept-lists-announce-no-rules.md) | An old node judged a listed sanction otherwise, and was not told to upgrade | fixed | `KeepTest.soDoesAKeptList` | None |
 | [vd6](vd6-full-server-restores-nothing.md) | A server that took a revocation while it was full never restored the lost badge's talk | fixed | `RestoringWhenFullTest` | A few notes come out of the store's reserve |
@@ -535,7 +535,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [wb1](wb1-a-deleted-alarm-is-not-taken-back.md) | A deleted alarm was not taken back | fixed | `NotifierTest.aDeletedAlarmIsTakenBack` | None |
 | [wb2](wb2-an-ended-alarm-stays-as-a-plain-push.md) | An ended alarm's words stayed as a plain notification | fixed | `worker.test.ts`: an alarm takes the place of the plain notification that came before its pin | None |
 | [wb3](wb3-her-other-devices-words-vanish.md) | What she wrote on another device vanished at a host that was behind | fixed | `LostHostIT.soDoesOneThatSheWroteOnAnotherDevice` | None |
-| [wb4](wb4-a-restart-forgets-running-alarms.md) | After a restart, a corrected alarm stayed beside its correction | fixed | `NotifierTest.anAlarmThatRanBeforeARestartIsTakenBackAndOneThatHadEndedIsNot` | A server that is restored from a time when an alarm ran takes it back a second time |
+| [wb4](wb4-a-restart-forgets-running-alarms.md) | After a restart, a corrected alarm stayed beside its correction | fixed | `NotifierTest.anAlarmThatRunsAtARestartIsPushedAndTakenBackAndOneThatHadEndedIsNot` | A server that is restored from a time when an alarm ran takes it back a second time |
 | [wc1](wc1-stolen-replacement-erases-its-victim.md) | Erasing a stolen replacement erased its victim | fixed | `TwoDesksTest.norFromOneThatKeptNothingOrCameFromAStolenDesk` | If such a badge was its holder's after all, her older one must be erased too |
 | [wc2](wc2-rebooted-home-erases-at-once.md) | A rebooted home server erased at once | fixed | `ErasureTest.aHomeServerThatARebootSetsRightShortensNoDay`, `aHomeServersDayWithThePowerOffCountsOnceAGatewayBearsItOut` | A home server that hears a phone before a gateway has borne out its time does not count the hours for which it was off. It erases up to a day later |
 | [wc3](wc3-restored-home-stays-catching-up.md) | A restored home server went on saying that it was catching up | fixed | `NeedlessWaitsTest.aRestoredHomeServerIsLevelOnceItsGatewayHasDialled` | None |
@@ -594,26 +594,26 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [X15](x15-venue-make-refuses-postgres.md) | `venue make` refused the history of a home server on PostgreSQL | fixed | `PostgresIT.aReplacementGetsItsBansFromItsHistory` | The command copies that server's events to a temporary store |
 | [X20](x20-thin-wifi-collapses.md) | Thirty phones that shared 16 kbit/s of Wi-Fi without multicast filled it with upkeep, and messages never arrived | fixed | `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown`, `thoseThirtyPhonesSettleDownAfterTheirGatewayWasAway` | Where a round trip on Wi-Fi takes over 4 s, a small frame may wait for half of one, and a loss is repaired later; for ten minutes after a slow answer, a phone without a gateway keeps two peers instead of four, and finds them more slowly |
 | [X30](x30-small-delay-starves-carried-rooms.md) | A little jitter, or a slightly longer path, starved the rooms that phones only carry for ten minutes or more | fixed | `CrowdedFeedTest.aConnectionThatLosesNothingIsGivenWhatItTakesWhateverTheDelay` | See [no rate for Bluetooth](../no-rate-for-bluetooth.md) |
-| [X31](x31-old-pushes-are-sent-again.md) | Two phones that lost sight of each other on Wi-Fi sent each other events of long ago again | fixed | `MeshPeerTest.aPushOfLongAgoIsNotSentAgainToAPeerThatHasForgottenItsNumber` | None measured |
+| [X31](x31-old-pushes-are-sent-again.md) | Two phones that lost sight of each other on Wi-Fi sent each other events of long ago again | fixed | `MeshPeerTest.aPushOfLongAgoIsNotSentAgainToAPeerThatHasForgottenItsNumber` † | None measured |
 | [X32](x32-slow-phones-all-become-hubs.md) | Phones that were short of processor time all became hubs, and kept each other too busy to recover | fixed | `OverrunTest`, `LinkQueueTest.itTellsOnceThatItHasDroppedFrames` | For 20 s after it has kept dropping broadcasts unread, a node takes no office, gives way to a hub of a greater name, and as a leaf may wait 20 s to send |
 | [X40](x40-made-up-crowd-outlasts-its-forger.md) | A made-up crowd keeps two rooms apart for minutes after its forger has stopped | fixed | `BlockadeTest.twoRoomsThatTouchThroughSilentLeavesAgreeSoonAfterACrowdWasMadeUp`, `soTheyDoIfOnlyThoseTwoLeavesHeardItsForger` | A leaf that forgets true names by mistake sends more beacons until it has heard them again; by reckoning, forged repeats can make a crowd of 300 send three or four times its budget of beacons; no change of format |
 | [X41](x41-two-venues-keep-each-other-catching-up.md) | Two venues on one Wi-Fi whose keys begin alike kept each other catching up | fixed | `OtherVenuesTest` | A new kind of packet on the local network, which older builds ignore. Only beside such a venue: a roll call every few seconds, and a beacon from each talking node every 5 s at most. A forger of addresses can cost a node its multicast to another for about two minutes at a time |
 | [Y1](y1-busy-venue-never-repairs.md) | While the venue was busy, a missed message was never repaired | fixed | `BusyVenueTest.whatEachSideMissedComesWhileTheTalkGoesOn` | Three new wire items, which earlier versions skip; about 15 bytes a second for each phone under heavy talk; 4 bytes of memory for each event of a compared room |
-| [Y2](y2-backlog-jams-the-floor.md) | When the talk eased, the withheld backlog jammed the floor | fixed | `BusyVenueTest.theBacklogOfOtherRoomsTakesOnlySpareAirAndComesInTheEnd` | In a crowd, rooms that a phone has not joined come at as little as 6,000 bytes a second for all radios in range, and the home server's receipts at 10,000, so both can lag by minutes or more |
+| [Y2](y2-backlog-jams-the-floor.md) | When the talk eased, the withheld backlog jammed the floor | fixed | `BusyVenueTest.theBacklogOfOtherRoomsTakesOnlySpareAirAndComesInTheEnd` † | In a crowd, rooms that a phone has not joined come at as little as 6,000 bytes a second for all radios in range, and the home server's receipts at 10,000, so both can lag by minutes or more |
 | [Y3](y3-request-storm-on-guest-wifi.md) | On guest Wi-Fi the internet's return started a storm of requests | fixed | `FedPhoneTest.anEventThatIsLateDoesNotStartAComparisonOfEverything` | None measured |
-| [Y4](y4-keynote-with-pockets.md) | The keynote collapsed on Android's radio with half the phones in pockets | fixed | `SchedulerTest.talkOvertakesARushInItsOwnRoomAndBringsWhatItNeeds`, `SchedulerTest.lateRepairsOfARushKeepToTheShareAndNewTalkDoesNot`, `CrowdedConnectionTest.requestsAreRepeatedOnlyOnceTheirAnswersHaveStopped` | After a rush in a crowd, pockets get it at a share of the air, which takes about four minutes with 190 phones |
+| [Y4](y4-keynote-with-pockets.md) | The keynote collapsed on Android's radio with half the phones in pockets | fixed | `SchedulerTest.talkOvertakesARushInItsOwnRoomAndBringsWhatItNeeds` †, `SchedulerTest.lateRepairsOfARushKeepToTheShareAndNewTalkDoesNot` †, `CrowdedConnectionTest.requestsAreRepeatedOnlyOnceTheirAnswersHaveStopped` | After a rush in a crowd, pockets get it at a share of the air, which takes about four minutes with 190 phones |
 | [Y5](y5-doorway-unnoticed.md) | Two rooms that touch through two silent people stay apart for ten minutes | fixed | `SparseTalkTest.twoRoomsThatTouchThroughTwoSilentPhonesJoinUp` | Format: two spare bits of the Bluetooth presence, whose version is now 3; a few more beacons where partitions touch |
 | [Y6](y6-second-gateway-doubles-airtime.md) | A second gateway in a hall doubled the Bluetooth traffic | fixed | `BusyVenueTest.aSecondGatewayInAHallDoesNotDoubleItsBroadcasts` | None measured |
 | [Y20](y20-row-of-phones-lags.md) | At the end of a row of Android phones, messages were minutes late under heavy talk | fixed | `ExtrasTest.messagesAreShownWhileTheTalkGoesOn` | None measured |
 | [Y21](y21-carried-messages-are-late.md) | Under heavy talk, what a phone had carried for others was slow to leave it | fixed | `BusyVenueTest.aPhoneThatIsNoMemberHandsOverWhatItHasCarried`, `FedPhoneTest.whatAFormerChildSaidIsNamedToTheNextFeeder` | Four bytes for each event of a child's room, when a phone enters another basin |
-| [Y40](y40-jitter-stalls-a-gateways-connections.md) | A second of jitter on Bluetooth connections made a gateway starve its hall | fixed | `StrainedConnectionsTest.aGatewayFeedsItsHallThoughTheDelayVariesByASecond`, `soItDoesForOtherCrowdsAndDelays`, `SharedChannelTest.soItDoesForOneWhoHasManyPeersWaiting` | A node whose delay has stood well above its aim for 15 s holds its backlog to 1,000 bytes a second until that ends, or proves to be the path |
-| [Y41](y41-venue-events-compared-with-feeder-only.md) | Under heavy talk, revocations, new rooms and overdrafts were not compared with every neighbour | fixed | `RoomRoundsTest.aPeerThatIsNoChildIsGivenTheRevocationsAndNewRoomsThatItLacks`, `RoomRoundsTest.aPeerThatHasMissedAnOverdraftIsToldOfItsProof` | A node of an earlier version leaves the markers out of its sketch, and is told of them again in each round |
+| [Y40](y40-jitter-stalls-a-gateways-connections.md) | A second of jitter on Bluetooth connections made a gateway starve its hall | fixed | `StrainedConnectionsTest.aGatewayFeedsItsHallThoughTheDelayVariesByASecond`, `soItDoesForOtherCrowdsAndDelays`, `SharedChannelTest.soItDoesForOneWhoHasManyPeersWaiting` † | A node whose delay has stood well above its aim for 15 s holds its backlog to 1,000 bytes a second until that ends, or proves to be the path |
+| [Y41](y41-venue-events-compared-with-feeder-only.md) | Under heavy talk, revocations, new rooms and overdrafts were not compared with every neighbour | fixed | `RoomRoundsTest.aPeerThatIsNoChildIsGivenTheRevocationsAndNewRoomsThatItLacks` †, `RoomRoundsTest.aPeerThatHasMissedAnOverdraftIsToldOfItsProof` † | A node of an earlier version leaves the markers out of its sketch, and is told of them again in each round |
 | [Y42](y42-forged-report-of-large-frames.md) | Six forged beacons turned a hall from multicast to unicast for five minutes | fixed | `NeighbourhoodTest.forgedReportsOfLargeFramesAreForgottenWithinTwoMinutes` | A network that really drops large multicast is tried again every minute, not every five; large frames are then lost, and repaired later, until one more report has come, which takes 10 s at most |
 | [Y43](y43-forged-storage-claim-lasts.md) | One forged claim that a peer cannot store was believed for good | fixed | `HostileItemsTest.aForgedClaimThatAPeerCannotStoreLapses` | A peer that truly cannot store is relied on again, until its next repeat, if four or five repeats in a row are lost |
-| [Y50](y50-small-crowd-falls-behind.md) | A small crowd fell ever further behind in the rooms that it only carried, on an idle channel | fixed | `BusyVenueTest.aSmallCrowdKeepsUpWithRoomsThatItOnlyCarries` | Below 96 radios, those rooms take up to a quarter of the channel, where they took a twentieth |
+| [Y50](y50-small-crowd-falls-behind.md) | A small crowd fell ever further behind in the rooms that it only carried, on an idle channel | fixed | `BusyVenueTest.aSmallCrowdKeepsUpWithRoomsThatItOnlyCarries` † | Below 96 radios, those rooms take up to a quarter of the channel, where they took a twentieth |
 | [Y51](y51-old-events-spread-as-talk.md) | When forty phones walked back into a crowded hall, the talk stalled for minutes | fixed | `CrowdedConnectionTest` | In a dense crowd, a message that is already 15 s late travels on as catch-up. In `real-phones`, the p90 before the return rose from between 1.2 and 1.5 s to between 2.1 and 2.6 s. In the calm parts of `changeover` the p99 rose from 7 to 13 s |
 | [Y52](y52-detours-outlast-heavy-talk.md) | Twenty busy seconds sent talk the long way round for 15 minutes | fixed | `BusyVenueTest.talkTakesTheShortWayRoundARingAgainSoonAfterABusySpell` | None measured |
-| [Y53](y53-floor-jams-after-the-talk.md) | In `summit-floor` the air filled again 40 s after the talk ended, and a few phones were still cut off at the end | fixed | `BusyVenueTest.theAirDoesNotFillAgainWhenTheTalkEndsAndTheCrowdIsFarBehind`, `BusyVenueTest.aCrowdThatIsFarBehindReturnsToTheBroadcastsForATalkInWhichAllTakePart`, `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief` | After heavy talk a crowd keeps to its connections for as long as it is far behind, which in a large hall can be hours. Rooms that a phone has not joined come only at their share of the air: with 90 phones, about half as fast as in the jam. When 280 phones in one room then all talk at 3 messages a second, the p90 is 4.3 s, where it was 2.0 s |
+| [Y53](y53-floor-jams-after-the-talk.md) | In `summit-floor` the air filled again 40 s after the talk ended, and a few phones were still cut off at the end | fixed | `BusyVenueTest.theAirDoesNotFillAgainWhenTheTalkEndsAndTheCrowdIsFarBehind`, `BusyVenueTest.aCrowdThatIsFarBehindReturnsToTheBroadcastsForATalkInWhichAllTakePart`, `SummitRadiosIT.aRealPhonesRadioKeepsItsPromises` | After heavy talk a crowd keeps to its connections for as long as it is far behind, which in a large hall can be hours. Rooms that a phone has not joined come only at their share of the air: with 90 phones, about half as fast as in the jam. When 280 phones in one room then all talk at 3 messages a second, the p90 is 4.3 s, where it was 2.0 s |
 | [Y60](y60-hall-airtime-is-marginal.md) | The scenario `hall` exceeded its airtime on a third of seeds, so a change to sync could turn its gate red by chance | **partly fixed** | `AcceptanceTest` (`hall`), `HubTableTest.aHubIsLeftBehindOnlyIfItFallsSilentInOfficeWhileAnotherIsHeard`; expected to fail: `HarshLinksTest.aPhoneThatLeavesItsHubAsTheTalkEndsSoonGetsTheLastMessage` | In a crowd of over 45, a node that has left hubs behind waits up to 1.5 round trips longer to take office, and hubs that hear each other send half as many mixes unasked; no change of format |
 | [Y61](y61-probes-hide-a-node.md) | A stranger who probed a node once a second hid it from every search | fixed | `NeighbourhoodTest.aStrangerWhoProbesEverySecondDoesNotHidePhonesFromEachOther` | None measured |
 | [Y62](y62-requests-go-to-those-who-have-left.md) | A phone went on asking a neighbour that was out of range for a message that its own hub held | fixed | `LostSourceTest` | While those who named an event are silent, every second request goes to a node that may not hold it |
@@ -623,16 +623,16 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y73](y73-small-crowd-misses-the-last-names.md) | In a crowd under ten, a phone that missed the end of the talk did not ask for it | fixed | `RestingStreamTest`, `HallsTest.soItIsOnOtherSeeds` | None measured |
 | [Y74](y74-child-leaves-a-slow-feed.md) | A phone left its feeder in the middle of a slow backlog, and caught up a minute later | fixed | `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`, on two seeds | After a backlog, talk takes the long way round for up to 20 s more |
 | [Y75](y75-free-air-of-one-peer-hides-a-queue.md) | A phone with peers in two places overran the channel in the fuller one | **partly fixed** | `BasinTest` | See [one queue](../one-queue.md) |
-| [Y80](y80-backlog-has-no-connections.md) | A hall of listeners had no connections that led to its backlog | fixed | `CarriedRoomsTest.phonesThatListenToSlowBroadcastsFindConnectionsThatBringTheBacklog`, `CrowdedFeedTest.aListenerThatIsFarBehindItsHubLooksForMorePeersForAWhile` | While a long backlog lasts, and for a minute more, a listener and a gateway keep four connections instead of one and none |
-| [Y81](y81-trickle-holds-carried-rooms.md) | A trickle of wanted catch-up halved the air of the rooms that a crowd only carries | fixed | `CrowdedFeedTest.oneWantedEventHoldsUpTheRestOnlyBriefly`, `CrowdedFeedTest.aChildGetsItsWholeShare` | Those rooms now take the whole share of the air that they were meant to have |
+| [Y80](y80-backlog-has-no-connections.md) | A hall of listeners had no connections that led to its backlog | fixed | `CarriedRoomsTest.phonesThatListenToSlowBroadcastsFindConnectionsThatBringTheBacklog`, `CrowdedFeedTest.aListenerThatIsFarBehindItsHubLooksForMorePeersForAWhile` † | While a long backlog lasts, and for a minute more, a listener and a gateway keep four connections instead of one and none |
+| [Y81](y81-trickle-holds-carried-rooms.md) | A trickle of wanted catch-up halved the air of the rooms that a crowd only carries | fixed | `CrowdedFeedTest.oneWantedEventHoldsUpTheRestOnlyBriefly` †, `CrowdedFeedTest.aChildGetsItsWholeShare` | Those rooms now take the whole share of the air that they were meant to have |
 | [Y82](y82-delay-holds-carried-rooms.md) | In a crowd, a longer path or jitter stopped the rooms that it only carries | fixed | `CrowdedFeedTest.aSlightlyLongerPathDoesNotHoldTheBacklogForGood`, `CrowdedFeedTest.aMuchLongerPathDoesNotHoldTheBacklogForGood` | A true queue that is short, and steady for 30 s, now lets those rooms have their share on trial |
-| [Y83](y83-child-and-feeder-compare-differently.md) | A pocketed phone sent digests to a feeder that compared only by room | fixed | `CrowdedFeedTest.aPocketedPhoneThatSightsFewOfTheCrowdComparesByRoomWhenItsFeederDoes` | A false feeder can make its child compare by room outside a crowd too, as it could with a false stand. That ends when it has brought nothing for a minute and the child has another peer |
+| [Y83](y83-child-and-feeder-compare-differently.md) | A pocketed phone sent digests to a feeder that compared only by room | fixed | `CrowdedFeedTest.aPocketedPhoneThatSightsFewOfTheCrowdComparesByRoomWhenItsFeederDoes` † | A false feeder can make its child compare by room outside a crowd too, as it could with a false stand. That ends when it has brought nothing for a minute and the child has another peer |
 | [Y84](y84-attack-too-long-to-send.md) | The lab's attacker could not send a frame as long as an honest one | fixed | `TransmitterTest` | None |
 | [Y85](y85-jitter-is-forgotten.md) | Under heavy jitter, a crowd gets the rooms that it only carries in fits and starts | fixed | `CrowdedFeedTest.jitterDoesNotHoldTheBacklogAgainAndAgain` | None |
 | [Y90](y90-carried-room-waits-for-its-turn.md) | Under heavy talk, one missed event of a room that a phone only carries can stay missing for minutes | fixed | `BusyVenueTest.soItDoesWhateverTheSeed`, `soDoesACrowdOfTwentySix` | In a crowd of 16 to 24 under heavy talk, a phone sends its feeder four sketches of carried rooms in a round, instead of one |
 | [Y91](y91-overrun-relays-take-no-office.md) | Phones that drop a frame now and then take no office, even where nobody else can relay | **partly fixed** | `OverrunRowTest.soItDoesThoughEachDropsAFrameNowAndThen`, `soItDoesThoughEachDropsAFrameEverySecond`; expected to fail: `soItDoesThoughEachAlsoHearsFourWhoCannotRelay` | A node that is short of processor time notices that 2 s later; four or five very slow phones in one cell take up to 30% longer to catch up |
 | [Y92](y92-crowd-without-gateway-keeps-to-connections.md) | After heavy talk, a crowd that has lost its gateway sends its own talk over connections, and fills the channel | fixed | `BusyVenueTest.soDoesOneThatHasLostItsGateway` | Such a crowd returns to the broadcasts for lighter talk, and its hubs may then broadcast some of the backlog |
-| [Y93](y93-summit-on-connections-ends-unfinished.md) | In `summit-links` one phone is still catching up on the announcements when the scenario ends | **partly fixed** | `SummitRadiosIT.connectionsAloneKeepThemAndEndWithTheSameViews`, `SharedChannelTest.aQueueThatOthersKeepFillingIsNotTakenForThePath`, `onALongPathItStillYieldsHalfWithinAMinute`, `aRateThatAnOverflowHasCutSoonRecoversOnALongPath`, `CrowdedFeedTest.whatTalkNeedsKeepsToTheRateOfACongestedChannel`, `answersDoNotRushIntoAChannelThatHasJustDrained`, `endlessAnswersToOnePeerDoNotStopWhatAnotherWants` | Answers to requests share the rate with what peers want, and rooms that a phone only carries get less of a full channel. Both come later. On lossy connections, answers keep to the rate for a minute after the channel was full, and a longer path is learnt later if a queue comes and goes on top of it |
+| [Y93](y93-summit-on-connections-ends-unfinished.md) | In `summit-links` one phone is still catching up on the announcements when the scenario ends | **partly fixed** | `SummitRadiosIT.connectionsAloneLoseNothingAndKeepTheOrder`; expected to fail: `connectionsAloneKeepTheirPromises`. The tests of the rate went with it | Answers to requests share the rate with what peers want, and rooms that a phone only carries get less of a full channel. Both come later. On lossy connections, answers keep to the rate for a minute after the channel was full, and a longer path is learnt later if a queue comes and goes on top of it |
 | [Y99](y99-lone-phone-waits-out-a-hung-dial.md) | A phone with no neighbour waited ten seconds for a dial that had hung | fixed | `BluetoothTest.aPhoneWithNoNeighbourGivesUpSoonerButOnlyOnce`, `CrowdTest.aCrowdStaysOneMeshWhilePhonesArriveAndLeave` | On a radio whose dials take over 7 s, a lone phone's first dial is wasted |
 | [Y100](y100-full-peer-waits-for-what-it-dropped.md) | After a moment with a full disk, a phone on a Bluetooth connection showed no new talk for over a minute | fixed | `LosslessConnectionTest.butNotIfThePeerHadNoRoomForIt` | None measured |
 | [Y101](y101-spare-connections-are-given-up.md) | Pocketed phones gave up connections that they could not make again | fixed | `FuzzTest.whatOnceFailed`, with `two-tables` | A connection between two pocketed phones at the very edge of their range again takes air while nobody talks (K9) |
@@ -640,5 +640,122 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y107](y107-lossless-connections-overrun-the-channel.md) | On connections that lose nothing, a backlog can still outrun the rate of a congested channel | the rate is gone | None | See [no rate for Bluetooth](../no-rate-for-bluetooth.md) |
 | [Y108](y108-talk-is-late-after-a-burst.md) | After a burst on lossy Bluetooth connections, new talk misses its 10 s | fixed | `OpenBugsTest.talkIsInTimeSoonAfterABurstOnLossyConnections` | See [one queue](../one-queue.md) |
 | [PR1](pr1-a-silent-author-is-never-asked.md) | A node behind a hub that gives only stubs did not ask the silent author | fixed | `ErasureTest.aHubThatGivesOnlyStubsIsGoneAroundWhateverTheSeed` | One request in 5 s for each such stub |
-| [PR2](pr2-a-ban-does-not-wait-for-a-parcel.md) | A ban from an old store was signed while its subject's talk was arriving | fixed | `RecoveryTest.aBanFromAnOldStoreKeepsWhatSheHadSeenWhateverTheClocksSay`, on one draw | False shares can hold a ban up for 28 s, and not 14 |
+| [PR2](pr2-a-ban-does-not-wait-for-a-parcel.md) | A ban from an old store was signed while its subject's talk was arriving | fixed, but for a phone that is put back from an image | `RecoveryTest.orIfNoneOfItComesForHalfAMinute`; `aBanFromAnOldStoreKeepsWhatSheHadSeenWhateverTheClocksSay`, on one draw | False shares can hold a ban up for 28 s, and not 14 |
 | [nf1](nf1-a-test-takes-a-report-for-an-absence.md) | A test took a home server's report for its absence | fixed | `MonitoringIT.aHomeServerThatDiesIsNamedByTheOther` | The test waits up to 10 s longer |
+| [aq1](aq1-a-signed-out-member-is-left-out.md) | A message to someone who had signed out could never be read | fixed | `OwedKeysTest`, `OwedKeysIT` | A badge's next device reads what was written while it had none; a writer's page asks every 10 s meanwhile |
+| [aq2](aq2-a-sign-out-takes-a-lone-key.md) | A writer's sign-out took the only key to her message | fixed | `OwedKeysIT`, `OwedKeysTest.aBrowsersNextDeviceTakesOverALoneKeyWhichThenStillHasOneHolder`, `readers.test.ts` | That key is locked to the badge in that browser until it is given |
+| [aq4](aq4-a-report-needs-its-writers-page.md) | A report that is filed before any organiser has signed in needs its writer's page again | open | `OwedKeysTest.someoneWhoHadNotSignedInReadsThoughTheWriterNeverReturns`, expected to fail | None |
+| [aq5](aq5-a-device-beyond-a-split.md) | A second device that signs in beyond a split misses what is written meanwhile | open | `OwedKeysTest.aSecondDeviceThatSignedInBeyondASplitReadsWhatWasWrittenAfterThat`, expected to fail | None |
+| [aq7](aq7-a-ban-takes-a-report-away.md) | A reporter's ban from the venue took her report out of the queue | fixed | `ReportTest.aReportOutlastsItsReportersBanFromTheVenue`, `ReportsIT.aReportThatNobodyHasOpenedOutlastsItsReportersBan` | A ban no longer clears a flood of reports |
+| [aq8](aq8-a-block-hides-a-report.md) | An organiser's block hid a report | fixed | `ReportTest.anOrganiserWhoHasBlockedSomeoneStillGetsHerReportAndNothingElse`, `screening.test.ts` | A blocked person can reach an organiser by a report |
+| [aq9](aq9-a-blocked-person-speaks-in-names.md) | A blocked person could still speak through names | fixed | `screening.test.ts`, "a blocked person's later names for himself and a room show in no browser" | A new browser, and the directory, show no name that he gave |
+| [aq13, cx4](aq13-count-confirms-an-edit.md) | The count of an alarm confirmed words that a gateway lacked | fixed | `ShowingsTest.anEditIsCountedAnewAndAServerThatIsCutOffHasNotConfirmedIt` | A question among the servers has 20 bytes more. Each page reports again after an edit |
+| [aq14](aq14-an-earlier-correction-beats-a-later-edit.md) | An earlier correction beat a later edit | fixed | `UrgentRegisterTest.ofAnEditAndACorrectionBeyondASplitTheLaterWins`, and the two tests after it | An organiser's edit of a replaced wording puts it back in force, also without a split |
+| [aq15](aq15-count-leaves-out-the-home-server.md) | The count of an alarm left out a home server that had not had it | fixed | `ReachTest` | None |
+| [aq18](aq18-chair-cannot-be-dismissed.md) | A hall's chair cannot be dismissed where she was named | fixed | `polls.test.ts`, and `StageIT` for the list | None |
+| [aq19](aq19-a-late-vote-vanishes.md) | A vote that came after the close vanished with no word | fixed | `polls.test.ts`, "whoever's last ballot is ordered after the closing is told so" | None |
+| [ca1](ca1-private-message-leaves-without-its-invitation.md) | A private message left without its invitation | fixed | `OneLossTest`, `OpenInvitationsTest` | 20 bytes for each inviter in one of 17 posts, while an invitation is open |
+| [ca2](ca2-visitor-holds-talk-and-never-hands-it-over.md) | A visitor held a group's talk, and never handed it over | partly fixed | `VisitorTest` | Offers on a Wi-Fi with no server |
+| [ca3](ca3-deposit-leaves-out-the-rooms-start.md) | A deposit left out the start of the room | fixed | `OneLossTest` | Larger deposits until a member's first event in a room is at home |
+| [ca4](ca4-invitation-stays-on-the-carrier.md) | A carrier held the invitation, and never handed it over | fixed | `OneLossTest` | As ca1 |
+| [closing](closing-puts-members-out-for-good.md) | A closing that had not seen a join puts that member out for good | fixed | `FarBehindSignerTest`, `WitnessedJoinsTest` | Rules 6. A stolen server can let anyone into a once public room |
+| [cx1](cx1-appointment-counts-backwards.md) | An appointment counts backwards | fixed | `StageTest.onlyWhatSheDidWithinATermCounts`, `polls.test.ts` | 80 bytes for each change of office |
+| [cx2](cx2-pushes-follow-an-older-choice.md) | Pushes follow an older choice | fixed | `NotifierTest.ofTheRecordAndTheSubscriptionTheLaterChoiceCounts`, and that of se2 | A subscription has up to 2 kB more |
+| [cx5](cx5-screen-brings-back-an-alarm.md) | A screen brought back an alarm that was deleted or ended | fixed | `watcher.test.ts`, "among hosts that are behind"; `ScreenTest.aScreenThatOpensLaterIsToldOfEachEndAndDeletion` | An answer has about 200 bytes more for each of the last 32 ended announcements |
+| [cx6](cx6-screen-leaves-for-a-deleted-question.md) | A screen went on showing a question that was deleted | fixed | `watcher.test.ts`, "among hosts that are behind"; `ScreenTest.itNamesTheActThatTookAQuestionOff` | A question that is approved again comes back half a second later |
+| [cx7](cx7-screen-ends-for-good.md) | A room that was private for seconds ended its screen for good | fixed | `ScreenTest.aRoomThatIsPrivateLosesItsStageAndKeepsItsAlarms` | None |
+| [cx8](cx8-the-list-miscounts-a-poll.md) | The chair's list miscounts a poll | fixed | `polls.test.ts` | No counts while a page rereads a gap |
+| [cx9, cx21](cx9-cx21-an-unblock-and-the-last-marks-are-missed.md) | A page misses an unblock, and signing out drops the last marks | fixed | `choices.test.ts`, for cx9 only | Signing out can take a second longer |
+| [cx10, aq20](cx10-a-repeated-decision-undoes-itself.md) | A chair's second tap cancelled her first | fixed | `outbox.test.ts`, "however often ballots and decisions are repeated" | A decision that is repeated after another one is sent twice |
+| [cx11](cx11-a-page-gives-up-on-a-key.md) | A page gave up on a key that it owed | fixed | `readers.test.ts`, "a page goes on asking what it owes, however long it is offline" | Retries while offline |
+| [cx12](cx12-screen-stays-at-a-cut-off-gateway.md) | A screen stayed at a gateway that was cut off, and never showed the alarm | fixed | `watcher.test.ts`, "a screen leaves a gateway that has neighbours but no way home", and the property test there | Each screen asks every other host once in 5 s, also while its own is well |
+| [cx14](cx14-a-slow-gateway-loses-a-block.md) | A gateway with a slow clock loses a block | fixed | `OwnStateTest.aGatewayWithASlowClockDatesABlockByTheVenuesTime` | None |
+| [cx15](cx15-a-refused-block-passes-for-stored.md) | A refused block passes for a stored one | fixed | `OwnRecordTest.aBlockIsTakenWhenHerSettingsAreFullAndNoChoicePushesOutAnother`, `choices.test.ts` | A choice beyond 96 KiB is refused, where it pushed out the oldest |
+| [cx16](cx16-old-read-marks-push-out-new-ones.md) | Old read marks push out new ones | fixed | `OwnRecordTest.oldMarksThatComeBackPushOutNoNewOnes` | None |
+| [cx19, ot17](cx19-ot17-an-erasure-leaves-her-notes.md) | An erasure leaves her push settings, or all her record after an upgrade | fixed | `ErasureTest.soDoAllHerOtherNotesEvenIfAnEarlierReleaseHasLeftThem` | A start looks once at the notes of those who are erased |
+| [fk1](fk1-backups-fill-the-disk.md) | The hourly backups filled the disk | fixed | `RotationTest`, `HourlyBackupIT` | A small disk keeps fewer than a day's backups, and one with under 640 MB free gets none |
+| [fk2, fk7, aq22, aq23](fk2-a-talk-loses-its-identity.md) | A talk lost its stars and questions, or was called cancelled | fixed | `ProgrammeTest.aSessionsSlotsKeepTheirKeysThoughPretalxNumbersThemAnew`, `aTalkWhoseTimeCannotBeReadStaysAsItWas`, `aProgrammeThatRunsLateKeepsItsMarks` | 25 bytes in a talk whose id has changed |
+| [fk3](fk3-poster-false-opens-the-venue.md) | `poster = false` opens the venue | fixed | `PosterVenueTest.aMistakeNamesItsLine` | Words such as `true` or `open` are refused |
+| [fk9](fk9-the-programme-spends-the-allowance.md) | A changing programme spent the venue's allowance, and then no badge could be made | fixed | `ProgrammeTest.aChangedAbstractRewritesTwoPagesAtMost`, `abstractsThatChangeWithoutEndNeverStopTheTalksOrTheBadges` | After about 13 MB of changes the abstracts are no longer updated |
+| [fk10, cx20](fk10-vote-waits-behind-slow-mode.md) | A vote and a deletion waited behind a slowed message | fixed | `outbox.test.ts`, "votes, marks and deletions pass a slowed message" | A reaction can be ordered before a slowed message that was written earlier |
+| [gu1](gu1-deep-read-marks-stop-the-node.md) | One request with nested read marks stops a server | fixed | `StoringFuzzTest` | An ignore list and `m.tag` lose the fields that Matrix does not define |
+| [gu2](gu2-a-nested-subscription-silences-alarms.md) | One nested push subscription silences the alarms, and stops the home server | fixed | `NotifierTest.noSettingsThatAreTakenKeepAnAlarmFromSomeoneElse`, `NotifierTest.aStoredSubscriptionThatCannotBeReadIsSkippedAndCanBeRenewed`, `ReadersTest.aNodeOutlivesATaskThatThrowsAndRefusesANoteThatCannotBeMade` | A revoked or banned device cannot subscribe |
+| [gu3](gu3-a-long-ignore-list-spoils-the-line.md) | One long ignore list keeps everyone's own state from leaving a gateway | fixed | `AccountReplicationTest.aChangeThatIsTooLargeToSendHoldsUpNobodyElses`, `BatchCodecTest.oneThatFollowsABatchWhichWasNotReadIsRefused` | Four bytes for each deflated batch; an ignore list must name users |
+| [gu4](gu4-a-moderator-reopens-the-poster.md) | A moderator of the announcements reopens the poster | fixed | `RightsTest.inTheAnnouncements`, `RightsTest.thePosterHeedsNoModeratorWhoseClientSignsAllTheSame` | She can no longer rename or archive the announcements |
+| [gu5](gu5-a-moderators-first-act-ends-an-alarm.md) | A moderator's first act in the announcements passes all their guards | fixed | `RightsTest.inTheAnnouncements` | None |
+| [gu6](gu6-a-member-wipes-the-urgent-count.md) | Any member wipes the count of an urgent announcement | fixed | `ShowingsTest.anAttendeesPinInHerOwnRoomIsNotCounted` | None |
+| [gu7, aq29](gu7-a-stopped-guest-still-reaches-people.md) | A guest whose posts are stopped still reaches people | fixed | `RightsTest.whileGuestsAreStopped` | Stopped guests cannot change their names |
+| [gu8](gu8-one-far-talk-blanks-every-screen.md) | One talk with an absurd year blanked every screen, alarms included | fixed | `ScreenTest.aTalkInAnAbsurdYearHidesNeitherAnAlarmNorAnotherTalk`, `aProgrammeThatCannotBeReadHidesNoAlarm` | None |
+| [gu9, gu10](gu9-a-bad-schedule-stops-venue-make.md) | Half an emoji in a schedule stopped `venue make` | partly fixed: the emoji and the dates | `ProgrammeTest.halfAnEmojiIsDropped` | None |
+| [KC1](kc1-join-with-a-held-hint-is-missed.md) | A phone misses a join whose hint it holds | fixed | `SharedHintTest.aJoinThatIsOnlyNamedAmongACrowdsComesWithTheOthers`, `SharedHintTest.whatNewTalkRestsOnIsAskedFor`, `IdCheckTest` | 6 bytes for each list of owed events |
+| [KC2, se3, ot13, ot14](kc2-a-power-cut-passes-for-an-old-copy.md) | A power cut, a change of owner or a standby's keys made a whole store look old | fixed | `StoreAgeTest` | An old folder written over the present files is noticed only by another server's mark |
+| [KC4](kc4-waiting-event-keeps-a-room-in-doubt.md) | An event whose need was lost kept a phone's room in doubt for good | fixed | `WaitingEventsTest` | The mark ends after 2 minutes beside a server, or 15 |
+| [KC5](kc5-cut-off-sibling-vouches.md) | A home server that had run on while cut off made a sibling's loss good | fixed | `LostTogetherTest` | One of several home servers now usually waits for every server after a loss, 15 minutes at most |
+| [KC9](kc9-server-restores-only-256.md) | A server restores only 256 messages of one person | fixed, but for a server that has spent half of what it may sign | `FarBehindSignerTest`; the reserve: `KeepTest.onePersonGetsOnlySoMuchOfAServersReserve` | Two hostile badges can spend a quarter of that share |
+| [KC10](kc10-lost-phone-is-refused.md) | A phone whose badge is revoked as lost cannot bring its earlier talk home | fixed | `RealNodesTest.whatALostBadgeHadSaidStillComesHomeAndItIsGivenNothing`; over a radio, `KeepTest.aLostPhoneThatKnowsOfItsRevocationStillBringsItsEarlierTalkToAHall` | Its stream stays open for 10 s |
+| [KC11](kc11-lost-badge-in-a-room-that-runs-ahead.md) | The last talk before a lost badge is hidden where the order runs ahead | fixed | `UnwitnessedTalkTest.aLostBadgesLastTalkIsFoldedThoughTheRoomsOrderRunsAhead` | Rules 6. A finder can put folded text at a room's end |
+| [KC12](kc12-edits-and-reactions-are-dropped.md) | After a kick, a mute or a lost badge, earlier edits and reactions that no server had are dropped | partly fixed. Edits are shown folded. Reactions and votes count only once a moderator restores them | `FoldTest.anUnwitnessedEditLiesFoldedBesideAMessageThatCountsAndAReactionIsOffered`, `polls.test.ts`, `RestoreIT`; open: `KeepTest.aReactionFromBeforeAMuteCountsThoughNoServerHadIt` | One field |
+| [KC17](kc17-overtaken-after-a-move.md) | A sender who moves has her next message shown before her last | fixed | `BrowserKeyTest.aMessageWaitsBehindItsSendersLastAtAHostThatCannotPlaceThat`, `BrowserKeyTest.butNotBehindOneThatTheBrowserHasGivenUp`, `MovingIT.whatAHostSpoiltIsSentAgainInItsPlaceAndShownOnce`, `roaming.test.ts`, `ReadingTest.aMessageMustNotComeFirstThoughItHasNoLink` | Her later messages wait while the earlier cannot be placed |
+| [KC20](kc20-two-stars-stay-apart.md) | Two stars stay apart while the peer that joins them is off | fixed | `NeighbourhoodTest.twoStarsFindEachOtherWhileThePeerThatJoinsThemIsOff`, `NeighbourhoodTest.aLargeStarStaysOneWhileASecondGatewayIsOffAndLosesItsBridgesAfterwards` | Two more peers for some nodes while a configured address is silent |
+| [li1](li1-a-purge-keeps-postgresql-down.md) | On PostgreSQL, one deleted message could keep the home server down for good | fixed | `PostgresPurgeTest.theNodeCommitsBetweenTheStepsAndACrashAtAnyStepLosesNothing`, `aPurgeWaitsForAnOlderReaderWhoseViewStaysWholeAndForNoWriter` | While a table is copied, each write to it is made twice. The table is a new one afterwards: its grants are carried over, but a publication or an index that an operator added by name is not |
+| [li2](li2-a-halls-read-marks-stop-all-talk.md) | One message to a hall of 5,000 has everyone's messages refused | fixed | `OwnRecordTest.aCrowdsMarksReachTheNodeOnlySoManyAtATime`, `OwnRecordTest.aMarkRewritesOnlyItsRoomAndAChoiceNoMarks`, `choices.test.ts` | Marks can wait 10 s and then get 503; in a large room they reach her other devices up to 10 s later; `account/USER` has version 2 |
+| [li3](li3-a-gateway-dies-beside-its-damaged-store.md) | A gateway died at every start beside its damaged store | fixed | `RestoredNotesTest` | A salvage writes the notes to the disk once more |
+| [li4](li4-a-purge-copies-all-notes-into-memory.md) | One deleted message took a gateway beyond its memory, and stopped it for seconds | fixed for memory, and for deleted messages. A person's erasure still stops the node | `PurgeContract.nothingStaysOfNotesThatGrewAndWereErasedBesideManyEvents`, `SqlitePurgeTest.aDeletedMessageRewritesNoNote` | None for a message |
+| [li7](li7-blocks-reach-a-gateway-minutes-late.md) | After a crowd has moved, a block reaches their gateway minutes late | fixed | `AccountReplicationTest.aBlockComesBeforeTheMarksOfTwoThousandWhoHaveJustMoved` | Two requests and two digests for each record, where there was one |
+| [ot1, ot15](ot1-ready-before-taken-in.md) | A server that was still taking in its old store said that it had caught up | fixed | `IntakeTest`, `IntakeIT` | No act is signed during an intake |
+| [ot2, ot10, ot11](ot2-the-move-forgets-all-but-events.md) | The move to PostgreSQL forgot all but the events | fixed | `StoreCopyTest`, `StoreMoveIT` | The server serves only once the copy is done, where it used to serve a partial history meanwhile |
+| [ot3](ot3-stored-forms-changed-without-a-schema.md) | What is stored changed, and the schema's number did not | fixed | `SavedStoresTest`, `StoredStateTest.theStoredFormsChangeOnlyWithTheSchemasNumber` | The first start after the upgrade computes every summary and place again, and an earlier release cannot open the store afterwards |
+| [ot4](ot4-a-colleague-inherits-a-ban.md) | `venue make` banned a bystander who shared an email with a nameless ticket | fixed | `PosterVenueTest.aNamelessTicketsBadgeIsNotAColleaguesOnceItsRowIsGone` | None |
+| [ot5](ot5-the-poster-takes-every-number.md) | Adding servers gave the poster every badge number that was left | fixed | `PosterVenueTest.serversThatAreAddedOneByOneLeaveAThirdOfTheNumbers` | A server that is added after the budget is spent admits nobody by the poster. A note says so |
+| [ot6, ot7, ot8, fk4](ot6-an-installation-is-not-atomic.md) | `harbor install` left broken or foreign files, and reported success | fixed | `InstallFilesTest` | One more start of Java in an installation. A rehearsal's folder must be moved away before the real venue is installed |
+| [ot9](ot9-a-store-put-back-is-ignored.md) | A store that was renamed back was never read, taken in or deleted | fixed | `StoreMoveIT.aMoveIsCalledOffByRenamingTheStoreBackIfTheDatabaseNeverAnswered`, `aStoreThatIsPutBackBesideARememberedDatabaseStopsTheStart` | None |
+| [ot12](ot12-a-stopped-command-leaves-a-copy.md) | A command that was interrupted left a whole copy of the history | fixed | `RotationTest.whatAKilledCommandLeftGoesButNotWhatARunningOneUses` | None |
+| [ot16](ot16-an-old-backup-blocks-again.md) | An earlier backup blocks again someone who was unblocked | fixed | `OwnRecordTest.anEarlierBackupBlocksNobodyWhomSheHadUnblockedBeforeTheUpgrade` | None |
+| [ot18](ot18-a-start-deletes-or-overlooks-a-copy.md) | A start deleted the operator's copy of the store, or passed it over in silence | fixed | `StoreSetAsideIT` | A copy that the operator leaves in `data/` keeps erased texts until she deletes it or the event ends. The status page says so |
+| [ot19](ot19-one-record-stalls-the-taking-in.md) | One ill-formed record stalls a restore for ever | fixed | `OwnRecordTest.whatCannotBeReadIsSkippedAndTheRestOpens` | None |
+| [rc1](rc1-wiped-phone-catches-up-for-ever.md) | A phone that had lost its store was catching up for as long as anyone talked | fixed | `WaitingEventsTest.aWipedPhoneCatchesUpThoughItOverhearsTalkInOtherRooms` | None |
+| [rc2](rc2-a-text-that-came-back-is-in-no-sync.md) | Syncs kept a text as it was before its erasure or its return | fixed | `EventJsonCacheTest` | None |
+| [rc3](rc3-blocks-do-not-cross-a-trunk.md) | A block does not cross the phone that keeps a venue one conversation | open | None | None |
+| [rc4](rc4-mark-stands-still-without-a-line.md) | A gateway with no line never said "reached home" of a message that came in elsewhere | fixed | `CustodyTest.aGatewayWithNoLineLearnsThatAMessageWhichCameInElsewhereIsAtHome` | One row and one question for each such message |
+| [se1](se1-one-rule-wipes-out-the-others.md) | One new push rule wipes out all the earlier ones | fixed | `OwnStateTest.aHostThatLacksHerRecordUndoesNoRuleOrTagButThoseThatSheNames`, `OwnRecordTest.herRulesAreInTheOrderThatSheHasGivenThem` | Up to 32 KiB of deleted rules and tags in a record |
+| [se2](se2-a-block-has-one-copy.md) | A person's choices have only one copy | fixed | `AccountReplicationTest.aChoiceOfSomeoneWithOneDeviceIsAtTwoServersAtOnceAndOutlivesTheLossOfEachInTurn` | Gateways hold a share of other people's choices, and each choice crosses a line at once; the messages have a byte more |
+| [se4](se4-own-state-misses-the-gateway-with-the-line.md) | Own state misses the one gateway that has a line | fixed | `AccountReplicationTest.itFindsTheOneGatewayThatHasALine` | None |
+| [se6](se6-no-deleting-after-leaving.md) | Someone who is out of a room cannot delete her message | fixed | `UnwitnessedTalkTest.whoeverIsOutCanDeleteHisOwnTalkAndDoNothingElse` | None |
+| [se7](se7-closing-takes-back-an-unban.md) | Closing a room takes back what an unban gave back | fixed | `UnwitnessedTalkTest.aClosingKeepsWhatAnUnbanHadBroughtBack`, and the three after it | Rules 6 |
+| [se8](se8-a-phone-makes-a-lost-home-whole.md) | A phone made a home server's loss good | fixed | `WholeOrBehindTest` (the single steps) | 32 bytes for each server in `keys/order` |
+| [se10](se10-gateway-without-a-line-never-recovers.md) | A gateway with no line of its own never recovered from a lost store | fixed | `LostGatewayTest` | Gateways exchange logs while a loss is open |
+| [se11](se11-restart-keeps-wrong-arrival-times.md) | A restart keeps wrong times of arrival, so a ban hides the wrong talk | fixed | `KeepTest.orThatStartedOnceMoreBeforeItLearntTheTime`, and the three after it | One note |
+| [se12](se12-keep-nothing-saves-a-deleted-text.md) | `--keep-nothing` saves a text that its author had deleted | fixed | `UnwitnessedTalkTest.aRevocationThatKeepsNothingSavesNoDeletedText`, `butAThiefErasesNothingThatTheRevocationKeeps` | None |
+| [se13](se13-closing-on-a-cut-short-answer.md) | A closing was signed on an answer that was cut short | fixed | `CutGuardTest.aClosingWaitsForAJoinThatDidNotFitAnAnswer` | In a large room a closing waits for a server that lacks older state |
+| [se14](se14-a-phone-makes-a-lost-gateway-whole.md) | A phone made a gateway's loss good where there is no home server | fixed | `WholeOrBehindTest` (no home server) | It waits up to 15 minutes for a gateway that is off |
+| [sy1](sy1-carrier-leaves-a-chain-behind.md) | A stranger carried only the end of a chain for which she had given a receipt | fixed | `DutyToCarryTest`, `OneLossTest` | Receipts take a quarter more air, which is 0.3% of all |
+| [sy2](sy2-invitation-does-not-cross-a-group.md) | With no server, an invitation does not cross one stranger | fixed, in the groups in which rooms are flooded | `PartialPhoneTest.withNoServerInvitationsComeFromTheirWritersThroughAStranger` | One more small query in each flood |
+| [sy3](sy3-invitation-with-a-held-hint-never-comes.md) | An invitation whose hint a phone holds never comes | fixed | `SharedHintTest.anInvitationComesWithAllThatItNeeds`, `IdCheckTest` | 6 bytes in a page or an answer with needs; frames change |
+| [sy4](sy4-deposits-pass-the-cap.md) | The home server's deposits passed a phone's cap on mobile data | partly fixed | `DepositsTest.aPhoneAtItsCapFetchesNothingOverMobileDataForAReceipt` | A lone home server's messages wait for a phone under its cap |
+| [sy5](sy5-bystander-calls-it-delivered.md) | A bystander told the only custodian that a message was delivered | fixed | `DutyToCarryTest`, `OneLossTest` | As sy1 |
+| [sy6](sy6-receipt-over-a-gap.md) | A phone with a window gave a receipt for talk that it lacked | fixed | `OneLossTest`, `ChainGapTest` | One look into the index for each chain, once in a run |
+| [sy7](sy7-cargo-with-a-held-hint-is-dropped.md) | A server called cargo delivered if it held another event with the same hint | fixed | `CarriedTwinTest` | A new item. Such a message is up to 90 s late |
+| [sy9](sy9-three-custodians-drop-a-gateways-talk.md) | Three phones held a lost gateway's talk, and most of it did not arrive | fixed | `DutyToCarryTest`, `OneLossTest` | As sy1 |
+| [xa1](xa1-an-unban-opens-talk-after-leaving.md) | A ban and an unban give someone who had left a private room all the talk since she left | open | None yet | None |
+| [xa2](xa2-a-deleted-topic-comes-back.md) | A deleted topic comes back in the room's summary | open | None yet | None |
+| [xa3](xa3-evidence-lacks-a-withdrawn-edit.md) | A report's evidence lacks the edits of a withdrawn message | open | None yet | None |
+| [xa4](xa4-an-organiser-is-banned-from-a-public-room.md) | An attendee bans an organiser from a public room, and that keeps her from reading it | open | None yet | None |
+| [xa5](xa5-a-refused-write-joins-a-follower.md) | A follower's refused write signs her join | open | None yet | None |
+| [xa6](xa6-an-unban-takes-away-her-own-stay.md) | After a ban and an unban, a former member can read nothing of her own stay | open | None yet | None |
+| [xa7](xa7-a-repeated-join-clears-unread-mentions.md) | A repeated join clears a member's unread messages and mentions | open | None yet | None |
+| [xb1](xb1-a-restart-drops-an-alarms-push.md) | A restart dropped an urgent announcement's push | partly fixed | `NotifierTest.anAlarmThatRunsAtARestartIsPushedAndTakenBackAndOneThatHadEndedIsNot` | A start pushes each running alarm of the last six hours again. Browsers drop the repeat |
+| [xb2](xb2-a-mention-is-dropped.md) | A mention is dropped from a message for good | open | None yet | None |
+| [xb3](xb3-search-goes-by-a-stale-copy.md) | Search shows a deleted text, and misses the present one | open | None yet | None |
+| [xb4](xb4-a-room-vanishes-at-a-host-that-is-behind.md) | A whole room vanishes at a host that is behind | open | None yet | None |
+| [xb5](xb5-search-misses-what-the-page-shows.md) | Search gives "0 results" for a message that is on the screen | open | None yet | None |
+| [xb6](xb6-a-retried-push-ignores-a-block.md) | A push that is tried again ignores a block and a mute | open | None yet | None |
+| [xb7](xb7-an-earlier-decision-overtakes-a-later.md) | A chair's earlier decision overtook her later one | fixed | `outbox.test.ts`, "a decision whose target a host lacks" | None |
+| [xb8](xb8-a-past-room-keeps-deleted-talk.md) | A past room goes on showing what was deleted | open | None yet | None |
+| [xb9](xb9-a-killed-browser-forgets-a-removal.md) | A killed browser gave a key to someone whom it had seen removed | fixed | `readers.test.ts`, "a browser that has lost its shelf in a kill still leaves out whom it saw removed" | One IndexedDB read for each room at a load, and a write at each change of a sealed room's readers |
+| [xc1](xc1-an-undone-erasure-wipes-the-desk.md) | An erasure wiped a walk-in from the desk at once, and undoing it did not bring her back | fixed | `DeskTest.aWalkInsLineOutlastsHerErasureForAsLongAsThatCanBeUndone` | Her name and email stay in the desk's ledger for the same day as her texts stay in the store |
+| [xc2](xc2-make-brings-back-the-erased.md) | `venue make` gave an erased person a new badge, and published her name again | fixed | `TwoDesksTest.theNextRunGivesNoBadgeToSomeoneWhomTheFolderHasErased` | Someone who was erased and is to come back needs `venue badge` |
+| [xc3](xc3-a-change-of-role-unties-a-person.md) | A change of role unties a person's badges: an erasure misses her talk, and the file's moderator gets no level | open | None yet | None |
+| [xc4](xc4-twin-desks-go-on.md) | Two copies of a desk give two people one number, meet, and neither stops | open | None yet | None |
+| [xc6](xc6-a-voided-word-comes-back.md) | Turning the poster off and on brought back a word that was voided | fixed | `PosterVenueTest.thereIsNoPosterUnlessTheFileAsksAndNoneOnceItsLineIsGone` | A poster that is turned on again must be printed again |
+| [xc7](xc7-make-wipes-the-apps-topic.md) | `venue make` wiped a topic that was set in the app | fixed for the topic | `VenueMakeTest.noTopicInTheFileLeavesTheAppsAlone` | Taking a topic out of the file no longer clears one that was set in the app since |
+| [xc8](xc8-a-ban-takes-one-of-two-replacements.md) | A ban from the venue takes only one of two replacements | open | None yet | None |
