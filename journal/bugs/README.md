@@ -135,7 +135,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [KB20](kb20-latecomers-among-strangers.md) | Among phones that hold only their own rooms, latecomers wait minutes for the newest talk | partly fixed | `AcceptanceTest` (`overnight`, `late-arrival`, `small-rooms`); `doors-open` still misses | See [history in one hop](../history-in-one-hop.md) |
 | [KB21](kb21-gateway-pauses-in-its-catch-up.md) | A gateway stored nothing for half a minute, while it lacked events | partly fixed | `DroppedOrderTest` | A request is repeated on a stream that has brought no catch-up for about 7 s |
 | [KB22](kb22-talk-waits-behind-joins.md) | While thousands join their room, phones get its talk minutes late | open | none | None |
-| [KB23](kb23-a-rush-jams-several-hubs-on-a-narrow-channel.md) | A rush jams a channel of 250 kbit/s that has several hubs | open | `OpenRushesTest.aHallWithSeveralHubsOnANarrowChannelIsLevelWithinAMinute`, expected to fail | None so far |
+| [KB23](kb23-a-rush-jams-several-hubs-on-a-narrow-channel.md) | A rush jams a channel of 250 kbit/s that has several hubs | open | `OpenRushesTest.aHallWithSeveralHubsOnANarrowChannelIsLevelWithinAMinute`, as a known miss | None so far |
 | [KB24](kb24-window-over-a-recent-rush.md) | With no server, a room that is opened soon after a rush shows only its last message | open | `ProvedWindowTest.withNoServerAMembersPageOfARecentRushIsShown`, expected to fail | None |
 | [KB25](kb25-phone-keeps-rooms-it-is-out-of.md) | A phone went on fetching and keeping rooms that its user was out of | partly fixed | `EvictionTest.whatIsSaidInAFormerRoomIsEvictedAndWhatSheCouldReadStays`, `aRoomIsFetchedAgainIfTheKickIsWithdrawnHoursLater`, `PartialPhoneTest.aPhoneStopsFetchingARoomLongAfterItsUserWasKicked` | One more note in a phone's store. Someone whose kick or ban was withdrawn is told of up to 64 more events with her memberships |
 | [KB26](kb26-full-server-reads-its-indexes-again.md) | On a full disk, each refused write made a server read its indexes again | partly fixed | `RefusalsWhenFullTest` | While it rests, a full node also refuses a small write that might have fitted |
