@@ -3,7 +3,7 @@
 - **Status:** fixed, with se3 (the same on a gateway in an outage), ot14 (`harbor install` on a stopped node) and ot13 (a standby)
 - **Found by:** the audit under load, and traced by an outside test of the servers and of the operator's tools
 - **Test:** `StoreAgeTest`
-- **Cost:** an old folder that is written over the present one, file by file, is no longer noticed before another server shows its mark, just like an image of the disk
+- **Cost:** at first, an old folder that was written over the present one went unnoticed. That was [xd3](xd3-a-folder-written-back-passes-for-whole.md), which is fixed
 
 **How it showed.** After a quiet minute, one message and a power cut, a server with all its events waited for gateways that were packed away, and refused bans from the venue. A gateway did so for the whole outage. A `chown -R` did the same with no power cut, and so did a standby that had been given a copy of `keys/`.
 

@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
  * keys/device     who the node is
  * keys/unused     present until a node has run with that key
  * keys/order      how far the node has signed in each room: see {@link OrderMarks}
+ * keys/order.N    shows a copy that was written over the folder: see {@link FolderStamp}
  * keys/password   what its client logs in with
  * keys/metrics    what Prometheus reads a gateway or the home server with
  * keys/database   if present, the URL of the PostgreSQL database that stands in for store/
@@ -155,7 +156,9 @@ public final class DataFolder implements Closeable {
   }
 
   public OrderMarks orderMarks() throws IOException {
-    return new OrderFile(path.resolve(ORDER), !Files.exists(path.resolve(DATABASE_URL)));
+    Path file = path.resolve(ORDER);
+    boolean isBesideStore = !Files.exists(path.resolve(DATABASE_URL));
+    return new OrderFile(file, isBesideStore, isBesideStore ? new FolderStamp(file) : null);
   }
 
   /** Drawn at first use, unless the file was put there. */

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Order marks in a file of records: a key, a value and a checksum. A record lies within one sector
@@ -22,7 +23,8 @@ import java.util.zip.CRC32;
  * the new. A damaged record is skipped, since the store still knows what it holds.
  *
  * <p>The file records its own inode and time of birth, by which a copy is known. Neither changes
- * with a write, a power cut or a change of owner, as its other times do.
+ * with a write, a power cut or a change of owner, as its other times do. A copy that is written in
+ * place keeps both, and is known by the {@link FolderStamp}.
  */
 public final class OrderFile extends OrderMarks {
   private static final int RECORD_BYTES = EventId.BYTES + Long.BYTES + Integer.BYTES;
@@ -31,6 +33,7 @@ public final class OrderFile extends OrderMarks {
   private final Map<EventId, Integer> positions = new HashMap<>();
   private final Set<EventId> unsynced = new LinkedHashSet<>();
   private final Set<EventId> unwritten = new LinkedHashSet<>();
+  private final @Nullable FolderStamp stamp;
   private final boolean isCopy;
   private boolean isIdentified;
   private boolean hasWritten;
@@ -38,14 +41,16 @@ public final class OrderFile extends OrderMarks {
 
   /** It writes nothing yet, so a node can start on a full disk. */
   public OrderFile(Path path) throws IOException {
-    this(path, true);
+    this(path, true, null);
   }
 
   /**
    * @param isBesideStore whether the store is in the same folder, and would be copied with it
+   * @param stamp null where nobody can write a copy over the folder, as in an app's
    */
-  OrderFile(Path path, boolean isBesideStore) throws IOException {
+  OrderFile(Path path, boolean isBesideStore, @Nullable FolderStamp stamp) throws IOException {
     this.path = path;
+    this.stamp = stamp;
     byte[] content = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
     for (; end + RECORD_BYTES <= content.length; end += RECORD_BYTES) {
       byte[] record = Arrays.copyOfRange(content, end, end + RECORD_BYTES);
@@ -55,7 +60,12 @@ public final class OrderFile extends OrderMarks {
       super.put(key, value);
       positions.put(key, end);
     }
-    isCopy = isBesideStore && has(FILE_IDENTITY) && !isOriginal();
+    isCopy = isBesideStore && has(FILE_IDENTITY) && (!isOriginal() || isOverwritten());
+  }
+
+  /** A copy from before the first stamp brings none along, and does not know of the one here. */
+  private boolean isOverwritten() {
+    return stamp != null && stamp.count() > (has(FILE_STAMPED) ? 1 : 0);
   }
 
   /** A file system may give a deleted file's inode to its copy, but not its time of birth. */
@@ -97,6 +107,7 @@ public final class OrderFile extends OrderMarks {
   @Override
   public void put(EventId key, long value) {
     super.put(key, value);
+    if (stamp != null && key.equals(HELD_COUNT)) stamp.outdate();
     unsynced.add(key);
     unwritten.add(key);
     if (positions.putIfAbsent(key, end) == null) end += RECORD_BYTES;
@@ -109,8 +120,11 @@ public final class OrderFile extends OrderMarks {
 
   @Override
   public void flush() {
-    // A copy's new identity must not outlast a power cut without the doubt that it has raised.
-    if (!unwritten.isEmpty()) write(isCopy && !hasWritten);
+    if (stamp != null && has(HELD_COUNT)) change(FILE_STAMPED, 1);
+    // A power cut must not leave a copy's new identity without the doubt that it has raised, nor a
+    // stamp without its record.
+    if (!unwritten.isEmpty()) write((isCopy && !hasWritten) || unsynced.contains(FILE_STAMPED));
+    if (stamp != null && has(FILE_STAMPED) && (hasWritten || !isCopy)) stamp.renew();
   }
 
   private void write(boolean syncs) {

@@ -69,6 +69,11 @@ final class KnownServers {
    * @param isWhole whether whoever serves now has been given all that this server had
    */
   void review(boolean isWhole, long now) {
+    // Marks that are new, or of an earlier release, must have the list before the store is lost.
+    if (!marks.has(OrderMarks.SERVERS_LISTED)) {
+      enterStored();
+      marks.put(OrderMarks.SERVERS_LISTED, 1);
+    }
     for (Placed each : storage.group().placed) {
       if (each.event() instanceof Enrolment enrolment) enter(enrolment);
       mayBeRevoked |= each.kind() == Kind.REVOCATION || each.kind() == Kind.RETIRE;
@@ -109,6 +114,10 @@ final class KnownServers {
   private void readStore() {
     if (hasReadStore) return;
     hasReadStore = true;
+    enterStored();
+  }
+
+  private void enterStored() {
     for (UserId user : storage.history().users())
       storage.store.events().enrolmentsOf(user).forEach(this::enter);
     dropRevoked();

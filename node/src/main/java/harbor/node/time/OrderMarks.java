@@ -25,6 +25,8 @@ public class OrderMarks {
   static final EventId LOST_TIME = key(10);
   protected static final EventId FILE_BIRTH = key(11);
   public static final EventId LOG_END = key(12);
+  protected static final EventId FILE_STAMPED = key(13);
+  public static final EventId SERVERS_LISTED = key(14);
 
   private static final int FIRST_LEFT_KEY = 256;
 

@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.folder.DataFolder;
+import harbor.node.folder.OrderFile;
 import harbor.node.postgres.DatabaseUrl;
 import harbor.node.time.OrderMarks;
 import java.io.IOException;
@@ -11,21 +12,29 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only a count beyond the store's, or marks that are a copy, speak against a store. */
 class StoreAgeTest {
   @TempDir Path data;
+  @TempDir Path saved;
   private DataFolder folder;
+  private Path keys;
   private Path order;
 
   @BeforeEach
   void aNodeHasRunForAWhile() throws Exception {
     folder = new DataFolder(data);
-    order = data.resolve("keys/order");
+    keys = data.resolve("keys");
+    order = keys.resolve("order");
     OrderMarks marks = folder.orderMarks();
     for (int count = 5; count <= 7; count++) {
       StoreAge.UNKNOWN.mark(marks, count);
@@ -66,6 +75,62 @@ class StoreAgeTest {
     assertThat(ageOfAStoreWith(7)).isEqualTo(leavesASign ? StoreAge.OLD : StoreAge.UNKNOWN);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoMarksThatWereOverwrittenWithTheirCopy(boolean keepsTimes) throws IOException {
+    copyInPlace(keys, saved, keepsTimes);
+    runWith(7);
+
+    copyInPlace(saved, keys, keepsTimes);
+
+    assertThat(ageOfAStoreWith(7)).isEqualTo(StoreAge.OLD);
+  }
+
+  @Test
+  void norWithACopyThatWasMadeWhileTheNodeRan() throws Exception {
+    OrderMarks marks = runWith(7);
+    copyInPlace(keys, saved, true);
+    StoreAge.UNKNOWN.mark(marks, 8);
+    marks.flush();
+    Thread.sleep(1_100);
+    marks.flush();
+
+    copyInPlace(saved, keys, true);
+
+    assertThat(ageOfAStoreWith(7)).isEqualTo(StoreAge.OLD);
+  }
+
+  @Test
+  void norWithACopyFromBeforeTheFirstStamp() throws IOException {
+    for (Path each : filesIn(keys)) Files.delete(each);
+    OrderMarks unstamped = new OrderFile(order);
+    StoreAge.UNKNOWN.mark(unstamped, 7);
+    unstamped.flush();
+    copyInPlace(keys, saved, true);
+    runWith(8);
+    assertThat(ageOfAStoreWith(8)).isEqualTo(StoreAge.UNKNOWN);
+
+    copyInPlace(saved, keys, true);
+
+    assertThat(ageOfAStoreWith(7)).isEqualTo(StoreAge.OLD);
+  }
+
+  @Test
+  void theDoubtOutlastsARestartAndEndsOnceTheNodeHasCaughtUp() throws IOException {
+    copyInPlace(keys, saved, true);
+    runWith(8);
+    copyInPlace(saved, keys, true);
+    folder.orderMarks().flush();
+    OrderMarks marks = folder.orderMarks();
+    StoreAge.of(marks, 7).mark(marks, 7);
+    marks.flush();
+    assertThat(ageOfAStoreWith(8)).isEqualTo(StoreAge.OLD);
+
+    runWith(8);
+
+    assertThat(ageOfAStoreWith(8)).isEqualTo(StoreAge.UNKNOWN);
+  }
+
   @Test
   void keysThatWereCopiedForAStandbySayNothingAgainstItsDatabase() throws IOException {
     replaceWithACopy();
@@ -89,13 +154,37 @@ class StoreAgeTest {
   }
 
   @Test
-  void norIsAChangeOfOwnerOrAHardLink() throws Exception {
+  void norIsAChangeOfOwnerOrModeOrAHardLink() throws Exception {
     Thread.sleep(1_100);
 
-    Files.setOwner(order, Files.getOwner(order));
-    Files.createLink(data.resolve("link"), order);
+    for (Path each : filesIn(keys)) {
+      Files.setOwner(each, Files.getOwner(each));
+      Files.setPosixFilePermissions(each, PosixFilePermissions.fromString("rwx------"));
+      Files.createLink(saved.resolve(each.getFileName()), each);
+    }
 
     assertThat(ageOfAStoreWith(7)).isEqualTo(StoreAge.UNKNOWN);
+  }
+
+  private OrderMarks runWith(int events) throws IOException {
+    OrderMarks marks = folder.orderMarks();
+    StoreAge.UNKNOWN.mark(marks, events);
+    marks.flush();
+    return marks;
+  }
+
+  /** As {@code cp -a} or {@code cp -r} does: a file that is there keeps its inode. */
+  private static void copyInPlace(Path from, Path to, boolean keepsTimes) throws IOException {
+    for (Path each : filesIn(from)) {
+      Path copy = Files.write(to.resolve(each.getFileName()), Files.readAllBytes(each));
+      if (keepsTimes) Files.setLastModifiedTime(copy, Files.getLastModifiedTime(each));
+    }
+  }
+
+  private static List<Path> filesIn(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.toList();
+    }
   }
 
   private void replaceWithACopy() throws IOException {

@@ -90,6 +90,23 @@ class LostTogetherTest {
     assertThat(story.made).allMatch(story.north::holds);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotAfterARestoreOrAReboot(boolean isRestored) {
+    talkInTheEast();
+    Peer north = story.north;
+
+    if (isRestored) restore(north);
+    else
+      story.lines.restart(north, () -> north.restartWith(backups.getOrDefault(north, north.disk)));
+
+    story.venue.pass(5 * MINUTE);
+    assertThat(story.made).allMatch(north::holds);
+    assertThat(north.replica().status().catchingUp()).isTrue();
+    story.lines.mend();
+    story.venue.within(MINUTE, () -> !north.replica().status().catchingUp());
+  }
+
   @Test
   void homeServersThatAreOnlyRestartedTogetherVouchForEachOtherAfterwards() {
     talkInTheEast();
