@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Found by:** an outside test of the core
-- **Test:** none yet
+- **Test:** `UnkeptRoomTest.aFollowersRefusedWriteDoesNotMakeHerAMember`, expected to fail
 - **Cost:** none
 
 **What should hold.** Nobody else sees who follows a room, and a refused request changes nothing.

@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Found by:** an outside test of the clients
-- **Test:** none yet
+- **Test:** `NotifierTest.aPushThatIsTriedAgainHeedsABlockThatCameMeanwhile`, expected to fail
 - **Cost:** none
 
 **What should hold.** Nothing is pushed from someone who is blocked, or from a muted room.

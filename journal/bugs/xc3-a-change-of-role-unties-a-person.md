@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Found by:** an outside test of the operator's tools
-- **Test:** none yet
+- **Test:** `TwoDesksTest.anOrganiserWhoStepsDownIsStillKnownByBothBadges`, expected to fail
 - **Cost:** none
 
 **What should hold.** An erasure covers all of a person's badges, and a moderator in the venue file gets her level.

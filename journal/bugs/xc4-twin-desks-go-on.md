@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Found by:** an outside test of the operator's tools
-- **Test:** none yet
+- **Test:** `TwoDesksTest.twoCopiesOfADeskAndItsLedgerStopOnceTheyMeet`, expected to fail
 - **Cost:** none
 
 **What should hold.** Two copies of a desk both stop once they meet.

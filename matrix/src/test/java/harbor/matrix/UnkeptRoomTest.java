@@ -6,6 +6,8 @@ import harbor.room.event.Event;
 import harbor.room.event.JoinRule;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import harbor.room.event.Kind;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,6 +27,22 @@ class UnkeptRoomTest {
       phone.owner().post(joins ? path + "/join" : Client.HARBOR + path + "/follow", "");
 
       assertThat(doubtsOf(phone)).containsOnly(false);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/xa5-a-refused-write-joins-a-follower.md", withExceptions = AssertionError.class)
+  void aFollowersRefusedWriteDoesNotMakeHerAMember() {
+    try (Phone phone = new Phone(17, "Ana")) {
+      ben.tells(phone);
+      Client ana = phone.owner();
+      ana.post(Client.HARBOR + "/rooms/" + room + "/follow", "");
+
+      Client.Reply reply =
+          ana.call("PUT", "/rooms/" + room + "/state/m.room.topic/", "{'topic': 'Mine'}");
+
+      assertThat(reply.status()).isEqualTo(403);
+      assertThat(phone.eventsIn(room)).noneMatch(event -> event.kind() == Kind.JOIN);
     }
   }
 

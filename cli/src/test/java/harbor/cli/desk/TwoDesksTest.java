@@ -20,6 +20,9 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import harbor.node.folder.DataFolder;
+import java.nio.file.Files;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -318,6 +321,50 @@ class TwoDesksTest {
 
       assertThat(List.of(other.front, copy))
           .allSatisfy(each -> assertThat(each.obstacle()).contains("Another copy"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/xc4-twin-desks-go-on.md",
+      withExceptions = AssertionError.class)
+  void twoCopiesOfADeskAndItsLedgerStopOnceTheyMeet(@TempDir Path folder, @TempDir Path data)
+      throws Exception {
+    try (TwoDesks other = new TwoDesks(folder, List.of())) {
+      other.front.admit("Xaver", "");
+      other.sync();
+      Path ledger = other.organiser.folder().resolve("front").resolve(DataFolder.DESK_LEDGER);
+      Files.copy(ledger, data.resolve(DataFolder.DESK_LEDGER));
+      Path file = other.organiser.fest().resolve("setup/gateway-front/desk");
+      Desk copy = new Desk(file, data, other.side.ask(Replica::device).venue(), other.side.node);
+      other.front.admit("Alice", "");
+      copy.admit("Bob", "");
+
+      other.sync();
+      copy.refresh();
+
+      assertThat(List.of(other.front, copy))
+          .allSatisfy(each -> assertThat(each.obstacle()).contains("Another copy"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/xc3-a-change-of-role-unties-a-person.md",
+      withExceptions = AssertionError.class)
+  void anOrganiserWhoStepsDownIsStillKnownByBothBadges(@TempDir Path folder) throws Exception {
+    try (TwoDesks other = new TwoDesks(folder, List.of())) {
+      other.list("Mia");
+      other.organisers = "Olga, Mia";
+      other.make();
+      UserId first = other.signIn(other.printedFor("Mia")).user();
+      other.revoke(first, "--reason=lost");
+      other.organisers = "Olga";
+      other.make();
+      UserId second = other.signIn(other.printedFor("Mia")).user();
+      other.sync();
+
+      assertThat(other.front.lineages().of(second)).containsExactly(first, second);
     }
   }
 

@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A home server, at which Ben's browser has subscribed. Olga is an organiser. */
@@ -345,6 +346,21 @@ class NotifierTest {
     service.failures.set(0);
 
     assertThat(nextBody()).isEqualTo("@Ben, come to the stage");
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/xb6-a-retried-push-ignores-a-block.md", withExceptions = AssertionError.class)
+  void aPushThatIsTriedAgainHeedsABlockThatCameMeanwhile() throws Exception {
+    service.failures.set(Integer.MAX_VALUE);
+    act(olga, lobby, new Action.Post("@Ben, from Olga", null));
+    act(eve, lobby, new Action.Post("@Ben, from Eve", null));
+    int left = service.failures.get();
+    Shell.await("two more attempts have failed", () -> service.failures.get() < left - 1);
+    String own = "{\"choices\": {\"block @%s:harbor\": [1, true]}, ".formatted(eve.user());
+    subscribe(ben.id(), service.subscription().replaceFirst("\\{", own));
+    service.failures.set(0);
+
+    assertThat(nextBody()).isEqualTo("@Ben, from Olga");
   }
 
   @Test
