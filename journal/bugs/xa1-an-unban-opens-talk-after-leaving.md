@@ -1,9 +1,9 @@
 # xa1. A ban and an unban give someone who had left a private room all the talk since she left
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** an outside test of the core
-- **Test:** none yet
-- **Cost:** none
+- **Test:** `FormerMemberTest.aBanAndAnUnbanShowNothingFromAfterHerLeave`
+- **Cost:** A node indexes the joins and leaves of each room in which a ban is read
 
 **What should hold.** Whoever left a private room reads it as it was then.
 
@@ -13,4 +13,8 @@ It showed on real processes in two runs of two, and not with the trigger left ou
 
 **Cause.** `BodyBuilder.priorOfBan` walks back over the subject's own `LEAVE` (it needs her own `JOIN`), so the ban's `prior` is the join. `RoomView.departure` follows `prior` (`StateHistory.idReplacedBy`), and so takes the ban for the end of her stay.
 
-**Fix to try.** Find the end of the stay from the subject's accepted membership events in order, and not along a ban's `prior`. The same for `wasJoinedAt`, `atHorizon` and `prev_content`. Bans that are already signed keep that `prior`, so mend the reader.
+**Fix.** Bans that are already signed keep their `prior`, so the reader was mended. In `StateHistory`, a ban replaces the last of its subject's joins and leaves that follow from its `prior` and are ordered before it. The end of a stay, the state at that point and `prev_content` all go by this.
+
+**What failed.** That alone left the leak when the moderator had not heard of the leave, since the ban then withdraws it. So `RoomView.endOfStay` also ends the stay at a withdrawn leave. Taking simply the subject's last join before the ban was weighed and dropped: a stale join from before a kick would open the room again.
+
+**Not checked.** A kick whose author had not heard of the leave. By reading, the stay still ends at that kick.

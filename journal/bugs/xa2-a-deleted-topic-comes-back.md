@@ -1,8 +1,8 @@
 # xa2. A deleted topic comes back in the room's summary
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** an outside test of the core
-- **Test:** none yet
+- **Test:** `OrganiserTest.aDeletedTopicStaysHiddenWhenTheOneAfterItIsWithdrawn`
 - **Cost:** none
 
 **What should hold.** A redaction hides an event everywhere.
@@ -13,4 +13,4 @@ It showed on real processes in two runs of two, and not with the trigger left ou
 
 **Cause.** `StateApi.summary` reads `room.setting(TOPIC)`, which ignores a redaction that is talk, and not `shownSetting`.
 
-**Fix to try.** Use `shownSetting`, and look at the other callers of `setting(NAME)` and `setting(TOPIC)`.
+**Fix.** The summary uses `shownSetting`. No other answer of the client API prints a name or topic from `setting`. The notes of `harbor venue` and a desk's list of closed rooms still take names from it.

@@ -1,8 +1,8 @@
 # xa3. A report's evidence lacks the edits of a withdrawn message
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** an outside test of the core
-- **Test:** none yet
+- **Test:** `ReportTest.theEvidenceOfAWithdrawnMessageHasItsEditsAndIsOnlyForTheStaff`
 - **Cost:** none
 
 **What should hold.** A withdrawn message can still be reported, with its versions.
@@ -13,4 +13,6 @@ It showed on real processes in two runs of two, and not with the trigger left ou
 
 **Cause.** `Evidence.versionsOf` takes `room.editsOf`, which has only accepted edits (`Amendments.outcomeOf`).
 
-**Fix to try.** Take the last three of the author's placed edits from `Relation.AMENDMENT`, whatever their verdict. The loop below it already filters by `getsHidden`.
+**Fix.** The evidence has the author's last three edits, whatever their verdict. The last accepted edit is always among them, so that rejected ones cannot crowd it out. Who is given hidden versions has not changed.
+
+**What failed.** The first try gave the last three accepted edits and the last three of all. The app reads only five versions, so it could have dropped the latest.

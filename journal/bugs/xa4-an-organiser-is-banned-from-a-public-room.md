@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Found by:** an outside test of the core
-- **Test:** none yet
+- **Test:** `OrganiserTest.sheReadsAPublicRoomWhoseCreatorHasBannedHerBeforeSheJoined`, expected to fail
 - **Cost:** none
 
 **What should hold.** Nobody can ban or demote an organiser in a public room.

@@ -1,9 +1,9 @@
 # xa6. After a ban and an unban, a former member can read nothing of her own stay
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** an outside test of the core
-- **Test:** none yet
-- **Cost:** none
+- **Test:** `FormerMemberTest.aBanAndAnUnbanLeaveHerAllOfHerLastStay`
+- **Cost:** That of xa1
 
 **What should hold.** Whoever left a private room reads it as it was then.
 
@@ -13,4 +13,4 @@ It showed on real processes in two runs of two, and not with the trigger left ou
 
 **Cause.** That of [xa1](xa1-an-unban-opens-talk-after-leaving.md). Here `priorOfBan` passes over the second `JOIN`, which needs his own `LEAVE`, and stops at the invitation.
 
-**Fix to try.** That of xa1.
+**Fix.** That of xa1.

@@ -1,8 +1,8 @@
 # xa7. A repeated join clears a member's unread messages and mentions
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** an outside test of the core
-- **Test:** none yet
+- **Test:** `NotificationsTest.aRepeatedJoinClearsNoCountAndAJoinAfterALeaveDoes`
 - **Cost:** none
 
 **What should hold.** As in Matrix, a join by a member changes no count.
@@ -13,4 +13,4 @@ It showed on real processes in two runs of two, and not with the trigger left ou
 
 **Cause.** `StateChanges.mayBeUndone` signs the repeat, and `UnreadCounter.Tally` counts from `member().since()`, which is now the new join.
 
-**Fix to try.** Count from the first join of the present stay.
+**Fix.** The count starts at `RoomView.startOfStay`, which goes back over repeated joins. It goes back over 64 at most, as every walk along a member's state does.

@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Found by:** an outside test of the operator's tools
-- **Test:** none yet
+- **Test:** `OrganiserTest.herBanOfOneReplacementFromTheVenueKeepsOutTheOtherToo`, expected to fail
 - **Cost:** none
 
 **What should hold.** If one of two replacements of a badge is banned from the venue, so is the other.

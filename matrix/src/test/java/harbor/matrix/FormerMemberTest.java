@@ -74,6 +74,61 @@ class FormerMemberTest {
     assertThat(ana.get("/sync?since=" + since).toString()).doesNotContain("tulip");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBanAndAnUnbanShowNothingFromAfterHerLeave(boolean bannerKnowsOfIt) {
+    String club = ben.creates(JoinRule.INVITE);
+    joins(club);
+    ben.says(club, "the password is daisy");
+    ben.tells(phone);
+    String since = ana.get("/sync").path("next_batch").asText();
+    ana.post("/rooms/" + club + "/leave", "{}");
+    if (bannerKnowsOfIt) ben.hears(phone, club);
+    ben.setClock(System.currentTimeMillis() + 10_000);
+    ben.says(club, "it is tulip now");
+    ben.does(club, new Action.Configure("topic", "tulip"));
+    String ban = bansAndUnbans(club);
+
+    assertThat(ana.texts(club)).containsExactly("the password is daisy");
+    assertThat(ana.get("/rooms/" + club + "/state").toString()).doesNotContain("tulip");
+    assertThat(ana.get("/sync?since=" + since).toString()).doesNotContain("tulip");
+    assertThat(ana.event(club, ban).at("/unsigned/prev_content/membership").asText())
+        .isEqualTo(bannerKnowsOfIt ? "leave" : "join");
+    phone.restart();
+    assertThat(ana.texts(club)).containsExactly("the password is daisy");
+    assertThat(ana.get("/sync?since=" + since).toString()).doesNotContain("tulip");
+  }
+
+  @Test
+  void aBanAndAnUnbanLeaveHerAllOfHerLastStay() {
+    joins(room);
+    ana.post("/rooms/" + room + "/leave", "{}");
+    ben.hears(phone, room);
+    joins(room);
+    ben.says(room, "the password is daisy");
+    String ban = bansAndUnbans(room);
+
+    assertThat(allThatAnaReads()).contains("daisy").doesNotContain("tulip");
+    assertThat(ana.event(room, ban).at("/unsigned/prev_content/membership").asText())
+        .isEqualTo("join");
+  }
+
+  private void joins(String where) {
+    ben.does(where, new Action.Invite(phone.user()));
+    ben.tells(phone);
+    ana.post("/join/" + where, "{}");
+    ben.hears(phone, where);
+  }
+
+  /** Returns the ban. */
+  private String bansAndUnbans(String where) {
+    String ban = ben.does(where, new Action.Ban(phone.user()));
+    ben.says(where, "it is still tulip");
+    ben.does(where, new Action.Unban(phone.user()));
+    ben.tells(phone);
+    return ban;
+  }
+
   private String allThatAnaReads() {
     String filter = Client.encode("{'room': {'include_leave': true}}");
     return ana.history(room, "f", 100).toString()

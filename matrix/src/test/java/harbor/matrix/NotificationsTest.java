@@ -13,6 +13,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import harbor.room.event.Kind;
+import harbor.room.identity.Role;
 
 /** Push rules, and the counts of unread notifications that follow from them. */
 class NotificationsTest {
@@ -38,6 +40,32 @@ class NotificationsTest {
   @AfterEach
   void stop() {
     phone.close();
+  }
+
+  @Test
+  void aRepeatedJoinClearsNoCountAndAJoinAfterALeaveDoes() {
+    // By its slow clock the first join is old enough for a repeat to be signed.
+    try (Phone slow = new Phone(Badges.device(18, Role.ATTENDEE, "Dee"), 300_000)) {
+      Client dee = slow.owner();
+      Attendee eve = new Attendee(4, "Eve");
+      eve.setClock(System.currentTimeMillis() - 600_000);
+      String hall = eve.creates(JoinRule.PUBLIC);
+      eve.tells(slow);
+      dee.post("/join/" + hall, "");
+      eve.hears(slow, hall);
+      eve.says(hall, "Hello, @dee!");
+      eve.tells(slow);
+      String count = "/rooms/join/" + hall + "/unread_notifications/highlight_count";
+      assertThat(dee.get("/sync").at(count).asInt()).isEqualTo(1);
+
+      dee.post("/join/" + hall, "");
+
+      assertThat(slow.eventsIn(hall)).filteredOn(event -> event.kind() == Kind.JOIN).hasSize(2);
+      assertThat(dee.get("/sync").at(count).asInt()).isEqualTo(1);
+      dee.post("/rooms/" + hall + "/leave", "{}");
+      dee.post("/join/" + hall, "");
+      assertThat(dee.get("/sync").at(count).asInt(-1)).isZero();
+    }
   }
 
   @Test

@@ -9,6 +9,9 @@ import harbor.room.event.JoinRule;
 import harbor.room.identity.Role;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import harbor.room.identity.SigningKey;
+import harbor.room.identity.UserId;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Olga is an organiser, and Eve an attendee who makes the rooms. */
 class OrganiserTest {
@@ -38,6 +41,57 @@ class OrganiserTest {
 
     assertThat(olga.get(levelsOf(room))).isEqualTo(levels);
     assertThat(membershipOf(eve, room)).isEqualTo("ban");
+  }
+
+  @Test
+  void aDeletedTopicStaysHiddenWhenTheOneAfterItIsWithdrawn() {
+    Attendee otto = new Attendee(3, Role.ORGANISER, "Otto");
+    String room = olga.createRoom();
+    String topic = "/rooms/" + room + "/state/m.room.topic/";
+    String first = olga.put(topic, "{'topic': 'tulip'}").path("event_id").asText();
+    JsonNode levels = olga.get(levelsOf(room));
+    ((ObjectNode) levels.path("users")).put(ben.id(), 50);
+    olga.put(levelsOf(room), levels.toString());
+    ben.hears(phone, room);
+    ben.does(room, new Action.Join());
+    ben.does(room, new Action.Configure("topic", "Lunch"));
+    ben.tells(phone);
+    olga.put("/rooms/" + room + "/redact/" + first + "/1", "{}");
+    String summary = Client.HARBOR + "/rooms/" + room + "/summary";
+    assertThat(olga.get(summary).path("topic").asText()).isEqualTo("Lunch");
+
+    otto.bansFromTheVenue(ben.user());
+    otto.tells(phone);
+
+    assertThat(olga.get(summary).toString()).doesNotContain("tulip", "Lunch");
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/xa4-an-organiser-is-banned-from-a-public-room.md", withExceptions = AssertionError.class)
+  void sheReadsAPublicRoomWhoseCreatorHasBannedHerBeforeSheJoined() {
+    String room = eve.creates(JoinRule.PUBLIC);
+    eve.does(room, new Action.Ban(phone.user()));
+    eve.tells(phone);
+
+    assertThat(olga.call("GET", "/rooms/" + room + "/messages?dir=b", "").status()).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/xc8-a-ban-takes-one-of-two-replacements.md", withExceptions = AssertionError.class)
+  void herBanOfOneReplacementFromTheVenueKeepsOutTheOtherToo() {
+    try (Phone gateway = Phone.gateway(1)) {
+      Attendee venue = new Attendee(0, Role.ORGANISER, "Venue");
+      venue.announces(new UserId(7), eve.user());
+      venue.announces(new UserId(8), eve.user());
+      Attendee otto = new Attendee(3, Role.ORGANISER, "Otto");
+      otto.hears(venue);
+      otto.bansFromTheVenue(new UserId(7));
+      otto.tells(gateway);
+
+      Client.Reply reply = new Browser(8, "Eve").logInWith(gateway, new SigningKey(new byte[32]));
+
+      assertThat(reply.status()).isEqualTo(403);
+    }
   }
 
   @Test

@@ -7,6 +7,10 @@ import harbor.room.identity.UserId;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import harbor.room.event.JoinRule;
+import harbor.room.Action;
+import harbor.matrix.view.Ids;
+import com.fasterxml.jackson.databind.JsonNode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -120,6 +124,30 @@ class ReportTest {
     staff.post("/join/" + report, "");
     assertThat(Client.bodies(staff.call("GET", filed, "").json().path("chunk")))
         .containsExactly("Report about @u4:harbor\nHelp");
+  }
+
+  @Test
+  void theEvidenceOfAWithdrawnMessageHasItsEditsAndIsOnlyForTheStaff() {
+    Attendee otto = new Attendee(6, Role.ORGANISER, "Otto");
+    Attendee eve = new Attendee(7, "Eve");
+    String room = otto.creates(JoinRule.PUBLIC);
+    eve.hears(otto);
+    eve.does(room, new Action.Join());
+    String message = eve.says(room, "Hello");
+    eve.does(room, new Action.Edit(Ids.parseEvent(message), "Watch out"));
+    eve.tells(olga);
+    eve.tells(gateway);
+    String path = Client.HARBOR + "/rooms/" + room + "/evidence/" + message;
+    JsonNode versions = olga.owner().get(path).path("versions");
+    assertThat(versions).hasSize(2);
+
+    otto.bansFromTheVenue(eve.user());
+    otto.tells(olga);
+    otto.tells(gateway);
+
+    assertThat(olga.owner().texts(room)).isEmpty();
+    assertThat(olga.owner().get(path).path("versions")).isEqualTo(versions);
+    assertThat(ana.get(path).path("versions")).isEmpty();
   }
 
   private String fileAReport() {

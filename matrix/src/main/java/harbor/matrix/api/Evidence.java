@@ -15,6 +15,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
+import harbor.room.graph.Relation;
 import harbor.room.identity.UserId;
 import harbor.room.seal.Sealing;
 import java.util.ArrayList;
@@ -44,7 +45,7 @@ record Evidence(UserId author, List<String> versions) {
     // Whoever was sent a threat in private can still report it once it is deleted.
     boolean getsHidden = room.isSealed() || history.isStaff(session.user());
     List<String> versions = new ArrayList<>();
-    for (EventId id : versionsOf(named, room)) {
+    for (EventId id : versionsOf(named, room, history)) {
       Placed each = history.placed(id);
       if (each == null
           || !each.room().equals(room.id())
@@ -57,12 +58,20 @@ record Evidence(UserId author, List<String> versions) {
     return new Evidence(named.id().author(), versions);
   }
 
-  private static Set<EventId> versionsOf(Placed named, Room room) {
+  private static Set<EventId> versionsOf(Placed named, Room room, History history) {
     if (!named.kind().isPost()) return Set.of();
     EventId message = named.kind() == Kind.EDIT ? requireNonNull(named.target()) : named.id();
     Set<EventId> ids = new LinkedHashSet<>(List.of(message, named.id()));
-    List<EventId> edits = room.editsOf(message);
-    ids.addAll(edits.subList(Math.max(0, edits.size() - EDITS_MAX), edits.size()));
+    List<EventId> signed = new ArrayList<>();
+    for (Placed each : history.related(Relation.AMENDMENT, message))
+      if (each.kind() == Kind.EDIT && each.id().author().equals(message.author()))
+        signed.add(each.id());
+    List<EventId> latest = signed.subList(Math.max(0, signed.size() - EDITS_MAX), signed.size());
+    // Edits that are not accepted must not crowd out the last one that is.
+    List<EventId> accepted = room.editsOf(message);
+    EventId standing = accepted.isEmpty() ? null : accepted.get(accepted.size() - 1);
+    if (standing != null && !latest.contains(standing)) latest.set(0, standing);
+    ids.addAll(latest);
     return ids;
   }
 

@@ -149,7 +149,7 @@ final class StateApi {
           for (Member member : room.members()) {
             if (member.membership() == Membership.BANNED) banned.add(member.user());
           }
-          String topic = room.setting(Body.Setting.TOPIC);
+          String topic = room.shownSetting(Body.Setting.TOPIC);
           return new Summary(
               room.stateDigest(), room.joinedCount(), banned, topic, view.mayBeIncomplete());
         },

@@ -229,7 +229,7 @@ final class UnreadCounter {
       this.user = reader.user();
       this.rules = rules;
       room = view.room().id();
-      joined = requireNonNull(view.member()).since().key();
+      joined = view.startOfStay();
       readEverywhere = new ReadUpTo(joined, ArrivalOrder.START);
       JsonNode receipts =
           AccountData.of(replica, user).content(Ids.room(view.room().id()), Receipts.TYPE);

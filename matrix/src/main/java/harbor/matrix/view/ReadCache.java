@@ -95,7 +95,7 @@ public final class ReadCache implements Listener {
     pagesByRoom.remove(placed.room());
     ThreadIndex threads = threadsByRoom.get(placed.room());
     if (threads != null) threads.note(placed);
-    if (placed.kind() == Kind.SETTING) stateHistory.note(placed);
+    if (placed.kind().isState()) stateHistory.note(placed);
     if (placed.kind().isState() || placed.kind().revokes()) invitedByRoom.clear();
     // Only these change how an earlier event reads.
     if (change.before() != null || placed.kind() == Kind.EDIT || placed.kind() == Kind.REDACTION) {
