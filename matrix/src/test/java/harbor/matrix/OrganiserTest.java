@@ -67,7 +67,9 @@ class OrganiserTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/xa4-an-organiser-is-banned-from-a-public-room.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/xa4-an-organiser-is-banned-from-a-public-room.md",
+      withExceptions = AssertionError.class)
   void sheReadsAPublicRoomWhoseCreatorHasBannedHerBeforeSheJoined() {
     String room = eve.creates(JoinRule.PUBLIC);
     eve.does(room, new Action.Ban(phone.user()));
@@ -77,7 +79,9 @@ class OrganiserTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/xc8-a-ban-takes-one-of-two-replacements.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/xc8-a-ban-takes-one-of-two-replacements.md",
+      withExceptions = AssertionError.class)
   void herBanOfOneReplacementFromTheVenueKeepsOutTheOtherToo() {
     try (Phone gateway = Phone.gateway(1)) {
       Attendee venue = new Attendee(0, Role.ORGANISER, "Venue");

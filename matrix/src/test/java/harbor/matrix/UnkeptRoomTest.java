@@ -31,7 +31,9 @@ class UnkeptRoomTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/xa5-a-refused-write-joins-a-follower.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/xa5-a-refused-write-joins-a-follower.md",
+      withExceptions = AssertionError.class)
   void aFollowersRefusedWriteDoesNotMakeHerAMember() {
     try (Phone phone = new Phone(17, "Ana")) {
       ben.tells(phone);

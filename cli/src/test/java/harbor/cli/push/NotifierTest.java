@@ -349,7 +349,9 @@ class NotifierTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/xb6-a-retried-push-ignores-a-block.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/xb6-a-retried-push-ignores-a-block.md",
+      withExceptions = AssertionError.class)
   void aPushThatIsTriedAgainHeedsABlockThatCameMeanwhile() throws Exception {
     service.failures.set(Integer.MAX_VALUE);
     act(olga, lobby, new Action.Post("@Ben, from Olga", null));
