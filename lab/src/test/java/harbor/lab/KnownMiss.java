@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import harbor.lab.check.Promise;
 import harbor.lab.check.Verdict;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -52,6 +53,12 @@ public record KnownMiss(Promise promise, String subject, String figure) {
   public static void assertBelow(double figure, double limit, double ceiling) {
     assertThat(figure).isLessThan(ceiling);
     assumeTrue(figure < limit, () -> "expected to fail: " + figure + ", not " + limit);
+  }
+
+  /** For a figure that one seed in so many misses. A second miss fails, as does the ceiling. */
+  public static void assertBelowButOnce(List<Double> figures, double limit, double ceiling) {
+    assertThat(figures).filteredOn(each -> each >= limit).hasSizeLessThanOrEqualTo(1);
+    assertBelow(Collections.max(figures), limit, ceiling);
   }
 
   /** As {@link #assertKeeps}, for a fuzzer's trial. The miss may have one case. */

@@ -52,8 +52,17 @@ class ExtrasTest {
 
   @Test
   void venuesWithAllExtrasKeepEveryPromise() {
-    Campaign.run(1, 3, EnumSet.allOf(Extra.class), THREADS, this::note);
+    Campaign.run(2, 3, EnumSet.allOf(Extra.class), THREADS, this::note);
     assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void soDoesTheFirstWhoseHallFallsQuietLate() {
+    List<String> findings =
+        Trial.findings(Scenario.parse(Generator.scenario(1, EnumSet.allOf(Extra.class))));
+
+    assertThat(findings).as("under 270 B/s").allMatch(each -> each.matches(".* c1 2[0-6]\\d\\.\\d B/s, not 200"));
+    new KnownMiss(Promise.IDLE, "c1 ", "256 B/s, for 200").assertSoleFinding(findings);
   }
 
   @Test

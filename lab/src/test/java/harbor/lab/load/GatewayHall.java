@@ -81,7 +81,11 @@ final class GatewayHall {
   }
 
   List<String> brokenPromisesAfter(int seconds) {
-    Scenario scenario = scenario(seconds);
+    return brokenPromisesAfter(seconds, 1);
+  }
+
+  List<String> brokenPromisesAfter(int seconds, int seed) {
+    Scenario scenario = scenario(seconds).withSeed(seed);
     List<Line> record = new ArrayList<>();
     Simulation.run(scenario, record::add, progress -> {});
     return Checker.judge(scenario, record).brokenLines();

@@ -28,6 +28,7 @@ final class Hall {
   private final List<Timed> steps = new ArrayList<>();
   private final List<String> expectations = new ArrayList<>();
   private final List<Line> lines = new ArrayList<>();
+  private int seed = 1;
 
   private Hall(int phones, String radio) {
     this.phones = phones;
@@ -44,6 +45,12 @@ final class Hall {
     String radio =
         "'kind': 'wifi', 'channel_kbit': %d, 'link_kbit': 1000, 'rtt_ms': 20, 'mtu': 1400";
     return new Hall(phones, radio.formatted(channelKbit));
+  }
+
+  /** Of the links and the nodes. The talk stays the same. */
+  Hall withSeed(int seed) {
+    this.seed = seed;
+    return this;
   }
 
   /** At random times, by any of the first {@code talkers} phones. */
@@ -126,7 +133,7 @@ final class Hall {
         """
             .formatted(
                 seconds, nodes, names(0, phones), radio, names(1, phones), sorted, expectations);
-    return Scenario.parse(json.replace('\'', '"'));
+    return Scenario.parse(json.replace('\'', '"')).withSeed(seed);
   }
 
   private static List<String> names(int from, int to) {

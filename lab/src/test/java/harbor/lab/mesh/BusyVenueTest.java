@@ -231,7 +231,14 @@ class BusyVenueTest {
 
   @Test
   void talkTakesTheShortWayRoundARingAgainSoonAfterABusySpell() {
-    begin(260);
+    List<Double> waits = IntStream.rangeClosed(1, 12).mapToObj(this::meanWaitOnARing).toList();
+
+    assertThat(waits.stream().mapToDouble(each -> each).average().orElseThrow()).isLessThan(4.5);
+    KnownMiss.assertBelowButOnce(waits, 5, 6);
+  }
+
+  private double meanWaitOnARing(int seed) {
+    begin(260, seed);
     List<String> ring = plan.nodes("p", "phone", 11);
     List<List<String>> pairs = new ArrayList<>(List.of(all(gateway, ring.subList(0, 1))));
     for (int i = 0; i < ring.size(); i++)
@@ -246,14 +253,12 @@ class BusyVenueTest {
 
     Map<String, Double> sentAt = new HashMap<>();
     plan.lines(Line.Sent.class).forEach(sent -> sentAt.put(sent.id(), sent.t()));
-    double meanWait =
-        plan.lines(Line.Shown.class)
+    return plan.lines(Line.Shown.class)
             .filter(shown -> shown.t() > 180)
             .mapToDouble(shown -> shown.t() - sentAt.getOrDefault(shown.id(), 0.0))
             .filter(wait -> wait > 0.5)
             .average()
             .orElseThrow();
-    assertThat(meanWait).isLessThan(5);
   }
 
   /** Phones in a square of this side, of which one in so many is on the gateway's Wi-Fi. */

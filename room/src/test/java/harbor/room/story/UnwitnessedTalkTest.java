@@ -319,12 +319,14 @@ class UnwitnessedTalkTest extends Story {
   void whoeverIsOutCanDeleteHisOwnTalkAndDoNothingElse(Kind exit) throws Refused {
     Event own = hall.post(ben, "my number");
     Event other = hall.post(cy, "hello");
+    Event edit = hall.act(ben, new Action.Edit(own.id(), "my other number"));
     switch (exit) {
       case LEAVE -> hall.act(ben, new Action.Leave());
       case KICK -> hall.act(mod, new Action.Kick(ben.user()));
       default -> hall.act(mod, new Action.Ban(ben.user()));
     }
 
+    assertRefused(Refused.Reason.FORBIDDEN, () -> hall.act(ben, new Action.Redact(edit.id())));
     RoomEvent deletion = hall.act(ben, new Action.Redact(own.id(), "a last word"));
 
     assertThat(hall.texts()).containsExactly("(redacted)", "hello");
