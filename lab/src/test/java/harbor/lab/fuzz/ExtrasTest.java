@@ -61,7 +61,9 @@ class ExtrasTest {
     List<String> findings =
         Trial.findings(Scenario.parse(Generator.scenario(1, EnumSet.allOf(Extra.class))));
 
-    assertThat(findings).as("under 270 B/s").allMatch(each -> each.matches(".* c1 2[0-6]\\d\\.\\d B/s, not 200"));
+    assertThat(findings)
+        .as("under 270 B/s")
+        .allMatch(each -> each.matches(".* c1 2[0-6]\\d\\.\\d B/s, not 200"));
     new KnownMiss(Promise.IDLE, "c1 ", "256 B/s, for 200").assertSoleFinding(findings);
   }
 

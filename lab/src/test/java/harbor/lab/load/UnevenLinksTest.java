@@ -39,7 +39,8 @@ class UnevenLinksTest {
       withExceptions = AssertionError.class)
   void soItDoesUnderSecondsOfJitter() {
     GatewayHall hall = wifiThatChanges("'jitter_ms': 2500").expectCaughtUp(300, 60);
-    for (int seed = 1; seed <= 20; seed++) assertThat(hall.brokenPromisesAfter(460, seed)).isEmpty();
+    for (int seed = 1; seed <= 20; seed++)
+      assertThat(hall.brokenPromisesAfter(460, seed)).isEmpty();
   }
 
   @ParameterizedTest

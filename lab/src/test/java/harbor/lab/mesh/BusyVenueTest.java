@@ -254,11 +254,11 @@ class BusyVenueTest {
     Map<String, Double> sentAt = new HashMap<>();
     plan.lines(Line.Sent.class).forEach(sent -> sentAt.put(sent.id(), sent.t()));
     return plan.lines(Line.Shown.class)
-            .filter(shown -> shown.t() > 180)
-            .mapToDouble(shown -> shown.t() - sentAt.getOrDefault(shown.id(), 0.0))
-            .filter(wait -> wait > 0.5)
-            .average()
-            .orElseThrow();
+        .filter(shown -> shown.t() > 180)
+        .mapToDouble(shown -> shown.t() - sentAt.getOrDefault(shown.id(), 0.0))
+        .filter(wait -> wait > 0.5)
+        .average()
+        .orElseThrow();
   }
 
   /** Phones in a square of this side, of which one in so many is on the gateway's Wi-Fi. */

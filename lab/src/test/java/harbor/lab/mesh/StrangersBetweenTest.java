@@ -101,7 +101,9 @@ class StrangersBetweenTest {
   @Test
   void aQueryCrossesACrowdsHubToAGatewayThatFewHear() {
     List<Double> waits =
- IntStream.rangeClosed(1, 16).mapToObj(seed -> enterAHallWithAGatewayAtItsDoor(seed) - 160).toList();
+        IntStream.rangeClosed(1, 16)
+            .mapToObj(seed -> enterAHallWithAGatewayAtItsDoor(seed) - 160)
+            .toList();
 
     KnownMiss.assertBelowButOnce(waits, 60, 70);
   }
