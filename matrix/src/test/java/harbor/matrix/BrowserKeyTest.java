@@ -369,6 +369,24 @@ class BrowserKeyTest {
   }
 
   @Test
+  void aDeletionWaitsBehindNoMessage() {
+    Client atEast = logIn(east, ana);
+    String room = createRoom(atEast);
+    String first = upload(atEast, draft(atEast, room, "abuse", 0), ana).path("event_id").asText();
+    west.receive(east.eventsIn(room));
+    upload(atEast, draft(atEast, room, "one", 0), ana);
+    JsonNode two = draft(atEast, room, "two", 0);
+    Client atWest = logIn(west, ana);
+    upload(atWest, two, ana);
+
+    String path = "/rooms/" + room + "/redact/" + first + "/t?chat.harbor.not_before=";
+    JsonNode deletion = atWest.call("PUT", path + (two.path("time").asLong() + 1), "{}").json();
+
+    assertThat(upload(atWest, deletion, ana).path("verdict").asText()).isEqualTo("accepted");
+    assertThat(atWest.texts(room)).doesNotContain("abuse");
+  }
+
+  @Test
   void butNotBehindOneThatTheBrowserHasGivenUp() {
     Client atEast = logIn(east, ana);
     String room = createRoom(atEast);

@@ -4,12 +4,15 @@ import harbor.room.History;
 import harbor.room.event.Device;
 import harbor.room.event.Draft;
 import harbor.room.event.EventId;
+import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.sync.time.BoundedMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class WaitingTalk {
   private static final int CHAINS_MAX = 8_192;
+
+  /** These must count at once in a hall that is cut off, and show no words to be out of order. */
+  private static final Set<Kind> MODERATION = EnumSet.of(Kind.REDACTION, Kind.KEEP);
 
   private record Chain(DeviceId device, int roomHint) {}
 
@@ -48,6 +54,7 @@ final class WaitingTalk {
         || history.placed(last) != null
         || !(history.held(last) instanceof RoomEvent waiting)
         || !usual.isTalk()
+        || MODERATION.contains(usual.kind())
         || !waiting.sharesChainWith(usual)
         || waiting.roomHint() != usual.roomHint()) return usual;
     Placed link = draft.previous() == null ? null : history.placed(draft.previous());

@@ -59,6 +59,7 @@ final class AddressSelector {
   private final MulticastReachability multicastReachability;
   private final Wire wire;
   private final Random random;
+  private Set<InetSocketAddress> replaceable = new HashSet<>();
   private boolean wasServed;
   private boolean bridges;
   private boolean slow;
@@ -102,6 +103,11 @@ final class AddressSelector {
       contacts.put(address, new Contact(address, true, nowMillis));
       subnetScan.startOver(nowMillis);
     }
+  }
+
+  /** No bridge is sought for the silence of these. */
+  void setReplaceable(Collection<InetSocketAddress> addresses) {
+    replaceable = new HashSet<>(addresses);
   }
 
   List<InetSocketAddress> configured() {
@@ -336,7 +342,10 @@ final class AddressSelector {
 
   /** A few bridges are enough, so a large star stays one while a gateway is switched off. */
   private boolean mustBridge(long nowMillis) {
-    if (contacts.values().stream().noneMatch(each -> each.configured && each.isSilent(nowMillis)))
+    if (contacts.values().stream()
+        .noneMatch(
+            each ->
+                each.configured && each.isSilent(nowMillis) && !replaceable.contains(each.address)))
       return false;
     for (Contact each : contacts.values())
       if (isCentre(each))

@@ -43,6 +43,11 @@ final class GatewaySelector {
     return all.size() <= FEW ? all : all.subList(0, length);
   }
 
+  /** Those for which the next in the list stands in, so that their silence parts nobody. */
+  List<InetSocketAddress> replaceable() {
+    return all.size() <= FEW ? List.of() : all;
+  }
+
   /** Returns whether the addresses have changed. */
   boolean review(Predicate<InetSocketAddress> serves, long nowMillis) {
     if (all.size() <= FEW) return false;

@@ -88,6 +88,7 @@ final class Neighbourhood {
     List<InetSocketAddress> asked = new ArrayList<>(alwaysAsked);
     asked.addAll(gatewaySelector.addresses());
     addressSelector.configure(asked, nowMillis);
+    addressSelector.setReplaceable(gatewaySelector.replaceable());
   }
 
   void networkChanged(long nowMillis) {

@@ -1,0 +1,14 @@
+# xe3. An organiser's deletion did nothing in a cut-off hall while her own last message waited there
+
+- **Status:** fixed
+- **Found by:** an outside test of the fix of KC17
+- **Test:** `BrowserKeyTest.aDeletionWaitsBehindNoMessage`
+- **Cost:** a message that follows such a deletion can again show before the one that waits
+
+**How it showed.** She answered a message in one hall, walked to a cut-off one that could not place that answer, and deleted abuse there. Everybody in that hall went on reading it.
+
+**Cause.** The fix of KC17 links all of a browser's talk behind its waiting message, and a deletion is talk.
+
+**Fix.** A deletion and a `KEEP` are drafted as before that fix.
+
+**What is left.** Votes and a chair's marks still wait behind her message.
