@@ -201,16 +201,13 @@ public final class KeyGrants {
 
   /**
    * A writer repeats another's grant, but to no further device of someone who has had one. Or a
-   * badge would open what its owner had read before she signed out.
+   * copy of a badge would open what its owner had read.
    */
   private List<Need> withFirstComers(KeyNeeds.OfEpoch epoch, EventId room) {
     List<Need> needs = new ArrayList<>();
     for (Need need : epoch.needs()) {
-      Set<DeviceId> given = new HashSet<>();
-      if (need.basis() == Basis.SUCCEEDED)
-        for (DeviceId each : need.devices())
-          if (!shares.grantsTo(each, room, epoch.last().epoch).isEmpty()) given.add(each);
-      needs.add(given.isEmpty() ? need : new Need(given, need.basis()));
+      Set<DeviceId> given = grantees(need, room, epoch.last().epoch, any -> true);
+      needs.add(given.isEmpty() || need.basis() == Basis.UNLISTED ? need : new Need(given, need.basis()));
     }
     return needs;
   }
@@ -251,7 +248,8 @@ public final class KeyGrants {
   private List<Need> lackingPostKey(KeyNeeds.OfPost missed, EventId room, EventId post) {
     List<ShareSummary> given = shares.postKeysIn(room).getOrDefault(post, List.of());
     List<Need> unmet = new ArrayList<>(missed.needs());
-    unmet.removeIf(need -> KeyNeeds.listsAny(given, need.devices()));
+    for (ShareSummary key : given)
+      unmet.removeIf(need -> need.candidates().stream().anyMatch(each -> need.isMetBy(key, each)));
     return unmet;
   }
 
@@ -263,22 +261,24 @@ public final class KeyGrants {
     return need.basis() != Basis.UNLISTED
         && need.devices().contains(device)
         && !KeyNeeds.listsAny(parts, need.devices())
-        && !isGranted(need.devices(), room.id(), parts.get(0).epoch, grant -> !grant.lists(device));
+        && grantees(need, room.id(), parts.get(0).epoch, grant -> !grant.lists(device)).isEmpty();
   }
 
   private List<Need> unmet(
       List<Need> needs, EventId room, EventId epoch, Predicate<ShareSummary> counts) {
     List<Need> unmet = new ArrayList<>(needs);
-    unmet.removeIf(need -> isGranted(need.devices(), room, epoch, counts));
+    unmet.removeIf(need -> !grantees(need, room, epoch, counts).isEmpty());
     return unmet;
   }
 
-  private boolean isGranted(
-      Set<DeviceId> devices, EventId room, EventId epoch, Predicate<ShareSummary> counts) {
-    for (DeviceId device : devices)
+  /** The devices whose grants meet the need. */
+  private Set<DeviceId> grantees(
+      Need need, EventId room, EventId epoch, Predicate<ShareSummary> counts) {
+    Set<DeviceId> given = new HashSet<>();
+    for (DeviceId device : need.candidates())
       for (ShareSummary grant : shares.grantsTo(device, room, epoch))
-        if (counts.test(grant)) return true;
-    return false;
+        if (need.isMetBy(grant, device) && counts.test(grant)) given.add(device);
+    return given;
   }
 
   private Survey surveyOf(Room room) {

@@ -28,7 +28,30 @@ final class KeyNeeds {
    * One user's devices. Once one of them has the secret no other is owed it, or whoever copies a
    * badge could get old keys by signing another join.
    */
-  record Need(Set<DeviceId> devices, Basis basis) {}
+  record Need(Set<DeviceId> devices, Basis basis, @Nullable Successors successors) {
+    Need(Set<DeviceId> devices, Basis basis) {
+      this(devices, basis, null);
+    }
+
+    /** Those to which a grant may have met the need. */
+    Set<DeviceId> candidates() {
+      return successors == null ? devices : successors.devices();
+    }
+
+    boolean isMetBy(ShareSummary grant, DeviceId candidate) {
+      return grant.lists(candidate)
+          && (devices.contains(candidate)
+              || (successors != null && grant.key.compareTo(successors.since()) > 0));
+    }
+  }
+
+  /**
+   * All of a user's devices, any of which may have been granted a secret in place of a joiner that
+   * is gone.
+   *
+   * @param since that one's join. What she was granted as an invitee is still owed to a joiner.
+   */
+  record Successors(Set<DeviceId> devices, OrderKey since) {}
 
   /** Why these devices stand for their user. */
   enum Basis {
@@ -76,7 +99,7 @@ final class KeyNeeds {
     Set<UserId> users = new HashSet<>(audience.readers());
     for (Placed each : history.stateEvents(room.id())) {
       if (each.kind() == Kind.INVITE && users.contains(each.subject())) laterFirst.add(each);
-      if (each.kind() == Kind.JOIN
+      if (isJoin(each)
           || (Invitations.isDeparture(each) && history.verdict(each).isAccepted()))
         joinsAndDepartures
             .computeIfAbsent(requireNonNull(each.subject()), none -> new ArrayList<>())
@@ -139,9 +162,13 @@ final class KeyNeeds {
     Set<DeviceId> beforeJoining = devicesOfInvited.get(user);
     // The writer may be gone for good by the time that the invitee joins.
     if (joiners.isEmpty() && beforeJoining != null) return new Need(beforeJoining, Basis.UNLISTED);
-    return joiners.stream().anyMatch(readers::contains)
-        ? new Need(joiners, Basis.JOINED)
-        : new Need(devicesEver.getOrDefault(user, Set.of()), Basis.SUCCEEDED);
+    Set<DeviceId> all = new HashSet<>(devicesEver.getOrDefault(user, Set.of()));
+    all.addAll(joiners);
+    if (joiners.stream().noneMatch(readers::contains)) return new Need(all, Basis.SUCCEEDED);
+    for (Placed join : joinsOf(user, sealedAt))
+      if (!readers.contains(join.roomEvent().device()))
+        return new Need(joiners, Basis.JOINED, new Successors(all, join.key()));
+    return new Need(joiners, Basis.JOINED);
   }
 
   private static Set<UserId> usersIn(List<ShareSummary> parts) {
@@ -155,19 +182,30 @@ final class KeyNeeds {
     return false;
   }
 
-  /**
-   * The devices that have signed the user's joins. Once she has come back, those of a stay that
-   * ended before the epoch or post no longer count.
-   */
   private Set<DeviceId> joinersOf(UserId user, OrderKey sealedAt) {
     Set<DeviceId> joiners = new HashSet<>();
+    for (Placed each : joinsOf(user, sealedAt))
+      if (each.kind() == Kind.JOIN) joiners.add(each.roomEvent().device());
+    return joiners;
+  }
+
+  /**
+   * The user's joins, and the room's creation if it is hers. Once she has come back, those of a
+   * stay that ended before the epoch or post no longer count.
+   */
+  private List<Placed> joinsOf(UserId user, OrderKey sealedAt) {
+    List<Placed> stay = new ArrayList<>();
     boolean hasEnded = false;
     for (Placed each : joinsAndDepartures.getOrDefault(user, List.of())) {
-      boolean joins = each.kind() == Kind.JOIN;
-      if (joins && hasEnded) joiners.clear();
-      if (joins) joiners.add(each.roomEvent().device());
+      boolean joins = isJoin(each);
+      if (joins && hasEnded) stay.clear();
+      if (joins) stay.add(each);
       hasEnded = !joins && (hasEnded || each.key().compareTo(sealedAt) < 0);
     }
-    return joiners;
+    return stay;
+  }
+
+  private static boolean isJoin(Placed act) {
+    return act.kind() == Kind.JOIN || act.kind() == Kind.CREATE;
   }
 }

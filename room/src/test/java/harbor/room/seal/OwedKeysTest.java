@@ -16,6 +16,8 @@ import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key stays owed through the sign-outs of its reader and its writer, and is given only once. */
@@ -72,6 +74,65 @@ class OwedKeysTest {
     hall.grant(ben);
 
     assertThat(hall.read(next, post)).isEqualTo("welcome");
+  }
+
+  /** Bots repeat their join at each start. */
+  private void repeatJoin(Device device) throws Refused {
+    conference.nowMillis += 120_000;
+    hall.act(device, new Action.Join());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aCopyOfABadgeThatJoinsGetsNothingThatHerNextDeviceWasGiven(
+      boolean isCreator, boolean isInvitedBack) throws Refused {
+    hall.act(ana, new Action.Invite(cleo.user()));
+    hall.act(cleo, new Action.Join());
+    Device first = isCreator ? ana : ben;
+    Device holder = isCreator ? ben : ana;
+    hall.add(SignOut.of(first));
+    RoomEvent post = hall.post(cleo, "meanwhile");
+    Device next = signInAgain(first);
+    hall.grant(holder);
+    assertThat(hall.read(next, post)).isEqualTo("meanwhile");
+    if (isInvitedBack) {
+      hall.act(next, new Action.Leave());
+      hall.act(holder, new Action.Invite(first.user()));
+    }
+    Device copy = signInAgain(first);
+    repeatJoin(copy);
+
+    hall.grant(holder);
+    hall.grant(cleo);
+
+    assertThat(hall.read(copy, post)).isEqualTo("NO_KEY");
+  }
+
+  @Test
+  void aNextDeviceThatRepeatsTheJoinIsStillOwedTheKey() throws Refused {
+    hall.add(SignOut.of(ben));
+    RoomEvent post = hall.post(ana, "meanwhile");
+    Device next = signInAgain(ben);
+    repeatJoin(next);
+
+    hall.grant(ana);
+
+    assertThat(hall.read(next, post)).isEqualTo("meanwhile");
+  }
+
+  @Test
+  void aWriterRepeatsAnothersGrantToNoLaterJoiner() throws Refused {
+    hall.act(ana, new Action.Invite(cleo.user()));
+    RoomEvent post = hall.post(ana, "welcome");
+    hall.act(cleo, new Action.Join());
+    hall.grant(ben);
+    Device copy = signInAgain(cleo);
+    repeatJoin(copy);
+
+    hall.grant(ana);
+
+    assertThat(hall.read(cleo, post)).isEqualTo("welcome");
+    assertThat(hall.read(copy, post)).isEqualTo("NO_KEY");
   }
 
   @Test
