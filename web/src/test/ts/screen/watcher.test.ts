@@ -10,7 +10,7 @@ const TICK_MILLIS = 500;
 /** Its id is its order too. `of` is the announcement or the question, which is its own first event. */
 interface Event {
   id: string;
-  kind: "raise" | "edit" | "end" | "approve" | "aside" | "delete";
+  kind: "raise" | "edit" | "end" | "approve" | "aside" | "up" | "delete";
   of: string;
 }
 
@@ -40,11 +40,11 @@ function answerOf(events: Iterable<Event>, seen: string[] = [], fitness = 4): Vi
       else view.urgent.push({ ...alarm, wording: id, body: edit ?? id, edit, edit_order: edit });
       continue;
     }
-    const aside = lastOf(held, id, "aside");
-    const act = deletion ?? aside;
+    const lastMark = lastOf(held, id, "aside", "up");
+    const act = deletion ?? (lastMark?.kind === "aside" ? lastMark : undefined);
     if (!act) view.questions!.push({ event_id: id, text: id, status: "approved", votes: 0 });
     else if (seen.includes(id)) view.undone[id] = act.id;
-    const mark = aside?.id ?? id;
+    const mark = lastMark?.id ?? id;
     if (!deletion && mark > (view.decided ?? "")) [view.decided, view.rests_on] = [mark, [mark]];
   }
   return { ...view, questions: view.questions!.slice(0, 5) };
@@ -108,6 +108,25 @@ test("a screen leaves a gateway that has neighbours but no way home", async (con
   assert.equal(watcher.host.value, HOSTS[2]);
   await close();
 });
+
+test(
+  "a question that is put up shows, though a host that is cut off had set it aside",
+  { todo: "xf2: a host names the mark that undid an item, but not its order" },
+  async (context) => {
+    const { hosts, watcher, pass, write, close } = venue(context);
+    const question = write(0, "approve");
+    hosts[2]!.held = new Set(hosts[0]!.held);
+    await pass(10_000);
+    write(2, "aside", question);
+    await pass(35_000);
+    write(0, "up", question);
+    await pass(40_000);
+
+    const shown = watcher.view.value?.questions?.map(({ event_id }) => event_id);
+    await close();
+    assert.deepEqual(shown, [question]);
+  },
+);
 
 for (let seed = 1; seed <= 20; seed++)
   test(`among hosts that are behind it shows each alarm, and nothing that it saw end (${seed})`, async (context) => {
