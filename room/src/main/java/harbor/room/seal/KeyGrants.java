@@ -207,7 +207,8 @@ public final class KeyGrants {
     List<Need> needs = new ArrayList<>();
     for (Need need : epoch.needs()) {
       Set<DeviceId> given = grantees(need, room, epoch.last().epoch, any -> true);
-      needs.add(given.isEmpty() || need.basis() == Basis.UNLISTED ? need : new Need(given, need.basis()));
+      needs.add(
+          given.isEmpty() || need.basis() == Basis.UNLISTED ? need : new Need(given, need.basis()));
     }
     return needs;
   }

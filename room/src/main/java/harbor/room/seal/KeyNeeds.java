@@ -99,8 +99,7 @@ final class KeyNeeds {
     Set<UserId> users = new HashSet<>(audience.readers());
     for (Placed each : history.stateEvents(room.id())) {
       if (each.kind() == Kind.INVITE && users.contains(each.subject())) laterFirst.add(each);
-      if (isJoin(each)
-          || (Invitations.isDeparture(each) && history.verdict(each).isAccepted()))
+      if (isJoin(each) || (Invitations.isDeparture(each) && history.verdict(each).isAccepted()))
         joinsAndDepartures
             .computeIfAbsent(requireNonNull(each.subject()), none -> new ArrayList<>())
             .add(each);
