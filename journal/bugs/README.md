@@ -688,7 +688,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [gu8](gu8-one-far-talk-blanks-every-screen.md) | One talk with an absurd year blanked every screen, alarms included | fixed | `ScreenTest.aTalkInAnAbsurdYearHidesNeitherAnAlarmNorAnotherTalk`, `aProgrammeThatCannotBeReadHidesNoAlarm` | None |
 | [gu9, gu10](gu9-a-bad-schedule-stops-venue-make.md) | Half an emoji in a schedule stopped `venue make` | partly fixed: the emoji and the dates | `ProgrammeTest.halfAnEmojiIsDropped` | None |
 | [KC1](kc1-join-with-a-held-hint-is-missed.md) | A phone misses a join whose hint it holds | fixed | `SharedHintTest.aJoinThatIsOnlyNamedAmongACrowdsComesWithTheOthers`, `SharedHintTest.whatNewTalkRestsOnIsAskedFor`, `IdCheckTest` | 6 bytes for each list of owed events |
-| [KC2, se3, ot13, ot14](kc2-a-power-cut-passes-for-an-old-copy.md) | A power cut, a change of owner or a standby's keys made a whole store look old | fixed | `StoreAgeTest` | An old folder written over the present files is noticed only by another server's mark |
+| [KC2, se3, ot13, ot14](kc2-a-power-cut-passes-for-an-old-copy.md) | A power cut, a change of owner or a standby's keys made a whole store look old | fixed | `StoreAgeTest` | None |
 | [KC4](kc4-waiting-event-keeps-a-room-in-doubt.md) | An event whose need was lost kept a phone's room in doubt for good | fixed | `WaitingEventsTest` | The mark ends after 2 minutes beside a server, or 15 |
 | [KC5](kc5-cut-off-sibling-vouches.md) | A home server that had run on while cut off made a sibling's loss good | fixed | `LostTogetherTest` | One of several home servers now usually waits for every server after a loss, 15 minutes at most |
 | [KC9](kc9-server-restores-only-256.md) | A server restores only 256 messages of one person | fixed, but for a server that has spent half of what it may sign | `FarBehindSignerTest`; the reserve: `KeepTest.onePersonGetsOnlySoMuchOfAServersReserve` | Two hostile badges can spend a quarter of that share |
@@ -736,26 +736,37 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [sy6](sy6-receipt-over-a-gap.md) | A phone with a window gave a receipt for talk that it lacked | fixed | `OneLossTest`, `ChainGapTest` | One look into the index for each chain, once in a run |
 | [sy7](sy7-cargo-with-a-held-hint-is-dropped.md) | A server called cargo delivered if it held another event with the same hint | fixed | `CarriedTwinTest` | A new item. Such a message is up to 90 s late |
 | [sy9](sy9-three-custodians-drop-a-gateways-talk.md) | Three phones held a lost gateway's talk, and most of it did not arrive | fixed | `DutyToCarryTest`, `OneLossTest` | As sy1 |
-| [xa1](xa1-an-unban-opens-talk-after-leaving.md) | A ban and an unban give someone who had left a private room all the talk since she left | open | None yet | None |
-| [xa2](xa2-a-deleted-topic-comes-back.md) | A deleted topic comes back in the room's summary | open | None yet | None |
-| [xa3](xa3-evidence-lacks-a-withdrawn-edit.md) | A report's evidence lacks the edits of a withdrawn message | open | None yet | None |
-| [xa4](xa4-an-organiser-is-banned-from-a-public-room.md) | An attendee bans an organiser from a public room, and that keeps her from reading it | open | None yet | None |
-| [xa5](xa5-a-refused-write-joins-a-follower.md) | A follower's refused write signs her join | open | None yet | None |
-| [xa6](xa6-an-unban-takes-away-her-own-stay.md) | After a ban and an unban, a former member can read nothing of her own stay | open | None yet | None |
-| [xa7](xa7-a-repeated-join-clears-unread-mentions.md) | A repeated join clears a member's unread messages and mentions | open | None yet | None |
+| [xa1](xa1-an-unban-opens-talk-after-leaving.md) | A ban and an unban give someone who had left a private room all the talk since she left | fixed | `FormerMemberTest.aBanAndAnUnbanShowNothingFromAfterHerLeave` | A node indexes the joins and leaves of each room in which a ban is read |
+| [xa2](xa2-a-deleted-topic-comes-back.md) | A deleted topic comes back in the room's summary | fixed | `OrganiserTest.aDeletedTopicStaysHiddenWhenTheOneAfterItIsWithdrawn` | None |
+| [xa3](xa3-evidence-lacks-a-withdrawn-edit.md) | A report's evidence lacks the edits of a withdrawn message | fixed | `ReportTest.theEvidenceOfAWithdrawnMessageHasItsEditsAndIsOnlyForTheStaff` | None |
+| [xa4](xa4-an-organiser-is-banned-from-a-public-room.md) | An attendee bans an organiser from a public room, and that keeps her from reading it | open | `OrganiserTest.sheReadsAPublicRoomWhoseCreatorHasBannedHerBeforeSheJoined`, expected to fail | None |
+| [xa5](xa5-a-refused-write-joins-a-follower.md) | A follower's refused write signs her join | open | `UnkeptRoomTest.aFollowersRefusedWriteDoesNotMakeHerAMember`, expected to fail | None |
+| [xa6](xa6-an-unban-takes-away-her-own-stay.md) | After a ban and an unban, a former member can read nothing of her own stay | fixed | `FormerMemberTest.aBanAndAnUnbanLeaveHerAllOfHerLastStay` | That of xa1 |
+| [xa7](xa7-a-repeated-join-clears-unread-mentions.md) | A repeated join clears a member's unread messages and mentions | fixed | `NotificationsTest.aRepeatedJoinClearsNoCountAndAJoinAfterALeaveDoes` | None |
 | [xb1](xb1-a-restart-drops-an-alarms-push.md) | A restart dropped an urgent announcement's push | partly fixed | `NotifierTest.anAlarmThatRunsAtARestartIsPushedAndTakenBackAndOneThatHadEndedIsNot` | A start pushes each running alarm of the last six hours again. Browsers drop the repeat |
 | [xb2](xb2-a-mention-is-dropped.md) | A mention is dropped from a message for good | open | None yet | None |
 | [xb3](xb3-search-goes-by-a-stale-copy.md) | Search shows a deleted text, and misses the present one | open | None yet | None |
 | [xb4](xb4-a-room-vanishes-at-a-host-that-is-behind.md) | A whole room vanishes at a host that is behind | open | None yet | None |
 | [xb5](xb5-search-misses-what-the-page-shows.md) | Search gives "0 results" for a message that is on the screen | open | None yet | None |
-| [xb6](xb6-a-retried-push-ignores-a-block.md) | A push that is tried again ignores a block and a mute | open | None yet | None |
+| [xb6](xb6-a-retried-push-ignores-a-block.md) | A push that is tried again ignores a block and a mute | open | `NotifierTest.aPushThatIsTriedAgainHeedsABlockThatCameMeanwhile`, expected to fail | None |
 | [xb7](xb7-an-earlier-decision-overtakes-a-later.md) | A chair's earlier decision overtook her later one | fixed | `outbox.test.ts`, "a decision whose target a host lacks" | None |
 | [xb8](xb8-a-past-room-keeps-deleted-talk.md) | A past room goes on showing what was deleted | open | None yet | None |
 | [xb9](xb9-a-killed-browser-forgets-a-removal.md) | A killed browser gave a key to someone whom it had seen removed | fixed | `readers.test.ts`, "a browser that has lost its shelf in a kill still leaves out whom it saw removed" | One IndexedDB read for each room at a load, and a write at each change of a sealed room's readers |
 | [xc1](xc1-an-undone-erasure-wipes-the-desk.md) | An erasure wiped a walk-in from the desk at once, and undoing it did not bring her back | fixed | `DeskTest.aWalkInsLineOutlastsHerErasureForAsLongAsThatCanBeUndone` | Her name and email stay in the desk's ledger for the same day as her texts stay in the store |
 | [xc2](xc2-make-brings-back-the-erased.md) | `venue make` gave an erased person a new badge, and published her name again | fixed | `TwoDesksTest.theNextRunGivesNoBadgeToSomeoneWhomTheFolderHasErased` | Someone who was erased and is to come back needs `venue badge` |
-| [xc3](xc3-a-change-of-role-unties-a-person.md) | A change of role unties a person's badges: an erasure misses her talk, and the file's moderator gets no level | open | None yet | None |
-| [xc4](xc4-twin-desks-go-on.md) | Two copies of a desk give two people one number, meet, and neither stops | open | None yet | None |
+| [xc3](xc3-a-change-of-role-unties-a-person.md) | A change of role unties a person's badges: an erasure misses her talk, and the file's moderator gets no level | open | `TwoDesksTest.anOrganiserWhoStepsDownIsStillKnownByBothBadges`, expected to fail | None |
+| [xc4](xc4-twin-desks-go-on.md) | Two copies of a desk give two people one number, meet, and neither stops | open | `TwoDesksTest.twoCopiesOfADeskAndItsLedgerStopOnceTheyMeet`, expected to fail | None |
 | [xc6](xc6-a-voided-word-comes-back.md) | Turning the poster off and on brought back a word that was voided | fixed | `PosterVenueTest.thereIsNoPosterUnlessTheFileAsksAndNoneOnceItsLineIsGone` | A poster that is turned on again must be printed again |
 | [xc7](xc7-make-wipes-the-apps-topic.md) | `venue make` wiped a topic that was set in the app | fixed for the topic | `VenueMakeTest.noTopicInTheFileLeavesTheAppsAlone` | Taking a topic out of the file no longer clears one that was set in the app since |
-| [xc8](xc8-a-ban-takes-one-of-two-replacements.md) | A ban from the venue takes only one of two replacements | open | None yet | None |
+| [xc8](xc8-a-ban-takes-one-of-two-replacements.md) | A ban from the venue takes only one of two replacements | open | `OrganiserTest.herBanOfOneReplacementFromTheVenueKeepsOutTheOtherToo`, expected to fail | None |
+| [xd3](xd3-a-folder-written-back-passes-for-whole.md) | A data folder that was copied back in place passed for whole | fixed. It was a regression of the fix for [KC2](kc2-a-power-cut-passes-for-an-old-copy.md) | `StoreAgeTest.norDoMarksThatWereOverwrittenWithTheirCopy`, and the three cases after it | An empty file in `keys/`, which is renamed at most once a second while events come. A program that copies a running node's folder can find that name gone |
+| [xd4](xd4-an-upgraded-home-knows-no-gateways.md) | An upgraded or restored server knew no gateways once it lost its store | fixed. It was a gap in the fix for [se8](se8-a-phone-makes-a-lost-home-whole.md) | `KnownServersTest` | A server reads every enrolment once, at its first start with new or upgraded marks. One more record in `keys/order` |
+| [xe1](xe1-a-banned-member-rewrites-his-message.md) | A banned member could change what his message says | fixed for honest clients | `UnwitnessedTalkTest.whoeverIsOutCanDeleteHisOwnTalkAndDoNothingElse` | None |
+| [xe2](xe2-a-post-waits-for-others-invitations.md) | A post in a room by invitation waits for other people's invitations | open | None yet | None yet |
+| [xe3](xe3-a-deletion-waits-behind-a-reply.md) | An organiser's deletion did nothing in a cut-off hall while her own last message waited there | fixed | `BrowserKeyTest.aDeletionWaitsBehindNoMessage` | A message that follows such a deletion can again show before the one that waits |
+| [xe4](xe4-a-lost-badge-stalls-on-a-thin-line.md) | A lost badge's earlier talk stops coming home on a very thin line | open | None yet | None yet |
+| [xf1](xf1-a-second-join-opens-what-she-has-read.md) | A copy of a badge opened what her own device was given, by repeating the join | fixed | `OwedKeysTest` | If a writer beyond a split grants an invitee's other device the key after she has joined, and that joiner is then lost, a second joiner is not given it |
+| [xf2](xf2-an-earlier-drop-hides-a-later-decision.md) | An earlier "Set aside" at a gateway that is cut off keeps a later "Put up" off the screen | open | `watcher.test.ts`, marked `todo` † | None yet |
+| [xf3](xf3-a-withdrawal-appoints.md) | A speaker's withdrawal with no appointment makes her earlier marks count | open | None yet | None yet |
+| [xg1](xg1-phones-fall-behind-under-jitter.md) | On a Wi-Fi without multicast and with seconds of jitter, a phone or two fall minutes behind | open | `UnevenLinksTest.soItDoesUnderSecondsOfJitter`, expected to fail. `underSecondsOfJitterAllViewsAreEqualInTheEnd` holds that nothing is lost | None yet |
+| [xg2](xg2-gates-that-passed-by-their-seed.md) | Four gates miss their limits on a few seeds in a hundred | open | The four below, each with a known miss | None yet |
