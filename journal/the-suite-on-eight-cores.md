@@ -12,9 +12,10 @@ The schedule is far from perfect there. `ProcessWaitsIT` owns all eight processo
 | --- | --- |
 | Smaller Summits, or fewer seeds | It makes the tests weaker |
 | Keep everything, and run fewer at once | The processor time stays the same |
-| **Run the three largest classes on a machine of 32 cores** | Chosen. They are unchanged, and no other class is left out |
+| Run the three largest classes on a machine of 32 cores | Tried first. The host took 20 to 36% of the processors' time away, and the first minutes of a run pointed to well over 70, too near the limit |
+| **Run those and the eleven longest gates of crowds there** | Chosen. They are unchanged. The fuzzers and the shorter simulations stay |
 
-`SummitIT`, `SummitRadiosIT` and `AcceptanceTest` are marked `large`, and `scripts/test --large` adds them. The cost is that continuous integration no longer gates on them, so whoever changes sync must run them.
+Those classes are marked `large` in `scripts/test.costs`, and `scripts/test --large` adds them. The cost is that continuous integration no longer gates on them, so whoever changes sync must run them.
 
 While classes with deadlines own every processor, the queue now lets patient simulations pass those that could not run anyway. They run under `SCHED_IDLE`, as they did beside those classes on 32 cores.
 

@@ -19,6 +19,6 @@ A spare gateway that is switched off is normal, and must not turn a star of thou
 | The centre tells its number of peers | Greetings have one size, and an earlier release would no longer be recognised |
 | Count the introductions, and take shifts | Chosen |
 
-**What failed.** The first version also bridged for a dead gateway of a long list, which turned `ManyGatewaysTest`'s double star of 73 links into 95. The next in that list stands in already, so those addresses no longer count.
+**What failed.** The first version also bridged for a dead gateway of a long list, which turned `ManyGatewaysTest`'s double star of 73 links into 95. The next in that list stands in already, so those addresses no longer count while one of them works. Without that last condition, a review found, KC20 was back for a list of five.
 
 **What remains.** Where two large stars are joined through only one phone each, they meet only in those phones' shifts. A peer that passes its challenge and still relays nothing is not silent.

@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Found by:** running a gate on other seeds, after its own had failed
-- **Test:** `UnevenLinksTest.soItDoesUnderSecondsOfJitter`, expected to fail. `underSecondsOfJitterAllViewsAreEqualInTheEnd` holds that nothing is lost
+- **Test:** `UnevenLinksTest.soItDoesUnderSecondsOfJitter`, expected to fail. `underSecondsOfJitterAllViewsAreEqualInTheEnd` holds only that views are equal 300 s later than the gate asked. The lag has no ceiling
 - **Cost:** none yet
 
 **How it showed.** Twenty phones talk for 400 s, and the Wi-Fi gets 2.5 s of jitter after the first minute. All are to have the talk of the first 300 s within a minute, and equal views a minute after the last message.

@@ -16,7 +16,7 @@
 
 The first two are old faults, and the third cannot be told from one. The fourth may have become more frequent: it first shows with the change that has a phone carry all that its receipts cover. In the same 30 runs `7b257e14` twice marked a message as having left while nobody else kept it, and the new build never did.
 
-**What was done.** No limit was raised, and each failing seed is still run. A miss ends its test as expected to fail, and a second one or the ceiling fails it. That is weaker on the one seed, and stricter on the others.
+**What was done.** The four are open bugs now, and their gates are weaker than they were. Each keeps its limit and its failing seed, but a miss ends the test as expected to fail, and only a second miss or the ceiling fails it. A second reader confirmed none of them as being as strict as before: the one miss that is allowed is not tied to the known seed, and `ExtrasTest` gained no seeds. Restore each with its cause's fix.
 
 **Considered.** Any change of a byte draws all simulations anew, so some harmless change would have made these pass. That would have hidden the faults again.
 

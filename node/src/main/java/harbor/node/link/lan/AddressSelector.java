@@ -105,7 +105,7 @@ final class AddressSelector {
     }
   }
 
-  /** No bridge is sought for the silence of these. */
+  /** No bridge is sought for the silence of these, while one of them works. */
   void setReplaceable(Collection<InetSocketAddress> addresses) {
     replaceable = new HashSet<>(addresses);
   }
@@ -342,11 +342,15 @@ final class AddressSelector {
 
   /** A few bridges are enough, so a large star stays one while a gateway is switched off. */
   private boolean mustBridge(long nowMillis) {
+    boolean hasStandIn =
+        contacts.values().stream()
+            .anyMatch(each -> isCentre(each) && replaceable.contains(each.address));
     if (contacts.values().stream()
         .noneMatch(
             each ->
-                each.configured && each.isSilent(nowMillis) && !replaceable.contains(each.address)))
-      return false;
+                each.configured
+                    && each.isSilent(nowMillis)
+                    && !(hasStandIn && replaceable.contains(each.address)))) return false;
     for (Contact each : contacts.values())
       if (isCentre(each))
         return each.introducedCount() < LARGE_STAR_FROM

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -470,6 +471,24 @@ class NeighbourhoodTest {
     hall.pass(240);
 
     assertThat(hall.floodByUnicast()).isEqualTo(2 * (leaves + 1));
+  }
+
+  @Test
+  void soDoTheyWhenItWasTheOnlyOneOfManyListedGatewaysThatWorked() {
+    blockMulticast();
+    hall.broadcastWorks = false;
+    hall.gatewaysOnBadges = Stream.of(0, 50, 51, 52, 53).map(Hall::address).toList();
+    InetSocketAddress gateway = hall.start(0).address;
+    for (int first : new int[] {1, 3}) {
+      hall.start(first, Hall.address(first + 1));
+      hall.start(first + 1, Hall.address(first));
+    }
+    hall.pass(30);
+
+    hall.phones.remove(gateway);
+    hall.pass(300);
+
+    assertThat(hall.floodByUnicast()).isEqualTo(4);
   }
 
   @Test
