@@ -769,4 +769,5 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [xf2](xf2-an-earlier-drop-hides-a-later-decision.md) | An earlier "Set aside" at a gateway that is cut off keeps a later "Put up" off the screen | open | `watcher.test.ts`, marked `todo` | None yet |
 | [xf3](xf3-a-withdrawal-appoints.md) | A speaker's withdrawal with no appointment makes her earlier marks count | open | None yet | None yet |
 | [xg1](xg1-phones-fall-behind-under-jitter.md) | On a Wi-Fi without multicast and with seconds of jitter, a phone or two fall minutes behind | open | `UnevenLinksTest.soItDoesUnderSecondsOfJitter`, expected to fail. `underSecondsOfJitterAllViewsAreEqualInTheEnd` holds that nothing is lost | None yet |
-| [xg2](xg2-gates-that-passed-by-their-seed.md) | Four gates miss their limits on a few seeds in a hundred | open | The four below, each with a known miss | None yet |
+| [xg2](xg2-gates-that-passed-by-their-seed.md) | Four gates miss their limits on a few seeds in a hundred | open | Four gates, each with a known miss | None yet |
+| [xh1 to xh4](xh1-gaps-in-three-fixes.md) | Gaps in the fixes of xf1, xa1, xd3 and xe3, by reading | open | None yet | None yet |
