@@ -140,9 +140,12 @@ public final class PosterApi {
   }
 
   private static String nameIn(Fields body) {
-    String name = Holder.tidy(textIn(body, "name"));
+    String typed = textIn(body, "name");
+    String name = Holder.tidy(typed);
     if (Confusables.tidy(name).isEmpty()) throw MatrixError.invalid("A badge needs a name.");
     try {
+      // Tidying would hide half of a surrogate pair.
+      Limits.text(typed, Integer.MAX_VALUE);
       Limits.text(name, Badge.NAME_BYTES_MAX);
     } catch (Malformed e) {
       throw MatrixError.invalid("That name is too long, or is no text.");
