@@ -770,4 +770,5 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [xf3](xf3-a-withdrawal-appoints.md) | A speaker's withdrawal with no appointment makes her earlier marks count | open | None yet | None yet |
 | [xg1](xg1-phones-fall-behind-under-jitter.md) | On a Wi-Fi without multicast and with seconds of jitter, a phone or two fall minutes behind | open | `UnevenLinksTest.soItDoesUnderSecondsOfJitter`, expected to fail. `underSecondsOfJitterAllViewsAreEqualInTheEnd` holds that nothing is lost | None yet |
 | [xg2](xg2-gates-that-passed-by-their-seed.md) | Four gates miss their limits on a few seeds in a hundred | open | Four gates, each with a known miss | None yet |
+| [xg3](xg3-summit-on-connections-is-slower.md) | A summit on connections alone has become slower, and refuses more joins | open | `SummitRadiosIT.connectionsAloneLoseNothingAndKeepTheOrder`, which fails | None yet |
 | [xh1 to xh4](xh1-gaps-in-three-fixes.md) | Gaps in the fixes of xf1, xa1, xd3 and xe3, by reading | open | None yet | None yet |
