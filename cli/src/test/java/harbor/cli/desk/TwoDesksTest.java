@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harbor.node.Replica;
+import harbor.node.folder.DataFolder;
 import harbor.room.Action;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;
@@ -14,19 +15,18 @@ import harbor.room.event.Revocation;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import harbor.node.folder.DataFolder;
-import java.nio.file.Files;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.StdIo;
 
 /** Each desk, and the venue's folder, knows what the others did. Each story has its own people. */
@@ -187,11 +187,15 @@ class TwoDesksTest {
 
   @Test
   @StdIo({"yes", "u11"})
-  void theNextRunGivesNoBadgeToSomeoneWhomTheFolderHasErased() throws Exception {
-    UserId gus = signIn("Gus");
-    venue.revoke(gus, "--erase");
+  void theNextRunGivesNoBadgeToSomeoneWhomTheFolderHasErased(@TempDir Path folder)
+      throws Exception {
+    List<String> names = List.of("Ana", "Ben", "Cy", "Dee", "Eve", "Flo", "Gus");
+    try (TwoDesks other = new TwoDesks(folder, names)) {
+      UserId gus = other.signIn(other.printedFor("Gus")).user();
+      other.revoke(gus, "--erase");
 
-    assertThat(venue.make()).contains("(0 new).", gus + " is erased").doesNotContain("Gus gets");
+      assertThat(other.make()).contains("(0 new).", gus + " is erased").doesNotContain("Gus gets");
+    }
   }
 
   @Test
