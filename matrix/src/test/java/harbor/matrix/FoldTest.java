@@ -1,9 +1,9 @@
 package harbor.matrix;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.view.Ids;
 import harbor.room.Action;
 import harbor.room.event.JoinRule;

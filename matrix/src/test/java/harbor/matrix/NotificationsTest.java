@@ -8,13 +8,13 @@ import harbor.matrix.view.Ids;
 import harbor.room.Action;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
 import harbor.room.event.MessageOptions;
+import harbor.room.identity.Role;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import harbor.room.event.Kind;
-import harbor.room.identity.Role;
 
 /** Push rules, and the counts of unread notifications that follow from them. */
 class NotificationsTest {

@@ -7,10 +7,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.room.Action;
 import harbor.room.event.JoinRule;
 import harbor.room.identity.Role;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Olga is an organiser, and Eve an attendee who makes the rooms. */

@@ -2,15 +2,15 @@ package harbor.matrix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import harbor.matrix.view.Ids;
+import harbor.room.Action;
+import harbor.room.event.JoinRule;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import harbor.room.event.JoinRule;
-import harbor.room.Action;
-import harbor.matrix.view.Ids;
-import com.fasterxml.jackson.databind.JsonNode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

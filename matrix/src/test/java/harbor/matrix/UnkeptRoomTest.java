@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.event.Event;
 import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import harbor.room.event.Kind;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Anyone may read a public room, but a phone fetches only those that its user has chosen. */
 class UnkeptRoomTest {

@@ -1,6 +1,5 @@
 package harbor.room;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import harbor.room.event.EventId;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

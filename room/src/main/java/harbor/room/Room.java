@@ -1,6 +1,5 @@
 package harbor.room;
 
-import harbor.room.state.Moderators;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
@@ -10,6 +9,7 @@ import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.Member;
 import harbor.room.state.Membership;
+import harbor.room.state.Moderators;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;

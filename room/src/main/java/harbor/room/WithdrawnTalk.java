@@ -1,13 +1,11 @@
 package harbor.room;
 
-import harbor.room.graph.OrderKey;
-import java.util.Map;
-import java.util.TreeMap;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
+import harbor.room.graph.OrderKey;
 import harbor.room.graph.Pages;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
@@ -17,7 +15,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;

@@ -1,6 +1,5 @@
 package harbor.matrix.feed;
 
-import harbor.matrix.view.Terms;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import harbor.matrix.http.Json;
@@ -8,6 +7,7 @@ import harbor.matrix.json.EventJson;
 import harbor.matrix.session.Session;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.StateKey;
+import harbor.matrix.view.Terms;
 import harbor.room.Entry;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;

@@ -1,8 +1,5 @@
 package harbor.matrix.json;
 
-import harbor.matrix.view.Terms;
-import harbor.room.graph.OrderKey;
-import harbor.room.state.Moderators.Office;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
@@ -11,9 +8,12 @@ import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.StateKey;
+import harbor.matrix.view.Terms;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
+import harbor.room.graph.OrderKey;
 import harbor.room.identity.UserId;
+import harbor.room.state.Moderators.Office;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.TreeMap;

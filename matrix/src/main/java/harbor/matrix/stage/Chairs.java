@@ -1,9 +1,8 @@
 package harbor.matrix.stage;
 
-import harbor.matrix.view.Terms;
-import harbor.room.state.Moderators.Office;
 import harbor.matrix.view.FormerModerators;
 import harbor.matrix.view.Ids;
+import harbor.matrix.view.Terms;
 import harbor.room.History;
 import harbor.room.Room;
 import harbor.room.event.JoinRule;
@@ -11,6 +10,7 @@ import harbor.room.event.Right;
 import harbor.room.graph.OrderKey;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
+import harbor.room.state.Moderators.Office;
 import java.util.Map;
 import java.util.function.Predicate;
 

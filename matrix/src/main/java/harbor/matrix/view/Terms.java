@@ -1,6 +1,5 @@
 package harbor.matrix.view;
 
-import org.jspecify.annotations.Nullable;
 import harbor.room.Room;
 import harbor.room.event.Body;
 import harbor.room.graph.OrderKey;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where in a room's order the offices began and ended that a state event gives, so that a client

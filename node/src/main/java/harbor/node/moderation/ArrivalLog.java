@@ -1,11 +1,12 @@
 package harbor.node.moderation;
 
-import harbor.node.time.Clock;
 import static java.util.Objects.requireNonNull;
+
 import harbor.node.commit.StoredHistory;
 import harbor.node.store.Codec;
 import harbor.node.store.Note;
 import harbor.node.store.Store;
+import harbor.node.time.Clock;
 import harbor.room.event.EventId;
 import harbor.room.graph.ArrivalOrder;
 import harbor.sync.lane.Arrival;

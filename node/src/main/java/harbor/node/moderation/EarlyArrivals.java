@@ -1,18 +1,18 @@
 package harbor.node.moderation;
 
-import harbor.room.graph.Placed;
-import org.jspecify.annotations.Nullable;
 import harbor.node.commit.StoredHistory;
 import harbor.node.store.Codec;
 import harbor.node.store.Note;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.sync.lane.Arrival;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When a server first had talk that it could not place yet. The {@link ArrivalLog} finds an event

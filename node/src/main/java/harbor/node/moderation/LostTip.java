@@ -1,11 +1,11 @@
 package harbor.node.moderation;
 
-import harbor.room.graph.OrderKey;
 import harbor.node.commit.StoredHistory;
 import harbor.room.History;
 import harbor.room.WithdrawnTalk;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package harbor.node.moderation;
 
-import harbor.room.graph.OrderKey;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
@@ -15,6 +14,7 @@ import harbor.room.History;
 import harbor.room.WithdrawnTalk;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.sync.Sync;

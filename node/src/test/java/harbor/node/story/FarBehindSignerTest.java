@@ -1,20 +1,20 @@
 package harbor.node.story;
 
-import harbor.room.identity.Role;
-import harbor.room.event.RoomEvent;
-import harbor.room.event.Citations;
-import harbor.room.event.Body;
-import harbor.room.event.Draft;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.Action;
 import harbor.room.Room;
+import harbor.room.event.Body;
+import harbor.room.event.Citations;
+import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
+import harbor.room.event.RoomEvent;
+import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import java.util.ArrayList;

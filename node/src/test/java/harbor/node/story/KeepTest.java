@@ -1,7 +1,5 @@
 package harbor.node.story;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import harbor.room.limit.Allowance;
 import static harbor.node.store.Delivery.REACHED_HOME;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,6 +31,7 @@ import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
+import harbor.room.limit.Allowance;
 import harbor.room.state.Verdict;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +40,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a gateway or home server restores by itself, and what it leaves withdrawn. */
 class KeepTest {

@@ -1,9 +1,9 @@
 package harbor.room.state;
 
-import harbor.room.graph.Cuts;
 import static java.util.Objects.requireNonNull;
 
 import harbor.room.event.Kind;
+import harbor.room.graph.Cuts;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;

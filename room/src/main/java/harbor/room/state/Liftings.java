@@ -1,21 +1,21 @@
 package harbor.room.state;
 
-import harbor.room.graph.Cuts;
-import java.util.Comparator;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.event.Right;
+import harbor.room.graph.Cuts;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which of the cuts against a user have been lifted: section 5.5 of the protocol. */

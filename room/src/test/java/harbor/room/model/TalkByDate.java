@@ -1,8 +1,5 @@
 package harbor.room.model;
 
-import harbor.room.event.Body;
-import harbor.room.event.EventId;
-import java.util.stream.Stream;
 import static harbor.room.event.Kind.BAN;
 import static harbor.room.event.Kind.CREATE;
 import static harbor.room.event.Kind.EDIT;
@@ -25,6 +22,8 @@ import static harbor.room.state.Verdict.OVERRULED;
 import static harbor.room.state.Verdict.UNWITNESSED;
 import static java.util.Objects.requireNonNull;
 
+import harbor.room.event.Body;
+import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
@@ -34,6 +33,7 @@ import harbor.room.state.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Section 5.5, for one room. */

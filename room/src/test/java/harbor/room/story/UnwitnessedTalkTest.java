@@ -1,8 +1,5 @@
 package harbor.room.story;
 
-import harbor.room.event.Kind;
-import harbor.room.event.Body;
-import org.junit.jupiter.params.provider.ValueSource;
 import static harbor.room.state.Verdict.ACCEPTED;
 import static harbor.room.state.Verdict.BANNED;
 import static harbor.room.state.Verdict.DEMOTED;
@@ -14,11 +11,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harbor.room.Action;
 import harbor.room.Entry;
 import harbor.room.Refused;
+import harbor.room.event.Body;
 import harbor.room.event.Cut;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
 import harbor.room.event.Right;
 import harbor.room.event.RoomEvent;
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ben talks in the garden of a closed room, and loses his right in the hall. No server exists. */
 class UnwitnessedTalkTest extends Story {

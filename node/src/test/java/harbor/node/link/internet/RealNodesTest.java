@@ -1,15 +1,14 @@
 package harbor.node.link.internet;
 
-import harbor.node.signing.Answer;
-import harbor.node.commit.Request;
-import harbor.room.event.RoomEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.node.commit.Request;
 import harbor.node.link.Inbox;
 import harbor.node.link.Network;
 import harbor.node.link.Organiser;
+import harbor.node.signing.Answer;
 import harbor.node.store.MemoryStore;
 import harbor.node.time.Clock;
 import harbor.room.Action;
@@ -22,6 +21,7 @@ import harbor.room.event.JoinRule;
 import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
+import harbor.room.event.RoomEvent;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.Venue;
