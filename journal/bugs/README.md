@@ -642,6 +642,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [PR1](pr1-a-silent-author-is-never-asked.md) | A node behind a hub that gives only stubs did not ask the silent author | fixed | `ErasureTest.aHubThatGivesOnlyStubsIsGoneAroundWhateverTheSeed` | One request in 5 s for each such stub |
 | [PR2](pr2-a-ban-does-not-wait-for-a-parcel.md) | A ban from an old store was signed while its subject's talk was arriving | fixed, but for a phone that is put back from an image | `RecoveryTest.orIfNoneOfItComesForHalfAMinute`; `aBanFromAnOldStoreKeepsWhatSheHadSeenWhateverTheClocksSay`, on one draw | False shares can hold a ban up for 28 s, and not 14 |
 | [nf1](nf1-a-test-takes-a-report-for-an-absence.md) | A test took a home server's report for its absence | fixed | `MonitoringIT.aHomeServerThatDiesIsNamedByTheOther` | The test waits up to 10 s longer |
+| [nf2](nf2-a-test-bans-a-reporter-too-soon.md) | A test banned a reporter before her text had been sent | fixed | `ReportsIT.aReportThatNobodyHasOpenedOutlastsItsReportersBan` | None |
 | [aq1](aq1-a-signed-out-member-is-left-out.md) | A message to someone who had signed out could never be read | fixed | `OwedKeysTest`, `OwedKeysIT` | A badge's next device reads what was written while it had none; a writer's page asks every 10 s meanwhile |
 | [aq2](aq2-a-sign-out-takes-a-lone-key.md) | A writer's sign-out took the only key to her message | fixed | `OwedKeysIT`, `OwedKeysTest.aBrowsersNextDeviceTakesOverALoneKeyWhichThenStillHasOneHolder`, `readers.test.ts` | That key is locked to the badge in that browser until it is given |
 | [aq4](aq4-a-report-needs-its-writers-page.md) | A report that is filed before any organiser has signed in needs its writer's page again | open | `OwedKeysTest.someoneWhoHadNotSignedInReadsThoughTheWriterNeverReturns`, expected to fail | None |

@@ -80,6 +80,8 @@ class ReportsIT extends BrowserTest {
     arrive(gateway, "u4").send("A walrus");
     assertThat(ana.message("Welcome")).isVisible();
     report(ana, "walrus", "He means me, the penguin");
+    // The invitation comes first, and a banned person's page sends nothing more.
+    ana.awaitDelivery("penguin", "left_this_device", "");
     olga.tab().awaitNotice("New report");
     Shell.await(
         "the ban",
