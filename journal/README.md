@@ -224,6 +224,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [The congress, and what a phone starts with](congress.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The whole venue on gateways of one core](venue-on-one-core.md)
+- [The load test's crowd does what pages do](an-honest-crowd.md)
 - [Phones that ended without members](long-backfill.md)
 - [The plots of the sweeps](sweep-plots.md)
 - [Figures of earlier builds](figures-of-earlier-builds.md)

@@ -10,6 +10,7 @@ import java.util.Scanner;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -96,6 +97,22 @@ final class BenchVenueCommand {
     @Option(names = "--out", required = true, paramLabel = "FILE", description = "For the record.")
     Path record;
 
+    @Option(
+        names = "--back-up",
+        paramLabel = "DATA",
+        description =
+            "A server's folder, for the stages with a backup. That goes beside the record.")
+    @Nullable Path backedUp;
+
+    @Option(names = "--harbor", description = "The launcher that makes the backup.")
+    Path harbor = Path.of("./harbor");
+
+    private List<String> backup() {
+      if (backedUp == null) return List.of();
+      String target = record.toAbsolutePath().resolveSibling(".").normalize().toString();
+      return List.of(harbor.toString(), "backup", backedUp.toString(), target);
+    }
+
     @Override
     public Integer call() throws IOException, InterruptedException, Refused {
       new VenueBenchmark(folder)
@@ -103,6 +120,7 @@ final class BenchVenueCommand {
               share,
               TimeUnit.SECONDS.toMillis(start),
               isOnCue ? () -> new Scanner(System.in, StandardCharsets.UTF_8).nextLong() : null,
+              backup(),
               record,
               spec.commandLine().getOut());
       return ExitCode.OK;

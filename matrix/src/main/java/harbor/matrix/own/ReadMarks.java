@@ -84,7 +84,7 @@ public final class ReadMarks {
   }
 
   /** Each is written without the beginning that it shares with the one before. */
-  private static NavigableSet<String> printsIn(String name, JsonNode... marks) {
+  public static NavigableSet<String> printsIn(String name, JsonNode... marks) {
     NavigableSet<String> prints = new TreeSet<>();
     for (JsonNode each : marks) {
       require(!each.has(name) || each.path(name).isTextual());
@@ -99,7 +99,7 @@ public final class ReadMarks {
     return prints;
   }
 
-  private static String textOf(NavigableSet<String> prints) {
+  public static String textOf(NavigableSet<String> prints) {
     StringJoiner text = new StringJoiner(",");
     String last = "0".repeat(PRINT_DIGITS);
     for (String each : prints) {

@@ -9,6 +9,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.json.CompactReader;
 import harbor.matrix.session.Secrets;
+import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.SigningKey;
@@ -102,6 +103,8 @@ final class Guest implements Roaming.Client {
   private long heardAtNanos;
   private Roaming.@Nullable Host lastHeardFrom;
   private boolean hasSynced;
+  private Consumer<JsonNode> onSync = sync -> {};
+  private volatile int removals;
   private CompletableFuture<?> lastSend = completedFuture(true);
   private volatile CompletableFuture<Integer> afresh = new CompletableFuture<>();
 
@@ -120,11 +123,37 @@ final class Guest implements Roaming.Client {
     this.loop = callers.get(0).loop;
     this.badge = badge;
     this.style = style;
-    this.key = SigningKey.generate(new Random(badge.badge().user().number()));
+    this.key = keyOf(badge);
     this.rooms = rooms;
     this.ledger = ledger;
     this.tally = tally;
     for (String room : rooms) readings.put(room, new Reading(ledger, room, timed));
+  }
+
+  private static SigningKey keyOf(PrintedBadge badge) {
+    return SigningKey.generate(new Random(badge.badge().user().number()));
+  }
+
+  /** As which it signs in, if it keeps its own key. */
+  static Device deviceOf(PrintedBadge badge) {
+    SigningKey key = keyOf(badge);
+    return new Device(badge.venue(), Enrolment.sign(badge, key.verifyingKey()), key);
+  }
+
+  /** Before it follows. */
+  void tellOfSyncs(Consumer<JsonNode> onSync) {
+    this.onSync = onSync;
+  }
+
+  /** Before it follows. It is owed what was said meanwhile, which it gets by scrolling. */
+  void noteAbsenceUntil(long nanos) {
+    readings.values().forEach(reading -> reading.noteAbsenceUntil(nanos));
+    loop.execute(() -> roomsToReadAgain.addAll(rooms));
+  }
+
+  /** How many bans from the venue and erasures its stream has told of. */
+  int removals() {
+    return removals;
   }
 
   String token() {
@@ -387,6 +416,8 @@ final class Guest implements Roaming.Client {
       }
       noteGap(room.getKey(), room.getValue().path("chat.harbor.gap"), limited);
     }
+    if (sync.has("chat.harbor.removals")) removals = sync.get("chat.harbor.removals").size();
+    onSync.accept(sync);
     hasSynced |= first;
     if (first) afresh.complete(bytes);
     since = sync.path("next_batch").asText(since);
@@ -418,6 +449,12 @@ final class Guest implements Roaming.Client {
             readAgain(room, "");
           }
         });
+  }
+
+  /** Events of a room's history, which its page has loaded. */
+  void takePage(String room, JsonNode events) {
+    Reading reading = readings.get(room);
+    if (reading != null) reading.takePage(events);
   }
 
   private void readAgain(String room, String from) {

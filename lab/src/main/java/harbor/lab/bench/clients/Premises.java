@@ -1,6 +1,7 @@
 package harbor.lab.bench.clients;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.lab.bench.ChatText;
@@ -24,6 +25,7 @@ import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
 import harbor.room.graph.MemoryEventStore;
+import harbor.room.graph.Placed;
 import harbor.room.identity.BadgeRange;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
@@ -37,20 +39,45 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Consumer;
 
 /** A venue made for one run. The same draws and time make the same venue, keys included. */
 final class Premises {
   /** What the stored messages begin with. */
-  private static final String STORED = "Earlier: ";
+  static final String STORED = "Earlier: ";
 
   private static final Duration AGE = Duration.ofDays(3);
   private static final int ORGANISER_LEVEL = 100;
   private static final int MESSAGES_PER_PERSON = 100;
   private static final int MESSAGES_PER_COMMIT = 20_000;
 
+  /** Adds events to every store that is being filled. */
+  record Scribe(List<History> histories) {
+    void add(Event event) {
+      histories.forEach(history -> history.add(event));
+    }
+
+    Placed sign(Device author, EventId room, Action action, long atMillis) throws Refused {
+      Event event = histories.get(0).compose(author, room, action, atMillis);
+      add(event);
+      return requireNonNull(histories.get(0).placed(event.id()));
+    }
+  }
+
+  /** What else the three days leave in a store. */
+  interface Past {
+    default void begin(Scribe scribe, long atMillis) throws Refused {}
+
+    default void said(Scribe scribe, Placed message, long atMillis) throws Refused {}
+
+    default void end(List<Store> stores) {}
+  }
+
   final Path folder;
   final PrintedBadge organiser;
+
+  /** The organiser's, which made the rooms. */
+  final Device device;
+
   final String announcements;
   final List<String> sessions = new ArrayList<>();
   final Path events;
@@ -61,7 +88,6 @@ final class Premises {
   private final List<Event> made = new ArrayList<>();
   private final Random random;
   private final SigningKey key;
-  private final Device device;
   private final History history;
   private final long openedAt;
   private int badges;
@@ -143,12 +169,22 @@ final class Premises {
 
   /** Writes the same three days of talk into nodes' folders, by people who are not in the crowd. */
   void fill(List<Path> folders, int messages) throws IOException, Refused {
+    fill(folders, messages, new Past() {});
+  }
+
+  /** How many people say so many stored messages. */
+  static int authorsOf(int messages) {
+    return messages / MESSAGES_PER_PERSON + 1;
+  }
+
+  void fill(List<Path> folders, int messages, Past past) throws IOException, Refused {
     List<DataFolder> open = new ArrayList<>();
     List<Store> stores = new ArrayList<>();
     try {
       for (Path each : folders) open.add(new DataFolder(each));
       for (DataFolder each : open) stores.add(each.openStore(Sqlite.NO_QUOTA));
-      talk(stores, messages);
+      talk(stores, messages, past);
+      past.end(stores);
       // Or a gateway would ask the home server for a receipt for each.
       stores.forEach(HeldAtHome::noteAllOf);
       stores.forEach(Store::commit);
@@ -158,28 +194,28 @@ final class Premises {
     }
   }
 
-  private void talk(List<Store> stores, int messages) throws Refused {
+  private void talk(List<Store> stores, int messages, Past past) throws Refused {
     List<History> histories = new ArrayList<>();
     for (Store store : stores)
       histories.add(
           new History(
               organiser.venue(), store.events(), new CredulousNotary(), new History.Observer() {}));
-    Consumer<Event> add = event -> histories.forEach(history -> history.add(event));
-    made.forEach(add);
+    Scribe scribe = new Scribe(histories);
+    made.forEach(scribe::add);
+    past.begin(scribe, openedAt);
     List<Device> people = new ArrayList<>();
     List<EventId> rooms = new ArrayList<>();
-    for (int i = 0; i <= messages / MESSAGES_PER_PERSON; i++) {
+    for (int i = 0; i < authorsOf(messages); i++) {
       people.add(Device.enrol(issue(Role.ATTENDEE), SigningKey.generate(random)));
       rooms.add(Ids.parseRoom(drawSession()));
-      add.accept(people.get(i).enrolment());
-      add.accept(
-          histories.get(0).compose(people.get(i), rooms.get(i), new Action.Join(), openedAt));
+      scribe.add(people.get(i).enrolment());
+      scribe.sign(people.get(i), rooms.get(i), new Action.Join(), openedAt);
     }
     for (int i = 1; i <= messages; i++) {
       int who = random.nextInt(people.size());
       Action post = new Action.Post(STORED + ChatText.next(random), null);
       long at = openedAt + AGE.toMillis() * i / messages;
-      add.accept(histories.get(0).compose(people.get(who), rooms.get(who), post, at));
+      past.said(scribe, scribe.sign(people.get(who), rooms.get(who), post, at), at);
       if (i % MESSAGES_PER_COMMIT == 0 || i == messages) stores.forEach(Store::commit);
     }
   }

@@ -30,6 +30,9 @@ final class Reading {
   /** The messages up to this place were history when a timeline was last limited. */
   private int historyEnd;
 
+  /** Its page was closed until then, so what was due earlier has not kept it waiting. */
+  private @Nullable Long absentUntilNanos;
+
   Reading(Ledger ledger, String room, boolean timed) {
     this.ledger = ledger;
     this.room = room;
@@ -68,6 +71,10 @@ final class Reading {
     held.set(0, historyEnd);
   }
 
+  synchronized void noteAbsenceUntil(long nanos) {
+    absentUntilNanos = nanos;
+  }
+
   synchronized void noteMove() {
     fromEarlierHost.or(held);
   }
@@ -91,7 +98,9 @@ final class Reading {
     String order = event.path("unsigned").path("chat.harbor.order").asText();
     String first = message.order.compareAndExchange(null, order);
     if (first != null && !first.equals(order)) ledger.fault("in two places", 1);
-    if (timed && !held.get(message.place)) message.latencies.addSince(message.dueNanos);
+    boolean wasAbsent = absentUntilNanos != null && message.dueNanos - absentUntilNanos < 0;
+    if (timed && !wasAbsent && !held.get(message.place))
+      message.latencies.addSince(message.dueNanos);
     held.set(message.place);
     return message;
   }

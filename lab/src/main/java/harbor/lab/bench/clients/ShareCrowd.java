@@ -1,11 +1,14 @@
 package harbor.lab.bench.clients;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import harbor.lab.bench.clients.ShareRecord.RoomHistory;
+import harbor.lab.bench.clients.Timetable.Deed;
 import harbor.lab.bench.clients.VenuePlan.Place;
 import harbor.lab.json.Fields;
+import harbor.matrix.view.Ids;
 import harbor.node.link.internet.HomeDialler;
 import harbor.room.identity.PrintedBadge;
 import io.netty.channel.EventLoop;
@@ -20,9 +23,11 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -35,22 +40,25 @@ final class ShareCrowd implements AutoCloseable {
   /** What its people are, in its output, once they have all arrived. */
   static final String ARRIVED = "reading";
 
+  static final String BACKUPS = "backups";
+
   /** A page would ask every gateway, and take the first that answers. */
   private static final int HOSTS_MAX = 3;
 
   private static final int PATIENCE_SECONDS = 180;
   private static final int DRAIN_SECONDS = 60;
+  private static final int OPENING_SECONDS = 600;
   private static final int MEMBERS_SECONDS = 300;
 
   /** A stage's figures, with its talk apart by where that came from. */
-  private record Stage(Tally tally, Map<String, Latencies> times) {
+  private record Stage(Tally tally) {
     Latencies timesOf(String what) {
-      return times.computeIfAbsent(what, first -> new Latencies());
+      return tally.timesOf(what);
     }
 
     ShareRecord.Figures figures() {
       Map<String, Map<Integer, Long>> histograms = new TreeMap<>();
-      times.forEach((what, each) -> histograms.put(what, each.histogram()));
+      tally.times.forEach((what, each) -> histograms.put(what, each.histogram()));
       histograms.put("confirmations", tally.confirmations.histogram());
       histograms.put("the generators' lateness", tally.lateness.histogram());
       Map<String, Integer> counts = new TreeMap<>(tally.failures);
@@ -70,22 +78,27 @@ final class ShareCrowd implements AutoCloseable {
   private final Ledger ledger = new Ledger();
   private final List<Stage> stages = new ArrayList<>();
   private final Map<Integer, Guest> guests = new TreeMap<>();
+  private final Map<Guest, GuestBrowser> browsers = new HashMap<>();
+  private final Set<Guest> sleepers = new HashSet<>();
+  private final List<String> backup;
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(
           Runtime.getRuntime().availableProcessors(), NioIoHandler.newFactory());
   private volatile Tally tally = new Tally();
 
-  ShareCrowd(VenueBenchmark venue, int index, PrintWriter out) throws IOException {
+  ShareCrowd(VenueBenchmark venue, int index, List<String> backup, PrintWriter out)
+      throws IOException {
     VenuePlan.Share share = venue.plan.shares().get(index);
     this.venue = venue;
     this.index = index;
+    this.backup = backup;
     this.out = out;
     place = share.at();
     nodes = venue.plan.nodesOf(share);
     tls = place == Place.PHONE ? null : venue.premises.trust();
     from = share.from() == null ? null : InetAddress.getAllByName(share.from())[0];
     timetable = new Timetable(venue.plan, venue.premises);
-    venue.plan.stages().forEach(each -> stages.add(new Stage(new Tally(), new HashMap<>())));
+    venue.plan.stages().forEach(each -> stages.add(new Stage(new Tally())));
 
     int first = venue.plan.firstPersonOf(index);
     for (Timetable.Person person : timetable.people.subList(first, first + share.people())) {
@@ -94,7 +107,12 @@ final class ShareCrowd implements AutoCloseable {
           place == Place.PHONE
               ? List.of(nodes.get(number - first))
               : HomeDialler.inOrderFor(number, nodes);
-      guests.put(number, guest(venue.badgeOf(number), hosts, person.rooms()));
+      Guest guest = guest(venue.badgeOf(number), hosts, person.rooms());
+      guests.put(number, guest);
+      if (timetable.sleeps(person)) sleepers.add(guest);
+      if (venue.plan.pages() != null && place != Place.PHONE)
+        browsers.put(
+            guest, new GuestBrowser(guest, timetable.shown.get(number), ledger, () -> tally));
     }
     if (index == 0)
       guests.put(
@@ -125,7 +143,7 @@ final class ShareCrowd implements AutoCloseable {
 
   private List<Ledger.Message> enterAll(long startNanos) {
     return timetable.steps.stream()
-        .filter(step -> !step.isJoin())
+        .filter(step -> step.deed() == Deed.SAY)
         .map(step -> enter(step, startNanos))
         .toList();
   }
@@ -133,25 +151,28 @@ final class ShareCrowd implements AutoCloseable {
   private ShareRecord playStages(long startNanos, List<Ledger.Message> messages)
       throws InterruptedException {
     List<CompletableFuture<?>> answers = new ArrayList<>();
+    // These take as long as they must, and the last stage does not end before them.
+    List<CompletableFuture<?>> chores = new ArrayList<>();
     Iterator<Ledger.Message> next = messages.iterator();
     for (Timetable.Step step : timetable.steps) {
       long due = startNanos + step.nanos();
       sleepUntil(due);
       Stage stage = stages.get(step.stage());
       tally = stage.tally;
-      Ledger.Message message = step.isJoin() ? null : next.next();
+      Ledger.Message message = step.deed() == Deed.SAY ? next.next() : null;
+      if (step.deed() == Deed.BACK_UP && !backup.isEmpty()) chores.add(backUp(due, stage));
       Guest guest = guests.get(step.who().number());
-      if (guest == null) continue;
+      if (guest == null || step.deed() == Deed.BACK_UP) continue;
 
       guest.loop.execute(() -> stage.tally.lateness.addSince(due));
-      Latencies joins = stage.timesOf("joins");
-      answers.add(
-          message == null
-              ? guest.joinAnywhere(step.room()).thenRun(() -> joins.addSince(due))
-              : guest.say(message, stage.tally));
+      CompletableFuture<?> answer =
+          message == null ? act(guest, step, due, stage.tally) : guest.say(message, stage.tally);
+      answers.add(answer);
+      if (step.deed() == Deed.OPEN) chores.add(answer.copy().orTimeout(OPENING_SECONDS, SECONDS));
     }
 
     sleepUntil(startNanos + timetable.endNanos);
+    chores.forEach(each -> each.handle((done, failure) -> true).join());
     awaitQuiet(messages);
     for (int i = 0; i < DRAIN_SECONDS && isWaiting(answers); i++) {
       // Readers may still be moving between hosts.
@@ -161,6 +182,8 @@ final class ShareCrowd implements AutoCloseable {
     }
     answers.removeIf(each -> each.isDone() && !each.isCompletedExceptionally());
     ledger.fault("never answered", answers.size());
+    ledger.fault("pages that are not level with their host", countUnlevelPages());
+    ledger.fault("readers who lack a ban or an erasure", countUntoldOfRemovals());
     if (place == Place.PHONE) awaitMembers(startNanos + timetable.endNanos);
     return new ShareRecord(
         index,
@@ -168,6 +191,43 @@ final class ShareCrowd implements AutoCloseable {
         sightings(messages),
         readHistories(),
         ledger.faults());
+  }
+
+  private CompletableFuture<?> act(Guest guest, Timetable.Step step, long due, Tally stage) {
+    return switch (step.deed()) {
+      case JOIN ->
+          guest.joinAnywhere(step.room()).thenRun(() -> stage.timesOf("joins").addSince(due));
+      case OPEN ->
+          requireNonNull(browsers.get(guest)).openAfterANight(step.who().session(), due, stage);
+      case BAN -> new Removals(guest).ban(Ids.parseUser(step.words()), due, stage);
+      case ERASE -> new Removals(guest).erase(Ids.parseUser(step.words()), due, stage);
+      case SAY, BACK_UP -> throw new IllegalArgumentException(step.toString());
+    };
+  }
+
+  private CompletableFuture<?> backUp(long dueNanos, Stage stage) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            if (new ProcessBuilder(backup).inheritIO().start().waitFor() == 0)
+              stage.timesOf(BACKUPS).addSince(dueNanos);
+            else ledger.fault("backups that failed", 1);
+          } catch (IOException | InterruptedException e) {
+            ledger.fault("no backup: " + e.getMessage(), 1);
+          }
+        },
+        task -> new Thread(task, "backup").start());
+  }
+
+  private int countUnlevelPages() {
+    List<CompletableFuture<Boolean>> all =
+        browsers.values().stream().map(GuestBrowser::isLevel).toList();
+    return (int) all.stream().filter(isLevel -> !isLevel.join()).count();
+  }
+
+  private int countUntoldOfRemovals() {
+    int all = timetable.removed().size();
+    return (int) guests.values().stream().filter(guest -> guest.removals() < all).count();
   }
 
   /** A share learns of another's messages only by reading them, and a backlog may be on its way. */
@@ -184,6 +244,7 @@ final class ShareCrowd implements AutoCloseable {
 
   private boolean isWaiting(List<CompletableFuture<?>> answers) {
     if (!answers.stream().allMatch(CompletableFuture::isDone)) return true;
+    if (countUnlevelPages() + countUntoldOfRemovals() > 0) return true;
     Map<String, BitSet> owed = ledger.owed();
     return guests.values().stream().anyMatch(guest -> guest.countMissing(owed) > 0);
   }
@@ -220,15 +281,24 @@ final class ShareCrowd implements AutoCloseable {
 
   private void arrive(long startNanos) {
     all("signed in", startNanos, guest -> guest.signIn(guest.roaming.current()));
-    all("in their rooms", startNanos, guest -> guest.join(guest.rooms));
+    // The stores have the pages' joins, and a second would be signed anew.
+    all(
+        "in their rooms",
+        startNanos,
+        guest ->
+            guest.join(
+                browsers.containsKey(guest) ? List.of(venue.premises.announcements) : guest.rooms));
     if (place == Place.HOME)
       all("signed in at a spare", startNanos, guest -> guest.roaming.signInAtSpare());
     all(
         ARRIVED,
         startNanos,
         guest -> {
+          if (sleepers.contains(guest))
+            return CompletableFuture.runAsync(guest.roaming.current().caller::hangUp);
           CompletableFuture<Integer> firstSync = guest.nextFirstSync();
-          guest.follow(true);
+          if (browsers.containsKey(guest)) browsers.get(guest).open();
+          else guest.follow(true);
           return firstSync;
         });
   }
@@ -310,9 +380,19 @@ final class ShareCrowd implements AutoCloseable {
           reader
               .signIn(reader.roaming.current())
               .orTimeout(PATIENCE_SECONDS, SECONDS)
+              .thenCompose(done -> checkErasures(reader))
               .thenCompose(done -> new HistoryReader(reader).read(rooms, ledger::countIn)));
     }
     return readings;
+  }
+
+  private CompletableFuture<?> checkErasures(Guest reader) {
+    String fault = "erasures that a server has not carried out";
+    return CompletableFuture.allOf(
+        timetable.erased().stream()
+            .map(new Removals(reader)::awaitErased)
+            .map(each -> each.thenAccept(isErased -> ledger.fault(fault, isErased ? 0 : 1)))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package harbor.lab.bench.clients;
 
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -21,6 +22,13 @@ final class Tally {
   final LongAdder syncs = new LongAdder();
   final LongAdder bytes = new LongAdder();
   final Map<String, Integer> failures = new ConcurrentSkipListMap<>();
+
+  /** Of whatever else is timed, by its name in the figures. */
+  final Map<String, Latencies> times = new ConcurrentHashMap<>();
+
+  Latencies timesOf(String what) {
+    return times.computeIfAbsent(what, first -> new Latencies());
+  }
 
   void failed(String what, Caller.Reply reply) {
     failures.merge(what + ": " + reply.complaint(), 1, Integer::sum);

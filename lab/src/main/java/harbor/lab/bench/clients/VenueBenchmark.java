@@ -9,6 +9,7 @@ import harbor.lab.json.JsonFiles;
 import harbor.room.Refused;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -37,11 +38,12 @@ public final class VenueBenchmark {
 
   final VenuePlan plan;
   final Premises premises;
+  private final long madeAt;
 
   /** Opens a folder that {@link #make} has filled. */
   public VenueBenchmark(Path folder) throws IOException, Refused {
     plan = VenuePlan.read(folder.resolve(PLAN));
-    long madeAt = JSON.readValue(folder.resolve(MADE_AT).toFile(), Long.class);
+    madeAt = JSON.readValue(folder.resolve(MADE_AT).toFile(), Long.class);
     premises = new Premises(folder, plan.rooms(), new Random(plan.seed()), madeAt);
   }
 
@@ -68,10 +70,14 @@ public final class VenueBenchmark {
 
   /** Writes three days of talk into nodes' folders. It is the same on every machine. */
   public void fill(List<Path> folders, int messages) throws IOException, Refused {
-    int nodes = plan.homes().size() + plan.gateways().size();
-    if (!premises.reserve(plan.firstPersonOf(plan.shares().size()) + nodes, messages))
+    if (!premises.reserve(plan.badges(), messages))
       throw new BadFile("the crowd leaves too few badges for those who said so much");
-    premises.fill(folders, messages);
+    // A timetable draws from its premises, as the stored talk does.
+    Timetable timetable = new Timetable(plan, new VenueBenchmark(premises.folder).premises);
+    if (timetable.removed().size() > Premises.authorsOf(messages))
+      throw new BadFile("the plan bans and erases more people than say so many messages");
+    if (plan.pages() == null) premises.fill(folders, messages);
+    else premises.fill(folders, messages, new CrowdsPast(this, timetable, madeAt));
   }
 
   private void write(String node, PrintedBadge badge) throws IOException {
@@ -82,23 +88,33 @@ public final class VenueBenchmark {
     return badge(person, Role.ATTENDEE);
   }
 
+  static UserId userOf(int index) {
+    return new UserId(FIRST_BADGE + index);
+  }
+
   private PrintedBadge badge(int index, Role role) {
-    int number = FIRST_BADGE + index;
+    int number = userOf(index).number();
     return premises.issue(number, role, new Random(plan.seed() + ((long) number << 24)));
   }
 
   /**
    * @param startMillis when all shares begin, in Unix time
+   * @param backup the command that makes one on this machine; empty if this share makes none
    */
   public void play(
-      int share, long startMillis, @Nullable LongSupplier cueMillis, Path record, PrintWriter out)
+      int share,
+      long startMillis,
+      @Nullable LongSupplier cueMillis,
+      List<String> backup,
+      Path record,
+      PrintWriter out)
       throws IOException, InterruptedException {
     if (share < 0 || share >= plan.shares().size())
       throw new BadFile("the plan has no share " + share);
     long startNanos = nanosAt(startMillis);
     LongSupplier cue = cueMillis == null ? null : () -> nanosAt(cueMillis.getAsLong());
     try (OutputStream file = JsonFiles.write(record);
-        ShareCrowd crowd = new ShareCrowd(this, share, out)) {
+        ShareCrowd crowd = new ShareCrowd(this, share, backup, out)) {
       JSON.writeValue(file, crowd.play(startNanos, cue));
     }
   }

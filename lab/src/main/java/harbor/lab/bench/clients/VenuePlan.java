@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param rate messages a second, in the whole venue
  * @param arrivalSeconds from the start until the first stage, for signing in and entering rooms
  * @param settleSeconds from the last stage until everyone must have everything
+ * @param pages null if the browsers only follow, talk and join
  */
 record VenuePlan(
     long seed,
@@ -30,9 +31,11 @@ record VenuePlan(
     int rate,
     int arrivalSeconds,
     List<Stage> stages,
-    int settleSeconds) {
+    int settleSeconds,
+    @Nullable Pages pages) {
   private static final int COUNT_MAX = 60_000;
   private static final int PORT_MAX = 65_535;
+  private static final int NIGHT_HOURS_MAX = 48;
 
   /** What kind of node somebody's app talks to. */
   enum Place {
@@ -54,8 +57,28 @@ record VenuePlan(
    *
    * @param rate in place of the plan's, unless it is 0
    * @param byOthers only those talk who are not among the plan's talkers
+   * @param opens how many pages open that have been closed for a night
+   * @param bans from the venue, of people in the stored talk, as are the erasures
    */
-  record Stage(String name, int seconds, int joins, int rate, boolean byOthers) {}
+  record Stage(
+      String name,
+      int seconds,
+      int joins,
+      int rate,
+      boolean byOthers,
+      int opens,
+      int bans,
+      int erasures,
+      boolean hasBackup) {}
+
+  /**
+   * The browsers are {@link AppPage}s, and the stores have {@link CrowdsPast}.
+   *
+   * @param inSession the part of them that has its own room on the screen
+   * @param roomsRead for how many rooms each has stored read marks
+   */
+  record Pages(
+      double inSession, double inAnnouncements, int roomsRead, int nightHours, int privateRooms) {}
 
   static VenuePlan read(Path file) throws IOException {
     Fields fields = new Fields(new ObjectMapper().readTree(file.toFile()), file + ": ");
@@ -70,7 +93,8 @@ record VenuePlan(
             fields.whole("rate", 1, COUNT_MAX),
             fields.count("arrival_s"),
             fields.objects("stages", VenuePlan::stage),
-            fields.count("settle_s"));
+            fields.count("settle_s"),
+            fields.has("pages") ? pages(fields.object("pages")) : null);
 
     if (plan.shares.isEmpty() || plan.shares.get(0).at == Place.PHONE)
       throw fields.wrong("shares", "the first must be of browsers, since it has the organiser");
@@ -80,9 +104,14 @@ record VenuePlan(
           "shares", "there must be browsers at just the kinds of server that are listed");
     if (plan.firstPersonOf(plan.shares.size()) > COUNT_MAX)
       throw fields.wrong("shares", "more than " + COUNT_MAX + " people");
-    if (plan.joins() > plan.peopleAt(Place.HOME) + plan.peopleAt(Place.GATEWAY))
-      throw fields.wrong("stages", "more joins than browsers");
-    if (plan.talkers >= plan.firstPersonOf(plan.shares.size())
+    int browsers = plan.peopleAt(Place.HOME) + plan.peopleAt(Place.GATEWAY);
+    if (plan.joins() > browsers) throw fields.wrong("stages", "more joins than browsers");
+    if (plan.opens() > 0 && plan.pages == null) throw fields.wrong("stages", "opens needs pages");
+    if (plan.opens() > 0 && plan.opens() + Math.max(plan.talkers, plan.joins()) > browsers)
+      throw fields.wrong("stages", "opens needs browsers that neither talk nor join");
+    if (plan.pages != null && plan.pages.privateRooms > 0 && browsers < 2)
+      throw fields.wrong("pages", "a private room needs two browsers");
+    if (plan.talkers + plan.opens() >= plan.firstPersonOf(plan.shares.size())
         && plan.stages.stream().anyMatch(Stage::byOthers))
       throw fields.wrong("stages", "by_others needs people who are not talkers");
     return plan;
@@ -112,9 +141,30 @@ record VenuePlan(
     return new Stage(
         fields.text("name"),
         fields.whole("seconds", 1, COUNT_MAX),
-        fields.has("joins") ? fields.count("joins") : 0,
+        countOrNone(fields, "joins"),
         fields.has("rate") ? fields.whole("rate", 1, COUNT_MAX) : 0,
-        fields.flag("by_others"));
+        fields.flag("by_others"),
+        countOrNone(fields, "opens"),
+        countOrNone(fields, "bans"),
+        countOrNone(fields, "erasures"),
+        fields.flag("backup"));
+  }
+
+  private static int countOrNone(Fields fields, String key) {
+    return fields.has(key) ? fields.whole(key, 0, COUNT_MAX) : 0;
+  }
+
+  private static Pages pages(Fields fields) {
+    Pages pages =
+        new Pages(
+            fields.number("in_session", 0, 1),
+            fields.number("in_announcements", 0, 1),
+            fields.whole("rooms_read", 1, COUNT_MAX),
+            fields.whole("night_hours", 1, NIGHT_HOURS_MAX),
+            fields.whole("private_rooms", 0, COUNT_MAX));
+    if (pages.inSession + pages.inAnnouncements > 1)
+      throw fields.wrong("in_announcements", "a page shows one room at a time");
+    return pages;
   }
 
   /** The nodes that a share's people call. Their names are looked up now. */
@@ -156,6 +206,15 @@ record VenuePlan(
   /** In the end: those who join it, the phones and the organiser. */
   int keynoteMembers() {
     return joins() + peopleAt(Place.PHONE) + 1;
+  }
+
+  /** Of the crowd and the servers. Those of the stored talk come after them. */
+  int badges() {
+    return firstPersonOf(shares.size()) + homes.size() + gateways.size();
+  }
+
+  int opens() {
+    return stages.stream().mapToInt(Stage::opens).sum();
   }
 
   int joins() {

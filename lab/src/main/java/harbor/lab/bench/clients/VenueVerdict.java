@@ -46,6 +46,9 @@ final class VenueVerdict {
     for (int serial = 0; serial < records.get(0).messages().size(); serial++) checkMessage(serial);
     checkThatAllAnswered(lost);
     checkHistories(keynote);
+    for (int stage = 0; stage < plan.stages().size(); stage++)
+      if (plan.stages().get(stage).hasBackup() && !timesIn(stage).containsKey(ShareCrowd.BACKUPS))
+        fault("stages in which no backup was made", 1);
   }
 
   private Map<String, RoomHistory> historiesOf(String room) {

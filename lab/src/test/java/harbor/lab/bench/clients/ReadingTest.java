@@ -45,6 +45,16 @@ class ReadingTest {
     assertThat(ledger.faults()).isEmpty();
   }
 
+  @Test
+  void whatWasSaidBeforeAPageOpenedIsOwedButNotTimed() {
+    reading.noteAbsenceUntil(second.dueNanos + 1);
+    Ledger.Message third = ledger.enter("room", "hello", second.dueNanos + 1, latencies);
+    reading.takeTimeline(timeline(second, third), true);
+
+    assertThat(reading.countMissing(ledger.owed())).isEqualTo(1);
+    assertThat(latencies.count()).isEqualTo(1);
+  }
+
   /** Its first host left the earlier message to be scrolled to, and its next host is behind. */
   @Test
   void aHostThatCatchesUpOvertakesNothingThatAnotherHostGave() {

@@ -22,6 +22,8 @@ class VenueVerdictTest {
   private final Map<String, Map<String, RoomHistory>> histories = new HashMap<>();
   private Sighting atSender = new Sighting(CONFIRMED, "key", 0);
   private Sighting atOther = new Sighting(UNANSWERED, "key", 0);
+  private boolean hasBackup;
+  private Map<String, Map<Integer, Long>> timesAtSender = Map.of();
 
   VenueVerdictTest() {
     hold(WHOLE, "a:1", "b:1", "c:1");
@@ -33,7 +35,8 @@ class VenueVerdictTest {
 
   private Map<String, Integer> faults(String... lost) {
     VenuePlan.Share share = new VenuePlan.Share(VenuePlan.Place.HOME, 5, 0, null);
-    List<VenuePlan.Stage> stages = List.of(new VenuePlan.Stage("peak", 1, 1, 0, false));
+    List<VenuePlan.Stage> stages =
+        List.of(new VenuePlan.Stage("peak", 1, 1, 0, false, 0, 0, 0, hasBackup));
     VenuePlan plan =
         new VenuePlan(
             1,
@@ -45,12 +48,25 @@ class VenueVerdictTest {
             1,
             0,
             stages,
-            0);
+            0,
+            null);
     List<ShareRecord> records =
         List.of(
-            new ShareRecord(0, List.of(), List.of(atSender), histories, Map.of()),
-            new ShareRecord(1, List.of(), List.of(atOther), Map.of(), Map.of()));
+            new ShareRecord(0, stageWith(timesAtSender), List.of(atSender), histories, Map.of()),
+            new ShareRecord(1, stageWith(Map.of()), List.of(atOther), Map.of(), Map.of()));
     return new VenueVerdict(plan, ROOM, records, Set.of(lost)).faults;
+  }
+
+  private static List<ShareRecord.Figures> stageWith(Map<String, Map<Integer, Long>> times) {
+    return List.of(new ShareRecord.Figures(times, Map.of()));
+  }
+
+  @Test
+  void aStageWithABackupNeedsAShareThatMadeOne() {
+    hasBackup = true;
+    assertThat(faults()).containsOnlyKeys("stages in which no backup was made");
+    timesAtSender = Map.of(ShareCrowd.BACKUPS, Map.of(900, 1L));
+    assertThat(faults()).isEmpty();
   }
 
   @Test
