@@ -226,6 +226,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [The whole venue on gateways of one core](venue-on-one-core.md)
 - [The load test's crowd does what pages do](an-honest-crowd.md)
 - [Phones that ended without members](long-backfill.md)
+- [Serving a room's past, and its members first](serving-the-past.md)
 - [The plots of the sweeps](sweep-plots.md)
 - [Figures of earlier builds](figures-of-earlier-builds.md)
 

@@ -698,6 +698,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [KC12](kc12-edits-and-reactions-are-dropped.md) | After a kick, a mute or a lost badge, earlier edits and reactions that no server had are dropped | partly fixed. Edits are shown folded. Reactions and votes count only once a moderator restores them | `FoldTest.anUnwitnessedEditLiesFoldedBesideAMessageThatCountsAndAReactionIsOffered`, `polls.test.ts`, `RestoreIT`; open: `KeepTest.aReactionFromBeforeAMuteCountsThoughNoServerHadIt` | One field |
 | [KC17](kc17-overtaken-after-a-move.md) | A sender who moves has her next message shown before her last | fixed | `BrowserKeyTest.aMessageWaitsBehindItsSendersLastAtAHostThatCannotPlaceThat`, `BrowserKeyTest.butNotBehindOneThatTheBrowserHasGivenUp`, `MovingIT.whatAHostSpoiltIsSentAgainInItsPlaceAndShownOnce`, `roaming.test.ts`, `ReadingTest.aMessageMustNotComeFirstThoughItHasNoLink` | Her later messages wait while the earlier cannot be placed |
 | [KC20](kc20-two-stars-stay-apart.md) | Two stars stay apart while the peer that joins them is off | fixed | `NeighbourhoodTest.twoStarsFindEachOtherWhileThePeerThatJoinsThemIsOff`, `NeighbourhoodTest.aLargeStarStaysOneWhileASecondGatewayIsOffAndLosesItsBridgesAfterwards` | Two more peers for some nodes while a configured address is silent |
+| [KC49](kc49-members-come-last.md) | A new phone showed 2,766 of a room's 18,148 members for five minutes | partly fixed: they come first from a server on a network, but take over 10 s, and the count is not marked meanwhile | `MembersFirstTest`, `ServingThePastTest` | A new kind of page. Four bytes for each join and enrolment, in each sweep that lacks 10,000 events |
 | [li1](li1-a-purge-keeps-postgresql-down.md) | On PostgreSQL, one deleted message could keep the home server down for good | fixed | `PostgresPurgeTest.theNodeCommitsBetweenTheStepsAndACrashAtAnyStepLosesNothing`, `aPurgeWaitsForAnOlderReaderWhoseViewStaysWholeAndForNoWriter` | While a table is copied, each write to it is made twice. The table is a new one afterwards: its grants are carried over, but a publication or an index that an operator added by name is not |
 | [li2](li2-a-halls-read-marks-stop-all-talk.md) | One message to a hall of 5,000 has everyone's messages refused | fixed | `OwnRecordTest.aCrowdsMarksReachTheNodeOnlySoManyAtATime`, `OwnRecordTest.aMarkRewritesOnlyItsRoomAndAChoiceNoMarks`, `choices.test.ts` | Marks can wait 10 s and then get 503; in a large room they reach her other devices up to 10 s later; `account/USER` has version 2 |
 | [li3](li3-a-gateway-dies-beside-its-damaged-store.md) | A gateway died at every start beside its damaged store | fixed | `RestoredNotesTest` | A salvage writes the notes to the disk once more |

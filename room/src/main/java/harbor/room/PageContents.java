@@ -163,6 +163,10 @@ final class PageContents {
   Page toPage(PageEnd end, int scanned) {
     addParents(end.start());
     addEvidence(end.start());
+    return toPageWithNames(end, scanned);
+  }
+
+  Page toPageWithNames(PageEnd end, int scanned) {
     for (DeviceId device : List.copyOf(devices)) addNameOf(device.user());
     return new Page(List.copyOf(events.values()), end, reads + scanned);
   }

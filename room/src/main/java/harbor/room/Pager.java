@@ -15,6 +15,7 @@ import harbor.room.window.PageQuery;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -57,7 +58,9 @@ final class Pager {
   @Nullable Page answer(PageQuery query) {
     if (query instanceof PageQuery.Newest newest) return newest(newest.messages());
     if (query instanceof PageQuery.Before before) return before(before.event(), before.messages());
-    return hasGap ? null : lastOf(((PageQuery.LastOf) query).user());
+    if (hasGap) return null;
+    if (query instanceof PageQuery.Members members) return members(members.run());
+    return lastOf(((PageQuery.LastOf) query).user());
   }
 
   private @Nullable Page newest(int messages) {
@@ -109,6 +112,19 @@ final class Pager {
     for (Placed act : room.state().stateEvents())
       if (act.id().author().equals(user) && !contents.isFull()) contents.add(act);
     return contents.toPage(scanned);
+  }
+
+  private Page members(int run) {
+    long first = (long) run * PageQuery.Members.ACTS_PER_RUN;
+    Iterator<Placed> acts = room.state().stateEvents().iterator();
+    for (long passed = 0; passed < first && acts.hasNext(); passed++) acts.next();
+    for (; scanned < PageQuery.Members.ACTS_PER_RUN && acts.hasNext(); scanned++) {
+      Placed act = acts.next();
+      if (act.subject() != null && room.state().verdict(act).isAccepted() && !contents.isFull())
+        contents.add(act);
+    }
+    OrderKey next = acts.hasNext() ? acts.next().key() : new OrderKey(0, room.id());
+    return contents.toPageWithNames(PageEnd.at(next), scanned);
   }
 
   /** Returns the key from which the page is whole. */

@@ -113,8 +113,17 @@ public final class Names implements Listener {
   public Stream<UserId> namesakesOf(UserId user) {
     load();
     String name = replica.history().displayName(user);
-    if (name == null || Confusables.tidy(name).isEmpty()) return Stream.empty();
-    return bySkeleton.getOrDefault(Confusables.skeleton(name), List.of()).stream()
+    if (name == null) return Stream.empty();
+    Bearer known = bearers.get(user);
+    // A page asks this of each of its authors, and it takes five patterns to work a name out.
+    if (known != null && !name.isEmpty() && known.name().equals(name))
+      return othersWith(known.skeleton(), user);
+    if (Confusables.tidy(name).isEmpty()) return Stream.empty();
+    return othersWith(Confusables.skeleton(name), user);
+  }
+
+  private Stream<UserId> othersWith(String skeleton, UserId user) {
+    return bySkeleton.getOrDefault(skeleton, List.of()).stream()
         .map(Bearer::user)
         .filter(other -> !other.equals(user));
   }

@@ -234,6 +234,7 @@ public final class Backfill implements Paging, BackgroundWriter {
 
   @Override
   public void fetched(PageQuery query, PageEnd end, boolean byKeeper) {
+    if (query instanceof PageQuery.Members) return;
     wantedAt.remove(query);
     reports.add(() -> take(query, end, byKeeper));
   }

@@ -50,6 +50,23 @@ public sealed interface PageQuery {
     }
   }
 
+  /**
+   * The accepted changes of membership among one run of the room's acts, with the enrolments and
+   * names of their authors. It proves nothing. Its end is at the time 0 if no run follows. Only a
+   * holder with no gap answers.
+   *
+   * @param run counts from 0, in the order in which the holder placed the acts
+   */
+  record Members(EventId room, int run) implements PageQuery {
+    public static final int ACTS_PER_RUN = 512;
+
+    @Override
+    public void write(WireWriter out) {
+      room.write(out);
+      out.u8(3).varint(run);
+    }
+  }
+
   static PageQuery newest(EventId room, int messages) {
     return new Newest(room, messages);
   }
@@ -60,7 +77,7 @@ public sealed interface PageQuery {
       case 0 -> new Newest(room, in.varint());
       case 1 -> new Before(room, EventId.read(in), in.varint());
       case 2 -> new LastOf(room, UserId.read(in));
-
+      case 3 -> new Members(room, in.varint());
       default -> throw new Malformed(Flaw.OUT_OF_RANGE);
     };
   }

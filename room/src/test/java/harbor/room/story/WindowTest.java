@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.Action;
 import harbor.room.Refused;
+import harbor.room.event.Device;
 import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
+import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
 import harbor.room.window.Page;
 import harbor.room.window.PageEnd;
 import harbor.room.window.PageQuery;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -156,6 +160,32 @@ class WindowTest extends Story {
 
     hall.add(phone.act(mod, new Action.Ban(cy.user())));
     assertThat(hall.texts()).hasSize(101);
+  }
+
+  @Test
+  void pagesOfMembersBringTheSilentWithTheirNamesAndThoseWhoLeft() throws Refused {
+    phone.history.moveWindow(hall.roomId, hall.placed(hall.post(ben, "hello")).key());
+    List<Device> crowd = new ArrayList<>();
+    for (int i = 0; i < PageQuery.Members.ACTS_PER_RUN; i++)
+      crowd.add(conference.attendee("member " + i));
+    hall.join(crowd.toArray(Device[]::new));
+    hall.act(crowd.get(0), new Action.Leave());
+    hall.actIn(EventId.VENUE, crowd.get(1), new Action.Rename("Dora"));
+
+    Page first = requireNonNull(hall.history.page(new PageQuery.Members(hall.roomId, 0)));
+    Page last = requireNonNull(hall.history.page(new PageQuery.Members(hall.roomId, 1)));
+    for (Page page : List.of(first, last)) page.events().forEach(phone.history::add);
+    phone.history.settle();
+
+    assertThat(first.end().start().time()).isPositive();
+    assertThat(last.end().start().time()).isZero();
+    assertThat(only(Kind.MESSAGE, first)).isEmpty();
+    assertThat(crowd).allMatch(each -> phone.membership(each) == hall.membership(each));
+    assertThat(phone.membership(crowd.get(0))).isEqualTo(Membership.LEFT);
+    assertThat(phone.history.displayName(crowd.get(1).user())).isEqualTo("Dora");
+    assertThat(phone.history.page(new PageQuery.Members(hall.roomId, 0))).isNull();
+    PageQuery beyond = new PageQuery.Members(hall.roomId, Integer.MAX_VALUE);
+    assertThat(requireNonNull(hall.history.page(beyond)).events()).isEmpty();
   }
 
   @Test

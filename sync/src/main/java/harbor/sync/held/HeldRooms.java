@@ -45,6 +45,11 @@ public final class HeldRooms {
 
   private static final int PAGE = 256;
 
+  /** A very long room goes faster, or whoever has asked for it would give up. */
+  private static final int LONG_PAGE = 1_024;
+
+  private static final int LONG_FROM_EVENTS = 32_768;
+
   private static final long PAGE_GAP_MILLIS = 20;
 
   /** A room that is being read. */
@@ -187,14 +192,15 @@ public final class HeldRooms {
     Reading reading = Objects.requireNonNull(readings.get(room));
     if (!reading.begun) begin(room, reading);
     EventId source = reading.sources.peek();
+    int size = reading.hints.size() < LONG_FROM_EVENTS ? PAGE : LONG_PAGE;
     List<Placed> page =
-        source == null ? List.of() : holdings.pageAfter(source, reading.after, PAGE);
+        source == null ? List.of() : holdings.pageAfter(source, reading.after, size);
     for (Placed placed : page) {
       if (!counts(placed.event(), room)) continue;
       reading.unpaged.remove(placed.id());
       reading.hints.add(positionOf(placed.event()), placed.id().hint());
     }
-    reading.after = page.size() < PAGE ? null : page.get(PAGE - 1).key();
+    reading.after = page.size() < size ? null : page.get(size - 1).key();
     if (reading.after == null) reading.sources.poll();
     if (reading.sources.isEmpty()) {
       reading.unpaged.forEach((id, position) -> reading.hints.add(position, id.hint()));

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,9 +48,19 @@ public final class FecBlock {
   }
 
   public static FecBlock of(List<Event> events, int shareBytesMax, boolean deflated) {
+    return deflated
+        ? deflated(events, shareBytesMax, Deflater.BEST_COMPRESSION)
+        : cut(singlesOf(events), shareBytesMax);
+  }
+
+  static FecBlock deflated(List<Event> events, int shareBytesMax, int level) {
+    return cut(FecPayload.bundled(singlesOf(events), level), shareBytesMax);
+  }
+
+  private static List<byte[]> singlesOf(List<Event> events) {
     List<byte[]> singles = new ArrayList<>();
     for (Event event : events) singles.add(FecPayload.single(event.bytes()));
-    return cut(deflated ? FecPayload.bundled(singles) : singles, shareBytesMax);
+    return singles;
   }
 
   /** A parcel whose only content is these bytes. */

@@ -27,10 +27,10 @@ final class FecPayload {
   }
 
   /** Returns the singles as they were, if deflating gains nothing. */
-  static List<byte[]> bundled(List<byte[]> singles) {
+  static List<byte[]> bundled(List<byte[]> singles, int level) {
     WireWriter line = new WireWriter();
     singles.forEach(line::bytes);
-    Deflater deflater = new Deflater(Deflater.BEST_COMPRESSION, true);
+    Deflater deflater = new Deflater(level, true);
     try {
       deflater.setInput(line.toBytes());
       deflater.finish();

@@ -39,6 +39,14 @@ public final class FecSender {
   private static final double SPARE_DECAY = 0.01;
   private static final double DELIVERY_RATE_MIN = 0.4;
 
+  /** A server that holds so many feeds phones all day, and its thread is dearer than the air. */
+  private static final int LONG_PAST_EVENTS = 100_000;
+
+  /**
+   * Two thirds of the time of the best, for under 1% more bytes. See journal/serving-the-past.md.
+   */
+  private static final int QUICK_LEVEL = 5;
+
   private static final class Consignment {
     final FecBlock block;
     final Set<Integer> hints = new HashSet<>();
@@ -94,8 +102,7 @@ public final class FecSender {
   }
 
   private void pack(List<Event> events, boolean last, boolean deflated, int number) {
-    Consignment consignment =
-        new Consignment(FecBlock.of(events, shareBytesMax(), deflated), events);
+    Consignment consignment = new Consignment(blockOf(events, deflated), events);
     int size = consignment.block.size();
     // Among many listeners, one is always unlucky.
     double margin =
@@ -121,6 +128,14 @@ public final class FecSender {
       if (!lane.isBroadcast()) lane.hintLog.lacked(event.id().hint());
     }
     spare = Math.max(SPARE_MIN, spare - SPARE_DECAY * size / FecBlock.SIZE_MAX);
+  }
+
+  private FecBlock blockOf(List<Event> events, boolean deflated) {
+    boolean hasMuchToServe =
+        context.isServer && lane.isHurried() && context.held.size() >= LONG_PAST_EVENTS;
+    return deflated && hasMuchToServe
+        ? FecBlock.deflated(events, shareBytesMax(), QUICK_LEVEL)
+        : FecBlock.of(events, shareBytesMax(), deflated);
   }
 
   private void dropOldest() {

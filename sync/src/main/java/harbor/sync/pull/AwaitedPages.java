@@ -21,6 +21,8 @@ final class AwaitedPages {
   /** A page that takes longer has most likely lost its source. */
   private static final long PRECEDENCE_MILLIS = 20_000;
 
+  private static final long MEMBERS_NOTED_MILLIS = 500;
+
   private final SyncContext context;
   private final Map<PageQuery, SingleQueryRound> running = new LinkedHashMap<>();
   private final Map<PageQuery, Long> endedAt = new BoundedMap<>(64);
@@ -29,6 +31,7 @@ final class AwaitedPages {
   private final Map<PageQuery, Integer> times = new BoundedMap<>(64);
 
   private int failures;
+  private long membersComingAt = Timers.LONG_AGO;
 
   AwaitedPages(SyncContext context) {
     this.context = context;
@@ -40,8 +43,14 @@ final class AwaitedPages {
 
   /** Whether backfill should wait. */
   boolean takePrecedence() {
+    if (context.timers.since(membersComingAt) < MEMBERS_NOTED_MILLIS) return true;
     return running.values().stream()
         .anyMatch(each -> context.timers.since(each.answeredAt()) < PRECEDENCE_MILLIS);
+  }
+
+  /** {@link MemberPages} say so at each step, so nothing has to end it when their sweep does. */
+  void noteMembersComing() {
+    membersComingAt = context.timers.now();
   }
 
   SingleQueryRound fetch(Round.Means means, PageQuery page, Neighbour source, int reach) {

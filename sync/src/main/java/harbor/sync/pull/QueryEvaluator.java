@@ -71,12 +71,14 @@ final class QueryEvaluator {
   private final BooleanSupplier isBehind;
   private final DecayingCounter steps;
   private final DecayingCounter reads;
+  private final MemberAnswers memberAnswers;
 
   QueryEvaluator(SyncContext context, BooleanSupplier isBehind) {
     this.context = context;
     this.isBehind = isBehind;
     this.steps = new DecayingCounter(context.timers, STEPS_SPAN_MILLIS);
     this.reads = new DecayingCounter(context.timers, READS_SPAN_MILLIS);
+    this.memberAnswers = new MemberAnswers(context.timers);
   }
 
   /** The sum by which two nodes can tell that they hold the same few events. */
@@ -95,7 +97,10 @@ final class QueryEvaluator {
     if (isSpent()) return null;
 
     if (question instanceof Question.Compare compare) return compare(compare, whole);
-    if (question instanceof Question.PageOf page) return page(page.page(), whole);
+    if (question instanceof Question.PageOf page)
+      return page.page() instanceof PageQuery.Members members
+          ? members(members, whole)
+          : page(page.page(), whole);
     if (question instanceof Question.Invitations sought) return invitations(sought, whole);
     if (question instanceof Question.Mine mine) {
       List<Event> events = read(context.holdings.about(mine.device().user()));
@@ -193,6 +198,17 @@ final class QueryEvaluator {
     return new Answer(
             Answer.Form.PAGE, whole, count, List.of(), hintsOf(page.events()), List.of(), 0, end)
         .restingOn(bounded(namesakesOf(ids.stream().map(EventId::author))), ids);
+  }
+
+  private @Nullable Answer members(PageQuery.Members query, boolean whole) {
+    Answer known = memberAnswers.recall(query);
+    if (known != null) {
+      steps.add((double) STEPS_PER_NAME * (known.names().size() + known.needs().size()));
+      return known;
+    }
+    Answer answer = page(query, whole);
+    if (answer != null) memberAnswers.remember(query, answer);
+    return answer;
   }
 
   /** An opening page has a margin for what is said meanwhile, which a quiet room does not need. */
