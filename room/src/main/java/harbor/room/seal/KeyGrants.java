@@ -208,7 +208,7 @@ public final class KeyGrants {
     for (Need need : epoch.needs()) {
       Set<DeviceId> given = grantees(need, room, epoch.last().epoch, any -> true);
       needs.add(
-          given.isEmpty() || need.basis() == Basis.UNLISTED ? need : new Need(given, need.basis()));
+          given.isEmpty() || need.basis() == Basis.INVITED ? need : new Need(given, need.basis()));
     }
     return needs;
   }
@@ -259,7 +259,7 @@ public final class KeyGrants {
     List<ShareSummary> parts = Shares.summariesOf(found);
     if (!parts.get(0).invited().contains(device.user())) return false;
     Need need = surveyOf(room).needs.ofInvitee(device.user(), parts.get(0).key);
-    return need.basis() != Basis.UNLISTED
+    return !need.basis().takesWriter()
         && need.devices().contains(device)
         && !KeyNeeds.listsAny(parts, need.devices())
         && grantees(need, room.id(), parts.get(0).epoch, grant -> !grant.lists(device)).isEmpty();
@@ -350,7 +350,7 @@ public final class KeyGrants {
               last.id,
               same -> {
                 List<Need> open = unmet(epoch.needs(), room, last.epoch, this::isAccepted);
-                open.removeIf(need -> need.basis() == Basis.UNLISTED);
+                open.removeIf(need -> need.basis().takesWriter());
                 return open;
               });
     }

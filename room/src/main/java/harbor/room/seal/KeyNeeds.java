@@ -59,10 +59,15 @@ final class KeyNeeds {
     JOINED,
     /** None that signed her joins is left, so these are all that she has ever had. */
     SUCCEEDED,
-    /**
-     * She has not joined, or is in no share. Only a device that wrote under the epoch grants it.
-     */
-    UNLISTED
+    /** They have signed her joins, but she is in no share. */
+    OVERLOOKED,
+    /** She has not joined, and may do so with any of them. */
+    INVITED;
+
+    /** Whether only a device that wrote under the epoch grants it. */
+    boolean takesWriter() {
+      return this == OVERLOOKED || this == INVITED;
+    }
   }
 
   /**
@@ -128,7 +133,7 @@ final class KeyNeeds {
       Set<DeviceId> joiners = joinersOf(user, parts.get(0).key);
       // A member who had signed out is in no share either, and was not overlooked.
       if (joiners.stream().noneMatch(signOuts::includes))
-        needs.add(new Need(joiners, Basis.UNLISTED));
+        needs.add(new Need(joiners, Basis.OVERLOOKED));
     }
     needs.removeIf(
         need ->
@@ -160,7 +165,7 @@ final class KeyNeeds {
     Set<DeviceId> joiners = joinersOf(user, sealedAt);
     Set<DeviceId> beforeJoining = devicesOfInvited.get(user);
     // The writer may be gone for good by the time that the invitee joins.
-    if (joiners.isEmpty() && beforeJoining != null) return new Need(beforeJoining, Basis.UNLISTED);
+    if (joiners.isEmpty() && beforeJoining != null) return new Need(beforeJoining, Basis.INVITED);
     Set<DeviceId> all = new HashSet<>(devicesEver.getOrDefault(user, Set.of()));
     all.addAll(joiners);
     if (joiners.stream().noneMatch(readers::contains)) return new Need(all, Basis.SUCCEEDED);

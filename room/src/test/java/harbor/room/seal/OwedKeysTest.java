@@ -136,6 +136,30 @@ class OwedKeysTest {
   }
 
   @Test
+  void norDoesASecondWriterUnderAnEpochThatOverlookedHer() throws Refused {
+    Hall far = hall.split();
+    far.act(ana, new Action.Invite(cleo.user()));
+    RoomEvent post = hall.post(ben, "welcome");
+    Device dan = conference.attendee();
+    hall.act(ben, new Action.Invite(dan.user()));
+    hall.act(dan, new Action.Join());
+    RoomEvent bens = hall.post(ben, "from Ben");
+    RoomEvent dans = hall.post(dan, "from Dan");
+    assertThat(SealedBody.shareOf(dans)).isEqualTo(SealedBody.shareOf(bens));
+    hall.hear(far);
+    hall.act(cleo, new Action.Join());
+    hall.grant(ben);
+    Device copy = signInAgain(cleo);
+    repeatJoin(copy);
+
+    hall.grant(dan);
+
+    assertThat(hall.read(cleo, dans)).isEqualTo("from Dan");
+    for (RoomEvent each : List.of(post, bens, dans))
+      assertThat(hall.read(copy, each)).isEqualTo("NO_KEY");
+  }
+
+  @Test
   void aBrowsersNextDeviceTakesOverALoneKeyWhichThenStillHasOneHolder() throws Refused {
     hall.roomId = EventId.VENUE;
     hall.found(ana);
