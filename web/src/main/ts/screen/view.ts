@@ -17,6 +17,7 @@ export interface View {
   urgent: Alarm[];
   ended: Alarm[];
   undone: Standing["undone"];
+  marks?: Standing["marks"];
   fitness: number;
   /** The order key of the chair's last decision. */
   decided?: string;
@@ -106,7 +107,8 @@ export class Shown {
 const itemsOf = (view?: View) =>
   [...(view?.questions ?? []), view?.poll ?? []].flat().map(({ event_id }) => event_id);
 
-const standingIn = ({ seen, view: { lacks, undone } }: Answer): Standing => ({
+const standingIn = ({ seen, view: { lacks, undone, marks } }: Answer): Standing => ({
   holds: (id) => seen.includes(id) && !lacks.includes(id),
   undone,
+  marks,
 });

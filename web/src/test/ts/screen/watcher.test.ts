@@ -28,6 +28,7 @@ function answerOf(events: Iterable<Event>, seen: string[] = [], fitness = 4): Vi
     urgent: [],
     ended: [],
     undone: {},
+    marks: {},
     rests_on: [],
   };
   for (const { id, kind } of held.filter((each) => each.id === each.of)) {
@@ -45,6 +46,7 @@ function answerOf(events: Iterable<Event>, seen: string[] = [], fitness = 4): Vi
     if (!act) view.questions!.push({ event_id: id, text: id, status: "approved", votes: 0 });
     else if (seen.includes(id)) view.undone[id] = act.id;
     const mark = lastMark?.id ?? id;
+    if (!deletion && seen.includes(id)) view.marks![id] = { id: mark, order: mark };
     if (!deletion && mark > (view.decided ?? "")) [view.decided, view.rests_on] = [mark, [mark]];
   }
   return { ...view, questions: view.questions!.slice(0, 5) };
@@ -109,24 +111,32 @@ test("a screen leaves a gateway that has neighbours but no way home", async (con
   await close();
 });
 
-test(
-  "a question that is put up shows, though a host that is cut off had set it aside",
-  { todo: "xf2: a host names the mark that undid an item, but not its order" },
-  async (context) => {
+for (const [story, deeds, isShown] of [
+  ["shows, though a host that is cut off had set it aside", ["2 aside", "0 up"], true],
+  ["goes, if a host that is cut off sets it aside later", ["0 up", "2 aside"], false],
+  ["goes by the latest of three hosts' marks", ["1 aside", "0 up", "2 aside"], false],
+  ["stays off, if a host that is cut off had deleted it", ["2 delete", "0 up"], false],
+  ["stays off after a deletion and a mark", ["1 delete", "2 aside", "0 up"], false],
+] as const)
+  test(`a question that is put up ${story}`, async (context) => {
     const { hosts, watcher, pass, write, close } = venue(context);
     const question = write(0, "approve");
-    hosts[2]!.held = new Set(hosts[0]!.held);
+    for (const each of hosts) each.held = new Set(hosts[0]!.held);
+    hosts[1]!.fitness = hosts[2]!.fitness = 3;
     await pass(10_000);
-    write(2, "aside", question);
-    await pass(35_000);
-    write(0, "up", question);
-    await pass(40_000);
+    for (const deed of deeds) {
+      const [host, kind] = deed.split(" ");
+      write(Number(host), kind as Event["kind"], question);
+      await pass(35_000);
+      // What it has said must outlast it.
+      if (kind === "delete") hosts[Number(host)]!.isInReach = false;
+    }
 
-    const shown = watcher.view.value?.questions?.map(({ event_id }) => event_id);
+    const seen = new Set<boolean>();
+    await pass(20_000, () => seen.add(watcher.view.value!.questions!.length > 0));
     await close();
-    assert.deepEqual(shown, [question]);
-  },
-);
+    assert.deepEqual([...seen], [isShown]);
+  });
 
 for (let seed = 1; seed <= 20; seed++)
   test(`among hosts that are behind it shows each alarm, and nothing that it saw end (${seed})`, async (context) => {

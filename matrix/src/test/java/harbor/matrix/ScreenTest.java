@@ -105,6 +105,19 @@ class ScreenTest {
     assertThat(undone.path(second).asText()).isEqualTo(mark);
   }
 
+  @Test
+  void itGivesTheOrderOfEachLastMarkSoThatALaterOneCanOverruleAnotherHosts() {
+    String question = approve("❓ Why?");
+    String aside = olga.does(room, new Action.React(Ids.parseEvent(question), "🚫"));
+    JsonNode earlier = screen(link, question).path("marks").path(question);
+    String up = olga.does(room, new Action.React(Ids.parseEvent(question), "🎤"));
+    JsonNode later = screen(link, question).path("marks").path(question);
+
+    assertThat(earlier.path("id").asText()).isEqualTo(aside);
+    assertThat(later.path("id").asText()).isEqualTo(up);
+    assertThat(later.path("order").asText()).isGreaterThan(earlier.path("order").asText());
+  }
+
   private String approve(String text) {
     String question = olga.says(room, text);
     olga.does(room, new Action.React(Ids.parseEvent(question), "🆗"));

@@ -162,7 +162,7 @@ final class ScreenApi {
     if (stage == null) return false;
     json.put("room_id", Ids.room(room.id()));
     json.setAll(new StageJson(stage, chairs, cache.names()).forScreen());
-    ScreenJson.addDropped(json, stage, link.seen());
+    ScreenJson.addMarks(json, stage, link.seen());
     OrderKey decision = stage.lastDecision();
     if (decision == null) return true;
     json.put("decided", PageTokens.orderKey(decision));

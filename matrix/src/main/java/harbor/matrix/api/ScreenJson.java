@@ -60,14 +60,18 @@ final class ScreenJson {
     return alarm.put("order", PageTokens.orderKey(write.key()));
   }
 
-  /** The questions and polls among {@code seen} that a chair's mark has taken off the screen. */
-  static void addDropped(ObjectNode json, Stage stage, List<EventId> seen) {
+  /** The last mark of each question and poll among {@code seen}, which may have taken it off. */
+  static void addMarks(ObjectNode json, Stage stage, List<EventId> seen) {
     List<StageItem> items = new ArrayList<>(stage.questions());
     items.addAll(stage.polls());
     for (StageItem each : items) {
       Mark mark = each.mark();
-      if (mark != null && !mark.status().isOnScreen() && seen.contains(each.id()))
-        putUndone(json, each.id(), mark.reaction().id());
+      if (mark == null || !seen.contains(each.id())) continue;
+      json.withObjectProperty("marks")
+          .putObject(Ids.event(each.id()))
+          .put("id", Ids.event(mark.reaction().id()))
+          .put("order", PageTokens.orderKey(mark.reaction().order()));
+      if (!mark.status().isOnScreen()) putUndone(json, each.id(), mark.reaction().id());
     }
   }
 
