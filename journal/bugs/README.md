@@ -764,13 +764,16 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [xd3](xd3-a-folder-written-back-passes-for-whole.md) | A data folder that was copied back in place passed for whole | fixed. It was a regression of the fix for [KC2](kc2-a-power-cut-passes-for-an-old-copy.md) | `StoreAgeTest.norDoMarksThatWereOverwrittenWithTheirCopy`, and the three cases after it | An empty file in `keys/`, which is renamed at most once a second while events come. A program that copies a running node's folder can find that name gone |
 | [xd4](xd4-an-upgraded-home-knows-no-gateways.md) | An upgraded or restored server knew no gateways once it lost its store | fixed. It was a gap in the fix for [se8](se8-a-phone-makes-a-lost-home-whole.md) | `KnownServersTest` | A server reads every enrolment once, at its first start with new or upgraded marks. One more record in `keys/order` |
 | [xe1](xe1-a-banned-member-rewrites-his-message.md) | A banned member could change what his message says | fixed for honest clients | `UnwitnessedTalkTest.whoeverIsOutCanDeleteHisOwnTalkAndDoNothingElse` | None |
-| [xe2](xe2-a-post-waits-for-others-invitations.md) | A post in a room by invitation waits for other people's invitations | open | None yet | None yet |
-| [xe3](xe3-a-deletion-waits-behind-a-reply.md) | An organiser's deletion did nothing in a cut-off hall while her own last message waited there | fixed | `BrowserKeyTest.aDeletionWaitsBehindNoMessage` | A message that follows such a deletion can again show before the one that waits |
+| [xe2](xe2-a-post-waits-for-others-invitations.md) | A post in a room by invitation waits for other people's invitations | fixed | `BrowserKeyTest.aPostInAClosedRoomWaitsForNobodysInvitation` | A browser that posts while an invitation is not yet at home fetches that inviter's earlier acts in the room, once |
+| [xe3](xe3-a-deletion-waits-behind-a-reply.md) | An organiser's deletion did nothing in a cut-off hall while her own last message waited there | fixed | `BrowserKeyTest.aDeletionWaitsBehindNoMessage` | It caused xh4 |
 | [xe4](xe4-a-lost-badge-stalls-on-a-thin-line.md) | A lost badge's earlier talk stops coming home on a very thin line | open | None yet | None yet |
 | [xf1](xf1-a-second-join-opens-what-she-has-read.md) | A copy of a badge opened what her own device was given, by repeating the join | fixed | `OwedKeysTest` | If a writer beyond a split grants an invitee's other device the key after she has joined, and that joiner is then lost, a second joiner is not given it |
-| [xf2](xf2-an-earlier-drop-hides-a-later-decision.md) | An earlier "Set aside" at a gateway that is cut off keeps a later "Put up" off the screen | open | `watcher.test.ts`, marked `todo` | None yet |
-| [xf3](xf3-a-withdrawal-appoints.md) | A speaker's withdrawal with no appointment makes her earlier marks count | open | None yet | None yet |
+| [xf2](xf2-an-earlier-drop-hides-a-later-decision.md) | An earlier "Set aside" at a gateway that is cut off keeps a later "Put up" off the screen | fixed | `watcher.test.ts`, "a question that is put up"; `ScreenTest.itGivesTheOrderOfEachLastMarkSoThatALaterOneCanOverruleAnotherHosts` | About 170 bytes in a screen's answer for each question and poll that it asks about |
+| [xf3](xf3-a-withdrawal-appoints.md) | A speaker's withdrawal with no appointment makes her earlier marks count | fixed | `StageTest.aWithdrawalWithNoAppointmentMakesNobodyASpeaker` | None |
 | [xg1](xg1-phones-fall-behind-under-jitter.md) | On a Wi-Fi without multicast and with seconds of jitter, a phone or two fall minutes behind | open | `UnevenLinksTest.soItDoesUnderSecondsOfJitter`, expected to fail. `underSecondsOfJitterAllViewsAreEqualInTheEnd` holds that nothing is lost | None yet |
 | [xg2](xg2-gates-that-passed-by-their-seed.md) | Four gates miss their limits on a few seeds in a hundred | open | Four gates, each with a known miss | None yet |
 | [xg3](xg3-summit-on-connections-is-slower.md) | A summit on connections alone has become slower, and refuses more joins | open | `SummitRadiosIT.connectionsAloneLoseNothingAndKeepTheOrder`, which fails | None yet |
+| [xh1](xh1-a-second-writer-gives-a-copy-the-key.md) | A second writer of a split gave a copy of a badge the key | fixed | `OwedKeysTest.norDoesASecondWriterUnderAnEpochThatOverlookedHer` | That of xf1 |
+| [xh2](xh2-a-stay-ends-at-its-later-end.md) | A stay that a split had ended twice was read up to the later end | fixed | `FormerMemberTest.herStayEndsAtTheFirstOfTwoEndsInASplit`, `soItDoesAtALeaveThatComesAfterTheKickWhichWithdrawsIt` | A former member's first reading of a room reads the events about her |
+| [xh4](xh4-a-deletion-lets-a-message-overtake.md) | A deletion let a browser's next message overtake one that waited | fixed | `BrowserKeyTest.whatDoesNotWaitLetsNoMessageOvertake`, `roaming.test.ts` | A reaction can count before its author's earlier message shows |
 | [xh1 to xh4](xh1-gaps-in-three-fixes.md) | Gaps in the fixes of xf1, xa1, xd3 and xe3, by reading | open | None yet | None yet |

@@ -17,4 +17,4 @@ It showed on real processes in two runs of two, and not with the trigger left ou
 
 **What failed.** That alone left the leak when the moderator had not heard of the leave, since the ban then withdraws it. So `RoomView.endOfStay` also ends the stay at a withdrawn leave. Taking simply the subject's last join before the ban was weighed and dropped: a stale join from before a kick would open the room again.
 
-**Not checked.** A kick whose author had not heard of the leave. By reading, the stay still ends at that kick.
+[xh2](xh2-a-stay-ends-at-its-later-end.md) has the other ways in which a split ends a stay twice.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Found by:** an outside test of the fix of KC17
 - **Test:** `BrowserKeyTest.aDeletionWaitsBehindNoMessage`
-- **Cost:** a message that follows such a deletion can again show before the one that waits
+- **Cost:** it caused [xh4](xh4-a-deletion-lets-a-message-overtake.md)
 
 **How it showed.** She answered a message in one hall, walked to a cut-off one that could not place that answer, and deleted abuse there. Everybody in that hall went on reading it.
 
@@ -11,4 +11,4 @@
 
 **Fix.** A deletion and a `KEEP` are drafted as before that fix.
 
-**What is left.** Votes and a chair's marks still wait behind her message.
+Since the fix of xh4, votes and a chair's marks do not wait either.

@@ -112,6 +112,7 @@ export class Gateway {
   readonly notBefores: number[] = [];
   /** For each, whether it held the talk that the request named as its previous. */
   readonly heldPrevious: boolean[] = [];
+  readonly namedPrevious: string[] = [];
 
   constructor(private readonly name: string) {}
 
@@ -189,7 +190,9 @@ export class Gateway {
     if (!/^[0-9]{1,18}$/.test(asked)) return [400, { errcode: "M_INVALID_PARAM" }];
     const notBefore = Number(asked);
     this.notBefores.push(notBefore);
-    this.heldPrevious.push(this.uploaded.has(searchParams.get("chat.harbor.previous")!.slice(1)));
+    const previous = searchParams.get("chat.harbor.previous")!;
+    this.namedPrevious.push(previous);
+    this.heldPrevious.push(this.uploaded.has(previous.slice(1)));
     const now = searchParams.has("chat.harbor.at") ? 0 : this.now();
     const time = Math.min(Math.max(notBefore, now), this.timeMax);
     const target = request["m.relates_to"]?.["m.in_reply_to"]?.event_id;

@@ -12,7 +12,7 @@ import { Signer } from "../../../main/ts/chat/roaming/Signer";
 import { fromBase64 } from "../../../main/ts/chat/roaming/signing";
 import { Refusal } from "../../../main/ts/common/api";
 import { ANA, eventAt, memoryStorage, memoryTable, roomSync, settle } from "./fakes";
-import { bytesOf, DEVICE, eventIdOf, Gateway, KIND, ROOM, WEST } from "./gateway";
+import { bytesOf, DEVICE, eventIdOf, type Fields, Gateway, KIND, ROOM, WEST } from "./gateway";
 
 /** Two gateways and one browser, in virtual time. */
 function venue(context: TestContext) {
@@ -246,6 +246,25 @@ test("a draft is asked for after the last talk, which the host is given if anoth
   assert.deepEqual(east.heldPrevious, [true]);
   assert.deepEqual(east.shownTexts(), ["one", "two"]);
 });
+
+for (const [what, kind] of [
+  ["reaction or key share", 14],
+  ["deletion", 15],
+] as const)
+  test(`a draft is asked for after the last message, and not after a later ${what}`, async (context) => {
+    const { east, log, openTab, pass } = venue(context);
+    const tab = openTab();
+    await pass(500);
+    const signed = (fields: Fields) =>
+      tab.hosts.signer.signed(fromBase64(bytesOf(fields)), ROOM, fields.time!);
+    const message = signed({ body: "one", time: 1 });
+    await log.events.put([message, signed({ kind, body: "+", time: 2, target: ROOM })]);
+
+    tab.say("two");
+    await pass(500);
+
+    assert.deepEqual(east.namedPrevious, [message.eventId]);
+  });
 
 test("with every host down the page keeps trying, and takes the first that is back", async (context) => {
   const { east, west, openTab, pass } = venue(context);

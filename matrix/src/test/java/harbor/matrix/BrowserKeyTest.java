@@ -21,6 +21,7 @@ import harbor.room.event.PowerLevels;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
+import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -212,6 +213,34 @@ class BrowserKeyTest {
     assertThat(needsOf(react(client, room, tip), client)).contains(tip).hasSizeLessThan(70);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 3", "100, 100", "100, 98", "400, 398", "100, 0"})
+  void aPostInAClosedRoomWaitsForNobodysInvitation(int invited, int atHome) {
+    Attendee cy = new Attendee(19, "Cy");
+    String room = cy.creates(JoinRule.INVITE);
+    cy.does(room, new Action.Invite(ana.user()));
+    cy.tells(east);
+    Client atEast = logIn(east, ana);
+    confirm(atEast, atEast.call("POST", "/join/" + room, "{}").json(), ana).ok();
+    west.receive(east.eventsIn(room));
+    List<String> invitations = new ArrayList<>();
+    for (int i = 0; i < invited; i++) {
+      invitations.add(cy.does(room, new Action.Invite(new UserId(100 + i))));
+      if (i % 3 == 0) cy.does(room, new Action.Configure("topic", "take " + i));
+    }
+    cy.tells(east);
+    if (atHome > 0) acknowledge(east, List.of(Ids.parseEvent(invitations.get(atHome - 1))));
+    JsonNode post = draft(atEast, room, "hello", 0);
+    Client atWest = logIn(west, ana);
+
+    carry(post, atEast, atWest);
+
+    assertThat(upload(atWest, post, ana).path("verdict").asText()).isEqualTo("accepted");
+    // An invitation that could still be lost goes with the post, and no other costs it a byte.
+    if (atHome < invited) assertThat(needsOf(post, atEast)).containsAll(invitations);
+    else assertThat(needsOf(post, atEast)).doesNotContainAnyElementsOf(invitations);
+  }
+
   @Test
   void theManyTipsOfABanDoNotCrowdOutWhatItWaitsFor() {
     Client client = logIn(east, ana);
@@ -384,6 +413,40 @@ class BrowserKeyTest {
 
     assertThat(upload(atWest, deletion, ana).path("verdict").asText()).isEqualTo("accepted");
     assertThat(atWest.texts(room)).doesNotContain("abuse");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "redact, message", "redact, nothing", "redact, other",
+    "react, message", "react, nothing", "react, other"
+  })
+  void whatDoesNotWaitLetsNoMessageOvertake(String deed, String named) {
+    Client atEast = logIn(east, ana);
+    String room = createRoom(atEast);
+    String first = upload(atEast, draft(atEast, room, "first", 0), ana).path("event_id").asText();
+    west.receive(east.eventsIn(room));
+    upload(atEast, draft(atEast, room, "one", 0), ana);
+    JsonNode two = draft(atEast, room, "two", 0);
+    upload(atEast, two, ana);
+    Client atWest = logIn(west, ana);
+    String message = upload(atWest, two, ana).path("event_id").asText();
+    String after = "/t?chat.harbor.not_before=" + (two.path("time").asLong() + 1);
+    String reaction = "{'m.relates_to': {'event_id': '" + first + "', 'key': '+'}}";
+    JsonNode other =
+        deed.equals("redact")
+            ? atWest.call("PUT", "/rooms/" + room + "/redact/" + first + after, "{}").json()
+            : atWest.call("PUT", "/rooms/" + room + "/send/m.reaction" + after, reaction).json();
+    JsonNode outcome = upload(atWest, other, ana);
+    assertThat(outcome.path("verdict").asText()).isEqualTo("accepted");
+
+    String last = named.equals("message") ? message : outcome.path("event_id").asText();
+    String query = named.equals("nothing") ? "" : "&chat.harbor.previous=" + last;
+    JsonNode three = draftAfter(atWest, room, other, query);
+
+    assertThat(upload(atWest, three, ana).path("verdict").asText()).isEqualTo("waiting");
+    assertThat(atWest.texts(room)).doesNotContain("two", "three");
+    west.receive(east.eventsIn(room));
+    assertThat(atWest.texts(room)).endsWith("one", "two", "three");
   }
 
   @Test

@@ -1,14 +1,18 @@
 package harbor.matrix;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.matrix.view.Ids;
 import harbor.room.Action;
 import harbor.room.event.JoinRule;
+import harbor.room.event.PowerLevels;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ana has been kicked from a private room, and reads it as it was then. */
@@ -97,6 +101,60 @@ class FormerMemberTest {
     phone.restart();
     assertThat(ana.texts(club)).containsExactly("the password is daisy");
     assertThat(ana.get("/sync?since=" + since).toString()).doesNotContain("tulip");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"kick, kick", "kick, ban", "ban, kick", "ban, ban", "leave, kick"})
+  void herStayEndsAtTheFirstOfTwoEndsInASplit(String first, String second) {
+    String club = ben.creates(JoinRule.INVITE);
+    Attendee cleo = new Attendee(3, "Cleo");
+    ben.does(club, new Action.Invite(cleo.user()));
+    cleo.hears(ben);
+    cleo.does(club, new Action.Join());
+    ben.hears(cleo);
+    ben.does(club, new Action.SetPower(PowerLevels.USUAL.with(cleo.user(), 50)));
+    joins(club);
+    ben.says(club, "the password is daisy");
+    cleo.hears(ben);
+    ben.tells(phone);
+    String since = ana.get("/sync").path("next_batch").asText();
+    Map<String, Action> ends =
+        Map.of("kick", new Action.Kick(phone.user()), "ban", new Action.Ban(phone.user()));
+    cleo.setClock(System.currentTimeMillis() + 5_000);
+    if (first.equals("leave")) ana.post("/rooms/" + club + "/leave", "{}");
+    else cleo.does(club, requireNonNull(ends.get(first)));
+    ben.setClock(System.currentTimeMillis() + 10_000);
+    ben.says(club, "it is tulip now");
+    ben.does(club, requireNonNull(ends.get(second)));
+    ben.hears(cleo);
+    for (int bans = 0; bans < 2 && ben.may(club, new Action.Unban(phone.user())); bans++)
+      ben.does(club, new Action.Unban(phone.user()));
+    ben.tells(phone);
+
+    assertThat(ana.texts(club)).containsExactly("the password is daisy");
+    assertThat(ana.get("/sync?since=" + since).toString()).doesNotContain("tulip");
+    phone.restart();
+    assertThat(ana.texts(club)).containsExactly("the password is daisy");
+  }
+
+  @Test
+  void soItDoesAtALeaveThatComesAfterTheKickWhichWithdrawsIt() {
+    String club = ben.creates(JoinRule.INVITE);
+    joins(club);
+    ben.says(club, "the password is daisy");
+    Attendee herLaptop = new Attendee(17, "Ana");
+    herLaptop.hears(ben);
+    herLaptop.setClock(System.currentTimeMillis() + 5_000);
+    herLaptop.does(club, new Action.Leave());
+    ben.setClock(System.currentTimeMillis() + 10_000);
+    ben.says(club, "it is tulip now");
+    ben.does(club, new Action.Kick(phone.user()));
+    ben.tells(phone);
+    assertThat(ana.texts(club)).hasSize(2);
+
+    herLaptop.tells(phone);
+
+    assertThat(ana.texts(club)).containsExactly("the password is daisy");
   }
 
   @Test

@@ -267,6 +267,15 @@ class StageTest {
         .isGreaterThan(reader.event(room, closing).at("/unsigned/chat.harbor.order").asText());
   }
 
+  @Test
+  void aWithdrawalWithNoAppointmentMakesNobodyASpeaker() {
+    east.reacts(ana, east.says(ana, "❓ Mine"), "🆗");
+
+    east.does(olga, new Action.Configure("speaker.." + ana.id(), ""));
+
+    assertThat(east.projected()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"moderator", "speaker", "everyone"})
   void onlyWhatSheDidWithinATermCounts(String office) {

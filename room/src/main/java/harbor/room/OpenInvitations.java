@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,16 +29,21 @@ final class OpenInvitations {
    * The last of each inviting device, since that needs its earlier ones.
    *
    * @param previous the talk that the post links to. What that chain names is left out
+   * @param isSafe whether an invitation will reach its invitee whatever becomes of the post
    */
   static List<EventId> toNameAt(
-      long time, @Nullable Placed previous, RoomState state, EventStore store) {
+      long time,
+      @Nullable Placed previous,
+      RoomState state,
+      EventStore store,
+      Predicate<Placed> isSafe) {
     if (state.joinRule() != JoinRule.INVITE) return List.of();
     Map<DeviceId, Placed> last = new LinkedHashMap<>();
     for (Member each : state.roster().members())
       if (each.membership() == Membership.INVITED && each.since().time() < time)
         last.merge(each.since().roomEvent().device(), each.since(), OpenInvitations::later);
     List<EventId> unnamed = new ArrayList<>();
-    for (Placed each : last.values()) unnamed.add(each.id());
+    for (Placed each : last.values()) if (!isSafe.test(each)) unnamed.add(each.id());
     Placed talk = previous;
     for (int step = 0; talk != null && step < STEPS_BACK_MAX && !unnamed.isEmpty(); step++) {
       unnamed.removeAll(talk.roomEvent().citations().after());

@@ -100,7 +100,7 @@ export class Signer {
       );
     const kept = await this.log.placeOf(name);
     const place: Place = kept ? placeAt(kept, events) : { notBefore };
-    const last = lastTalkBefore(place, intent.room!, events);
+    const last = lastMessageBefore(place, intent.room!, events);
     if (last) await this.uploader.ensureGiven(send, last);
     place.previous = last?.eventId;
     return { event_id: (await this.writeOnce(send, ask, intent, name, place)).eventId } as T;
@@ -232,11 +232,15 @@ export class Signer {
   }
 }
 
-function lastTalkBefore({ at = Infinity }: Place, room: string, events: Signed[]) {
+/** Deletions, reactions and keys wait behind no message, so they may be shown while it is not. */
+function lastMessageBefore({ at = Infinity }: Place, room: string, events: Signed[]) {
   return events
     .filter((each) => each.room === room && each.time < at && each.upload && isInOrder(each))
     .sort((a, b) => b.time - a.time)
-    .find((each) => chainOf(draftOf(each)) === "talk");
+    .find((each) => {
+      const draft = draftOf(each);
+      return chainOf(draft) === "talk" && ["message", "edit"].includes(draft.kind);
+    });
 }
 
 /**

@@ -8,7 +8,7 @@ export interface Place {
   notBefore: number;
   /** For one that was written before others that are signed already: the time kept for it. */
   at?: number;
-  /** The id of the user's talk that it is to follow, even if the host cannot place that yet. */
+  /** The id of the user's message that it is to follow, even if the host cannot place that yet. */
   previous?: string;
 }
 

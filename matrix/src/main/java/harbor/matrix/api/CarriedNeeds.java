@@ -33,12 +33,18 @@ import java.util.stream.Collectors;
  *
  * <p>It is given every need that the home server is not known to hold, since the nodes that have
  * those may all be lost. Of the other needs it is given only the nearest, which is mostly enough
- * for its event to show at once on the far side of a split.
+ * for its event to show at once on the far side of a split. The exception is an invitation that a
+ * post names: that needs all its inviter's earlier acts, so those are given wherever they are.
  *
  * @param events with their devices' enrolments
  * @param more the needs that the browser must still ask for, unless it has them
  */
-record CarriedNeeds(List<Event> events, List<EventId> more) {
+record CarriedNeeds(List<Event> events, List<Rest> more) {
+  /**
+   * @param isWhole whether it is given with all that it needs, even if that is at home
+   */
+  record Rest(EventId id, boolean isWhole) {}
+
   static final int PAGE_EVENTS = 64;
   private static final int LATER_PAGE_EVENTS = 256;
   private static final int PAGE_BYTES = 48 << 10;
@@ -55,13 +61,26 @@ record CarriedNeeds(List<Event> events, List<EventId> more) {
     List<EventId> spared = new ArrayList<>(draft.needs());
     spared.addAll(draft.cut().talkTips());
     if (draft.body() instanceof Body.Keep keep) spared.addAll(keep.talk());
-    return walk(replica, draft.device(), draft.blockingNeeds(), spared, nearest, PAGE_EVENTS);
+    Set<EventId> whole = new HashSet<>();
+    if (draft.kind().isPost())
+      for (EventId id : draft.citations().after()) {
+        Placed named = replica.history().placed(id);
+        if (named != null && named.kind() == Kind.INVITE) whole.add(id);
+      }
+    return walk(
+        replica, draft.device(), draft.blockingNeeds(), spared, whole, nearest, PAGE_EVENTS);
   }
 
   static CarriedNeeds ofInvitations(Replica replica, DeviceId browser, List<EventId> latestFirst) {
     int recent = Math.min(latestFirst.size(), NEAREST_WHILE_ONLINE);
     return walk(
-        replica, browser, latestFirst.subList(0, recent), latestFirst, PAGE_EVENTS, PAGE_EVENTS);
+        replica,
+        browser,
+        latestFirst.subList(0, recent),
+        latestFirst,
+        new HashSet<>(),
+        PAGE_EVENTS,
+        PAGE_EVENTS);
   }
 
   /**
@@ -86,20 +105,35 @@ record CarriedNeeds(List<Event> events, List<EventId> more) {
   }
 
   /** The page that goes on from some of an earlier page's {@link #more}. */
-  static CarriedNeeds from(Replica replica, DeviceId browser, List<EventId> more) {
-    return walk(replica, browser, more, List.of(), 0, LATER_PAGE_EVENTS);
+  static CarriedNeeds from(Replica replica, DeviceId browser, List<Rest> more) {
+    List<EventId> ids = new ArrayList<>();
+    Set<EventId> whole = new HashSet<>();
+    for (Rest each : more) {
+      ids.add(each.id());
+      if (each.isWhole()) whole.add(each.id());
+    }
+    return walk(replica, browser, ids, List.of(), whole, 0, LATER_PAGE_EVENTS);
   }
 
+  /** Whether it is at home and on a second node, with all that it needs. */
+  static boolean isSafe(Replica replica, Placed placed) {
+    return !replica.isUnderway(placed.id()) && replica.isAtHome(placed, true);
+  }
+
+  /**
+   * @param whole see {@link Rest#isWhole}. Their needs are added to it
+   */
   private static CarriedNeeds walk(
       Replica replica,
       DeviceId browser,
       List<EventId> first,
       List<EventId> last,
+      Set<EventId> whole,
       int nearest,
       int eventsMax) {
     History history = replica.history();
     List<Event> events = new ArrayList<>();
-    List<EventId> more = new ArrayList<>();
+    List<Rest> more = new ArrayList<>();
     Set<DeviceId> devices = new HashSet<>();
     Set<EventId> met = new HashSet<>(first);
     ArrayDeque<EventId> open =
@@ -114,7 +148,8 @@ record CarriedNeeds(List<Event> events, List<EventId> more) {
       EventId id = open.poll();
       if (id == null) return new CarriedNeeds(events, more);
       if (read >= eventsMax || bytes >= PAGE_BYTES) {
-        if (!atHome.contains(id) || replica.isUnderway(id)) more.add(id);
+        if (whole.contains(id) || !atHome.contains(id) || replica.isUnderway(id))
+          more.add(new Rest(id, whole.contains(id)));
         continue;
       }
       read++;
@@ -125,12 +160,14 @@ record CarriedNeeds(List<Event> events, List<EventId> more) {
       boolean isAtRisk =
           replica.isUnderway(id)
               || !(atHome.contains(id) || replica.isAtHome(placed, !passed.contains(id)));
-      if (!isAtRisk && read > nearest) continue;
+      if (!isAtRisk && read > nearest && !whole.contains(id)) continue;
       if (!mayCarry(replica, browser.user(), placed, isAtRisk)) continue;
       if (devices.add(event.device())) events.addAll(history.enrolments(event.device()));
       events.add(event);
       bytes += event.bytes().length;
       List<EventId> needs = needsAndLink(history, placed);
+      // One that was met on another way must be read again.
+      if (whole.contains(id)) for (EventId need : needs) if (whole.add(need)) met.remove(need);
       if (!isAtRisk) atHome.addAll(needs);
       else if (placed.previous() != null) passed.add(placed.previous());
       for (EventId need : needs) if (met.add(need)) open.add(need);
@@ -165,12 +202,12 @@ record CarriedNeeds(List<Event> events, List<EventId> more) {
     return false;
   }
 
-  ObjectNode toJson(Function<EventId, String> cursorOf) {
+  ObjectNode toJson(Function<Rest, String> cursorOf) {
     ObjectNode json = Json.object();
     ArrayNode needs = json.putArray("needs");
     for (Event event : events) needs.add(Secrets.text(event.bytes()));
     ArrayNode ids = json.putArray("more_needs");
-    for (EventId id : more) ids.add(cursorOf.apply(id));
+    for (Rest each : more) ids.add(cursorOf.apply(each));
     return json;
   }
 }

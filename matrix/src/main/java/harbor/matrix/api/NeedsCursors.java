@@ -17,16 +17,19 @@ final class NeedsCursors {
 
   private final byte[] key = Secrets.draw(32);
 
-  String of(DeviceId browser, EventId id) {
-    String name = Ids.event(id);
-    byte[] tag = Secrets.derive(key, (browser + name).getBytes(UTF_8));
+  String of(DeviceId browser, CarriedNeeds.Rest rest) {
+    String name = Ids.event(rest.id());
+    byte[] tag = Secrets.derive(key, (browser + name + rest.isWhole()).getBytes(UTF_8));
     return name + "." + Secrets.text(Arrays.copyOf(tag, TAG_BYTES));
   }
 
-  EventId open(DeviceId browser, String cursor) {
+  CarriedNeeds.Rest open(DeviceId browser, String cursor) {
     EventId id = Ids.parseEvent(cursor.replaceFirst("\\..*", ""));
+    for (boolean isWhole : new boolean[] {false, true}) {
+      CarriedNeeds.Rest rest = new CarriedNeeds.Rest(id, isWhole);
+      if (Secrets.same(cursor, of(browser, rest))) return rest;
+    }
     // It may be from before a restart, and the browser must then ask for a new draft.
-    if (!Secrets.same(cursor, of(browser, id))) throw SigningApi.interrupted();
-    return id;
+    throw SigningApi.interrupted();
   }
 }

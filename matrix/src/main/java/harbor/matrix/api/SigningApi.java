@@ -44,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +128,7 @@ final class SigningApi {
     DeviceId browser = exchange.session().device().id();
     List<String> asked = exchange.call().body().texts("ids");
     if (asked.size() > CarriedNeeds.PAGE_EVENTS) throw MatrixError.tooLarge("Ask for fewer.");
-    List<EventId> ids =
+    List<CarriedNeeds.Rest> ids =
         asked.stream().map(each -> cursors.open(browser, each)).collect(Collectors.toList());
     return exchange.read(
         replica -> CarriedNeeds.from(replica, browser, ids),
@@ -425,31 +426,33 @@ final class SigningApi {
     private CompletableFuture<Drafted> draft(Request request, List<EventId> tips) {
       CompletableFuture<Placed> composed = new CompletableFuture<>();
       CompletableFuture<Replica> asked = new CompletableFuture<>();
-      EventId last = lastTalkOf(request);
+      // Only the browser knows which of its waiting messages it has given up.
+      String previous = call.query(PREVIOUS);
+      boolean followsNone = "none".equals(previous);
+      EventId named = previous == null || followsNone ? null : Ids.parseEvent(previous);
       CompletableFuture<Drafted> drafted =
           composed.thenCombine(
               asked,
               (placed, replica) -> {
-                RoomEvent event =
-                    WaitingTalk.linked(placed, last, request.author(), replica.history());
+                History history = replica.history();
+                Device author = request.author();
+                Event last =
+                    followsNone
+                        ? null
+                        : waitingTalk.lastOf(author.id(), request.room(), named, history);
+                RoomEvent event = WaitingTalk.linked(placed, last, author, history);
                 return new Drafted(event, placed.time(), CarriedNeeds.ofDraft(replica, event));
               });
       Fields body = call.body();
       EventId share = body.has(SHARE) ? Ids.parseEvent(body.text(SHARE)) : null;
-      DraftTerms terms = new DraftTerms(notBefore, isExact, tips, share);
       node.tell(
           replica -> {
             asked.complete(replica);
+            Predicate<Placed> isSafe = each -> CarriedNeeds.isSafe(replica, each);
+            DraftTerms terms = new DraftTerms(notBefore, isExact, tips, share, isSafe);
             replica.draft(request, terms, composed);
           });
       return drafted;
-    }
-
-    /** Only the browser knows which of its waiting events it has given up. */
-    private @Nullable EventId lastTalkOf(Request request) {
-      String named = call.query(PREVIOUS);
-      if (named == null) return waitingTalk.lastOf(request.author().id(), request.room());
-      return named.equals("none") ? null : Ids.parseEvent(named);
     }
 
     /** Completes with the event as the browser has signed it. */

@@ -49,7 +49,8 @@ public record Chairs(History history, Room room, String talk) {
   }
 
   private boolean wasSpeaker(UserId user, OrderKey event) {
-    Map.Entry<OrderKey, Office> last = Terms.ofSpeaker(room, speakerKeyOf(user)).floorEntry(event);
+    Map.Entry<OrderKey, Office> last =
+        Terms.ofSpeaker(room, speakerKeyOf(user), history).floorEntry(event);
     return last != null && last.getValue() == Office.HELD;
   }
 

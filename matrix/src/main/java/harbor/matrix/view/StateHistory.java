@@ -7,46 +7,44 @@ import harbor.room.event.Kind;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import harbor.sync.time.BoundedMap;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Which state event each one replaced. On the node's thread. */
 final class StateHistory {
+  private static final int SUBJECTS_KEPT = 4_096;
+
   /**
    * A setting does not name the one that it replaces, so they are indexed: by room, by key, in
    * order.
    */
   private final Map<EventId, Map<String, NavigableSet<OrderKey>>> settings = new HashMap<>();
 
-  /** Each user's joins and leaves, in order. Only for the rooms in which a ban has been read. */
-  private final Map<EventId, Map<UserId, NavigableMap<OrderKey, OwnAct>>> ownActs = new HashMap<>();
+  private record Subject(EventId room, UserId user) {}
 
-  private record OwnAct(EventId id, @Nullable EventId replaces) {}
+  /** What was done to a user's membership of a room, in order and whatever the verdicts. */
+  private final Map<Subject, List<Placed>> memberships = new BoundedMap<>(SUBJECTS_KEPT);
 
   /** For each state event of a room that is open. */
   void note(Placed placed) {
     Map<String, NavigableSet<OrderKey>> byKey = settings.get(placed.room());
     if (byKey != null) index(placed, byKey);
-    Map<UserId, NavigableMap<OrderKey, OwnAct>> byUser = ownActs.get(placed.room());
-    if (byUser != null) indexOwnAct(placed, byUser);
+    UserId subject = placed.subject();
+    if (subject != null) memberships.remove(new Subject(placed.room(), subject));
   }
 
-  private static void indexOwnAct(
-      Placed placed, Map<UserId, NavigableMap<OrderKey, OwnAct>> byUser) {
-    if (placed.kind() == Kind.JOIN || placed.kind() == Kind.LEAVE) {
-      byUser
-          .computeIfAbsent(placed.roomEvent().sender(), user -> new TreeMap<>())
-          .put(placed.key(), new OwnAct(placed.id(), placed.membership()));
-    }
+  List<Placed> membershipsOf(UserId user, EventId room, History history) {
+    return memberships.computeIfAbsent(
+        new Subject(room, user), unread -> history.stateEventsAbout(user, room));
   }
 
   private static void index(Placed placed, Map<String, NavigableSet<OrderKey>> byKey) {
@@ -89,18 +87,12 @@ final class StateHistory {
    * them. It replaces the last of those that follow from its prior and are ordered before it.
    */
   private @Nullable EventId idReplacedByBan(Placed ban, Body.SetMembership body, History history) {
-    Map<UserId, NavigableMap<OrderKey, OwnAct>> byUser = ownActs.get(ban.room());
-    if (byUser == null) {
-      byUser = new HashMap<>();
-      for (Placed each : history.stateEvents(ban.room())) indexOwnAct(each, byUser);
-      ownActs.put(ban.room(), byUser);
-    }
-    NavigableMap<OrderKey, OwnAct> acts =
-        byUser.getOrDefault(body.subject(), Collections.emptyNavigableMap());
     EventId last = body.prior();
     Set<EventId> reached = new HashSet<>();
-    for (OwnAct act : acts.headMap(ban.key()).values()) {
-      EventId replaces = act.replaces();
+    for (Placed act : membershipsOf(body.subject(), ban.room(), history)) {
+      if (act.key().compareTo(ban.key()) >= 0) break;
+      if (act.kind() != Kind.JOIN && act.kind() != Kind.LEAVE) continue;
+      EventId replaces = act.membership();
       if (!Objects.equals(replaces, body.prior()) && !reached.contains(replaces)) continue;
       reached.add(act.id());
       if (!history.isVoid(act.id())) last = act.id();

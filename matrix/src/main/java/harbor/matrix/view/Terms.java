@@ -1,5 +1,6 @@
 package harbor.matrix.view;
 
+import harbor.room.History;
 import harbor.room.Room;
 import harbor.room.event.Body;
 import harbor.room.graph.OrderKey;
@@ -38,13 +39,14 @@ public record Terms(
   }
 
   /** A window can have a withdrawal without the appointment, which then lies somewhere before. */
-  public static NavigableMap<OrderKey, Office> ofSpeaker(Room room, String key) {
+  public static NavigableMap<OrderKey, Office> ofSpeaker(Room room, String key, History history) {
+    boolean hasGap = history.windows().containsKey(room.id());
     NavigableMap<OrderKey, Office> changes = new TreeMap<>();
     for (Placed write : room.writesUnder(key)) {
       Body.Setting setting = (Body.Setting) write.roomEvent().body();
       if (!setting.key().equals(key)) continue;
       boolean appoints = setting.value().equals("true");
-      if (changes.isEmpty() && !appoints) changes.put(room.creation().key(), Office.HELD);
+      if (hasGap && changes.isEmpty() && !appoints) changes.put(room.creation().key(), Office.HELD);
       changes.put(write.key(), appoints ? Office.HELD : Office.NOT_HELD);
     }
     return changes;

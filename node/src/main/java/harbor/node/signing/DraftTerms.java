@@ -1,7 +1,9 @@
 package harbor.node.signing;
 
 import harbor.room.event.EventId;
+import harbor.room.graph.Placed;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +15,16 @@ import org.jspecify.annotations.Nullable;
  *     its device: it was written before those, and could not be sent until now
  * @param tips events that its cut must name
  * @param share for a post that the browser will seal, the key share that it is to need
+ * @param isSafe the events that cannot be lost any more. A post does not name such an invitation,
+ *     which the browser's next host may lack
  */
 public record DraftTerms(
-    long notBefore, boolean isExact, List<EventId> tips, @Nullable EventId share) {
+    long notBefore,
+    boolean isExact,
+    List<EventId> tips,
+    @Nullable EventId share,
+    Predicate<Placed> isSafe) {
   public DraftTerms(long notBefore, boolean isExact, List<EventId> tips) {
-    this(notBefore, isExact, tips, null);
+    this(notBefore, isExact, tips, null, any -> false);
   }
 }

@@ -56,7 +56,14 @@ public record Drafting(
                       archive
                           .history()
                           .compose(
-                              request.author(), request.room(), action(), now, time, null, lists));
+                              request.author(),
+                              request.room(),
+                              action(),
+                              now,
+                              time,
+                              null,
+                              lists,
+                              terms.isSafe()));
       Placed usual = archive.history().placeOf(withTips(event));
       Placed placed =
           terms.isExact() && usual.kind().isPost()
