@@ -741,8 +741,8 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [xa1](xa1-an-unban-opens-talk-after-leaving.md) | A ban and an unban give someone who had left a private room all the talk since she left | fixed | `FormerMemberTest.aBanAndAnUnbanShowNothingFromAfterHerLeave` | A node indexes the joins and leaves of each room in which a ban is read |
 | [xa2](xa2-a-deleted-topic-comes-back.md) | A deleted topic comes back in the room's summary | fixed | `OrganiserTest.aDeletedTopicStaysHiddenWhenTheOneAfterItIsWithdrawn` | None |
 | [xa3](xa3-evidence-lacks-a-withdrawn-edit.md) | A report's evidence lacks the edits of a withdrawn message | fixed | `ReportTest.theEvidenceOfAWithdrawnMessageHasItsEditsAndIsOnlyForTheStaff` | None |
-| [xa4](xa4-an-organiser-is-banned-from-a-public-room.md) | An attendee bans an organiser from a public room, and that keeps her from reading it | open | `OrganiserTest.sheReadsAPublicRoomWhoseCreatorHasBannedHerBeforeSheJoined`, expected to fail | None |
-| [xa5](xa5-a-refused-write-joins-a-follower.md) | A follower's refused write signs her join | open | `UnkeptRoomTest.aFollowersRefusedWriteDoesNotMakeHerAMember`, expected to fail | None |
+| [xa4](xa4-an-organiser-is-banned-from-a-public-room.md) | An attendee bans an organiser from a public room, and that keeps her from reading it | partly fixed | `OrganiserTest.sheReadsAPublicRoomWhoseCreatorHasBannedHerBeforeSheJoined`, `aNodeThatKnowsHerSignsNoBanOfHerFromAPublicRoom` | None |
+| [xa5](xa5-a-refused-write-joins-a-follower.md) | A follower's refused write signs her join | partly fixed | `UnkeptRoomTest.aFollowersRefusedWriteDoesNotMakeHerAMember` | None |
 | [xa6](xa6-an-unban-takes-away-her-own-stay.md) | After a ban and an unban, a former member can read nothing of her own stay | fixed | `FormerMemberTest.aBanAndAnUnbanLeaveHerAllOfHerLastStay` | That of xa1 |
 | [xa7](xa7-a-repeated-join-clears-unread-mentions.md) | A repeated join clears a member's unread messages and mentions | fixed | `NotificationsTest.aRepeatedJoinClearsNoCountAndAJoinAfterALeaveDoes` | None |
 | [xb1](xb1-a-restart-drops-an-alarms-push.md) | A restart dropped an urgent announcement's push | partly fixed | `NotifierTest.anAlarmThatRunsAtARestartIsPushedAndTakenBackAndOneThatHadEndedIsNot` | A start pushes each running alarm of the last six hours again. Browsers drop the repeat |
@@ -750,7 +750,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [xb3](xb3-search-goes-by-a-stale-copy.md) | Search shows a deleted text, and misses the present one | open | None yet | None |
 | [xb4](xb4-a-room-vanishes-at-a-host-that-is-behind.md) | A whole room vanishes at a host that is behind | open | None yet | None |
 | [xb5](xb5-search-misses-what-the-page-shows.md) | Search gives "0 results" for a message that is on the screen | open | None yet | None |
-| [xb6](xb6-a-retried-push-ignores-a-block.md) | A push that is tried again ignores a block and a mute | open | `NotifierTest.aPushThatIsTriedAgainHeedsABlockThatCameMeanwhile`, expected to fail | None |
+| [xb6](xb6-a-retried-push-ignores-a-block.md) | A push that is tried again ignores a block and a mute | fixed | `NotifierTest.aPushThatIsTriedAgainHeedsABlockThatCameMeanwhile` | Each attempt reads the user's subscriptions and choices on the node's thread |
 | [xb7](xb7-an-earlier-decision-overtakes-a-later.md) | A chair's earlier decision overtook her later one | fixed | `outbox.test.ts`, "a decision whose target a host lacks" | None |
 | [xb8](xb8-a-past-room-keeps-deleted-talk.md) | A past room goes on showing what was deleted | open | None yet | None |
 | [xb9](xb9-a-killed-browser-forgets-a-removal.md) | A killed browser gave a key to someone whom it had seen removed | fixed | `readers.test.ts`, "a browser that has lost its shelf in a kill still leaves out whom it saw removed" | One IndexedDB read for each room at a load, and a write at each change of a sealed room's readers |

@@ -1,8 +1,8 @@
 # xa4. An attendee bans an organiser from a public room, and that keeps her from reading it
 
-- **Status:** open
+- **Status:** partly fixed
 - **Found by:** an outside test of the core
-- **Test:** `OrganiserTest.sheReadsAPublicRoomWhoseCreatorHasBannedHerBeforeSheJoined`, expected to fail
+- **Test:** `OrganiserTest.sheReadsAPublicRoomWhoseCreatorHasBannedHerBeforeSheJoined`, `aNodeThatKnowsHerSignsNoBanOfHerFromAPublicRoom`
 - **Cost:** none
 
 **What should hold.** Nobody can ban or demote an organiser in a public room.
@@ -13,4 +13,6 @@ It showed on real processes in two runs of two, and not with the trigger left ou
 
 **Cause.** Only an official join outranks a ban (`Roster.member`), and `StateChanges.objection` does not refuse to sign a ban of staff.
 
-**Fix to try.** Refuse a ban, kick or demotion of an unrevoked organiser in a public room in `StateChanges.objection`, and let `RoomView.mayReadAll` pass staff there.
+**Fix.** A node refuses to sign a ban of an organiser in a public room, and lets her read such a room whatever its state says of her.
+
+**What is left.** A modified client, or a phone that has not heard of her badge, can still sign the ban. She is then listed as banned until she joins.

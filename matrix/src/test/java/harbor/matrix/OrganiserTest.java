@@ -67,9 +67,6 @@ class OrganiserTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/xa4-an-organiser-is-banned-from-a-public-room.md",
-      withExceptions = AssertionError.class)
   void sheReadsAPublicRoomWhoseCreatorHasBannedHerBeforeSheJoined() {
     String room = eve.creates(JoinRule.PUBLIC);
     eve.does(room, new Action.Ban(phone.user()));
@@ -95,6 +92,19 @@ class OrganiserTest {
       Client.Reply reply = new Browser(8, "Eve").logInWith(gateway, new SigningKey(new byte[32]));
 
       assertThat(reply.status()).isEqualTo(403);
+    }
+  }
+
+  @Test
+  void aNodeThatKnowsHerSignsNoBanOfHerFromAPublicRoom() {
+    try (Phone eves = new Phone(18, "Eve")) {
+      Attendee otto = new Attendee(3, Role.ORGANISER, "Otto");
+      otto.tells(eves);
+      String room =
+          eves.owner().post("/createRoom", "{'preset': 'public_chat'}").path("room_id").asText();
+      String ban = "{'user_id': '" + otto.id() + "'}";
+
+      assertThat(eves.owner().call("POST", "/rooms/" + room + "/ban", ban).status()).isEqualTo(403);
     }
   }
 

@@ -2,6 +2,7 @@ package harbor.matrix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.room.Action;
 import harbor.room.event.Event;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
@@ -9,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Anyone may read a public room, but a phone fetches only those that its user has chosen. */
 class UnkeptRoomTest {
@@ -31,9 +31,6 @@ class UnkeptRoomTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/xa5-a-refused-write-joins-a-follower.md",
-      withExceptions = AssertionError.class)
   void aFollowersRefusedWriteDoesNotMakeHerAMember() {
     try (Phone phone = new Phone(17, "Ana")) {
       ben.tells(phone);
@@ -44,6 +41,10 @@ class UnkeptRoomTest {
           ana.call("PUT", "/rooms/" + room + "/state/m.room.topic/", "{'topic': 'Mine'}");
 
       assertThat(reply.status()).isEqualTo(403);
+      ben.does(room, new Action.Configure("archived", "true"));
+      ben.tells(phone);
+      String send = "/rooms/" + room + "/send/m.room.message/t";
+      assertThat(ana.call("PUT", send, Client.text("Hello")).status()).isEqualTo(403);
       assertThat(phone.eventsIn(room)).noneMatch(event -> event.kind() == Kind.JOIN);
     }
   }

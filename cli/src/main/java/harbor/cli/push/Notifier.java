@@ -197,13 +197,27 @@ final class Notifier implements Listener {
     UserId sender = entry.placed().roomEvent().sender();
     if (user.equals(sender) || !(news.isUrgent() || isFor(user, entry, room))) return;
     if (news.edit() != null && !isFirstMentionedBy(news.edit(), user, entry, room)) return;
-    for (Subscription to : subscriptions.of(user)) {
-      if (news.isUrgent() || to.wants(room.id(), sender, AccountData.choicesOf(replica, user)))
-        queue.add(
-            to,
-            news,
-            () -> node.ask(same -> Optional.ofNullable(wording.payloadOf(news, to.phrases()))));
-    }
+    for (Subscription to : subscriptions.of(user))
+      if (wants(to, news, sender)) queue.add(to, news, () -> node.ask(same -> payloadOf(news, to)));
+  }
+
+  private boolean wants(Subscription to, News news, UserId sender) {
+    return news.isUrgent()
+        || to.wants(news.room(), sender, AccountData.choicesOf(replica, to.device().user()));
+  }
+
+  /** For each attempt, which may be hours after she has blocked, muted, left or signed out. */
+  private Optional<String> payloadOf(News news, Subscription queued) {
+    Placed placed = replica.history().placed(news.event());
+    Room room = replica.room(news.room());
+    UserId user = queued.device().user();
+    if (placed == null || room == null) return Optional.empty();
+    if (!news.isUrgent() && !isFor(user, room.entry(placed), room)) return Optional.empty();
+    return subscriptions.of(user).stream()
+        .filter(to -> to.endpoint().equals(queued.endpoint()))
+        .filter(to -> wants(to, news, placed.roomEvent().sender()))
+        .findFirst()
+        .map(to -> wording.payloadOf(news, to.phrases()));
   }
 
   /**

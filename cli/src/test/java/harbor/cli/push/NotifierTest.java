@@ -48,7 +48,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A home server, at which Ben's browser has subscribed. Olga is an organiser. */
 class NotifierTest {
@@ -349,9 +348,6 @@ class NotifierTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/xb6-a-retried-push-ignores-a-block.md",
-      withExceptions = AssertionError.class)
   void aPushThatIsTriedAgainHeedsABlockThatCameMeanwhile() throws Exception {
     service.failures.set(Integer.MAX_VALUE);
     act(olga, lobby, new Action.Post("@Ben, from Olga", null));

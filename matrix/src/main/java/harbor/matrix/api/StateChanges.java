@@ -138,6 +138,10 @@ final class StateChanges {
       Membership membership = room.membership(kick.user());
       if (membership != Membership.JOINED && membership != Membership.INVITED)
         return "That user is not in the room.";
+    } else if (action instanceof Action.Ban ban) {
+      // The rules protect her only from her official join on.
+      if (room.joinRule() == JoinRule.PUBLIC && history.isStaff(ban.user()))
+        return "An organiser cannot be banned from a public room.";
     } else if (action instanceof Action.SetJoinRule set) {
       if (set.rule() == JoinRule.PUBLIC && room.isSealed())
         return "An encrypted room cannot be made public.";

@@ -62,7 +62,10 @@ public record Submission(
       throw readiness.qualify(new Refused(Verdict.LEVEL_TOO_LOW), request, archive.history());
     readiness.check(request);
     if (request.author().enrolment().badge().role() == Role.ORGANISER) prepareOrganiser();
-    if (followed != null && !(request.action() instanceof Action.Join)) signJoin();
+    if (followed != null && !(request.action() instanceof Action.Join)) {
+      if (!(request.action() instanceof Action.Leave)) rehearseIn(followed);
+      signJoin();
+    }
     return sign();
   }
 
@@ -77,6 +80,16 @@ public record Submission(
     if (!followers.followedBy(user).contains(request.room())) return null;
     Room room = archive.open(request.room());
     return room != null && followers.onlyFollows(room, user) ? room : null;
+  }
+
+  /** A join cannot be taken back, and tells everyone that she reads the room. */
+  private void rehearseIn(Room room) throws Refused {
+    long now = archive.time.dateToSign(room.id(), request.action());
+    try {
+      archive.history().rehearse(request.author(), room, request.action(), now);
+    } catch (Refused refusal) {
+      throw readiness.qualify(refusal, request, archive.history());
+    }
   }
 
   private void signJoin() throws Refused {
