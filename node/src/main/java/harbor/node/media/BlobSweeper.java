@@ -71,7 +71,7 @@ final class BlobSweeper {
   }
 
   private void readPage() {
-    List<Placed> events = replica.arrivals().placedAfter(arrival, PAGE_EVENTS);
+    List<Placed> events = replica.arrivals().withFilesAfter(arrival, PAGE_EVENTS);
     events.forEach(onEvent);
     if (events.size() == PAGE_EVENTS) {
       arrival = replica.arrivals().arrivalOf(events.get(PAGE_EVENTS - 1).id());

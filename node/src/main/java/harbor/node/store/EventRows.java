@@ -83,6 +83,11 @@ final class EventRows implements RowFormat<EventRows.Arrived> {
   }
 
   @Override
+  public boolean fits(Arrived record, byte[] entry) {
+    return PlacedIndex.isEntryOf(record, entry);
+  }
+
+  @Override
   public boolean isWorthCaching(Arrived record) {
     return isSmall(record.placed().event());
   }

@@ -224,11 +224,21 @@ final class IndexedTable<R> {
 
   /** Reads a block's rows and its summary from the database, and so fails if any is damaged. */
   void verify(int block) {
-    List<byte[]> entries = entriesFromRows(block);
+    List<@Nullable R> records = rows.readRange(firstOf(block), lastOf(block));
     if (openBlocks.containsKey(block)) return;
     Summary summary = summaries.read(block, block).get(block);
-    if (summary == null || !Arrays.deepEquals(summary.entries().toArray(), entries.toArray()))
+    if (summary == null || !fit(records, summary.entries()))
       throw group.damaged("a summary of " + format.table() + " does not match its rows");
+  }
+
+  private boolean fit(List<@Nullable R> records, List<byte[]> entries) {
+    if (records.size() != entries.size()) return false;
+    for (int i = 0; i < records.size(); i++) {
+      R record = records.get(i);
+      byte[] entry = entries.get(i);
+      if (record == null ? entry.length > 0 : !format.fits(record, entry)) return false;
+    }
+    return true;
   }
 
   /** Writes a table's summaries from its rows. It must have none. */

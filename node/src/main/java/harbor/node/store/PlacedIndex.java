@@ -1,5 +1,7 @@
 package harbor.node.store;
 
+import harbor.room.event.BlobId;
+import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
@@ -34,6 +36,9 @@ final class PlacedIndex implements IndexedTable.Index {
   private static final int TAG_MASK = (1 << TAG_BITS) - 1;
   private static final int NO_SENDER = -1;
   private static final int RELATION_LISTS = 1_024;
+
+  /** The last byte of the entry of an event that may name a file. Other entries lack it. */
+  private static final int FILE_MARK = 1;
 
   /** A stretch of a list that is in the order of a room. */
   record Span(Positions list, int from, int to) {
@@ -87,6 +92,8 @@ final class PlacedIndex implements IndexedTable.Index {
   private final BitSet followed = new BitSet();
   private final PagedInts relationKeys = new PagedInts();
 
+  private final Positions withFiles = Positions.ascending();
+
   private final IntBinaryOperator byTime = this::compare;
   private final IntBinaryOperator bySenderAndTime = groupedBy(this::senderAt);
   private final IntBinaryOperator byRelationAndTime = groupedBy(relationKeys::get);
@@ -102,6 +109,26 @@ final class PlacedIndex implements IndexedTable.Index {
   private final OfUser noUser = new OfUser();
 
   static byte[] entryOf(EventRows.Arrived record) {
+    return entryOf(record, mayNameFile(record.placed().event()));
+  }
+
+  /** A text is erased or filled in without a new entry, so the record may no longer tell. */
+  static boolean isEntryOf(EventRows.Arrived record, byte[] entry) {
+    return Arrays.equals(entry, entryOf(record, false))
+        || Arrays.equals(entry, entryOf(record, true));
+  }
+
+  /** A stub may turn out to, once it is filled in. */
+  private static boolean mayNameFile(Event event) {
+    return BlobId.in(event) != null || (event.isStub() && event.kind() == Kind.MESSAGE);
+  }
+
+  private static byte[] entryOf(EventRows.Arrived record, boolean mayNameFile) {
+    WireWriter out = withoutFileMark(record);
+    return (mayNameFile ? out.u8(FILE_MARK) : out).toBytes();
+  }
+
+  private static WireWriter withoutFileMark(EventRows.Arrived record) {
     Placed placed = record.placed();
     WireWriter out = HeldIndex.entryOf(placed.event());
     placed.room().write(out);
@@ -115,9 +142,9 @@ final class PlacedIndex implements IndexedTable.Index {
     // An event is in one relation at most.
     for (Relation relation : Relation.values()) {
       EventId parent = relation.parentOf(placed);
-      if (parent != null) return out.fixed(Integer.BYTES, keyOf(relation, parent)).toBytes();
+      if (parent != null) return out.fixed(Integer.BYTES, keyOf(relation, parent));
     }
-    return out.toBytes();
+    return out;
   }
 
   /** Each sort has a key of its own, so that no flood of reactions or replies is in its way. */
@@ -158,11 +185,12 @@ final class PlacedIndex implements IndexedTable.Index {
       change.accept(subject.about, position);
       if (kind == Kind.ENROLMENT) change.accept(subject.enrolments, position);
     }
-    if (entry.remaining() > 0) {
+    if (entry.remaining() >= Integer.BYTES) {
       int key = (int) entry.fixed(Integer.BYTES);
       relationKeys.set(position, key);
       change.accept(relationList(key), position);
     }
+    if (entry.remaining() > 0) change.accept(withFiles, position);
   }
 
   private OfUser user(int number) {
@@ -232,7 +260,15 @@ final class PlacedIndex implements IndexedTable.Index {
   }
 
   int[] arrivedAfter(EventId room, long number, int limit) {
-    Positions list = rooms.getOrDefault(room, noRoom).byArrival;
+    return arrivedAfter(rooms.getOrDefault(room, noRoom).byArrival, number, limit);
+  }
+
+  /** With some that name no file: those that are stubs, or were when they came. */
+  int[] withFilesAfter(long number, int limit) {
+    return arrivedAfter(withFiles, number, limit);
+  }
+
+  private int[] arrivedAfter(Positions list, long number, int limit) {
     int last = arrivals.lastUpTo(number).position();
     int from = list.countWhile(each -> each <= last);
     return list.slice(from, from + Math.min(limit, list.size() - from));

@@ -1,5 +1,6 @@
 package harbor.node.store;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,11 @@ interface RowFormat<R> {
 
   /** What the table's index must know of a record. Never empty. */
   byte[] entry(R record);
+
+  /** Whether a stored entry is one that this record may have. */
+  default boolean fits(R record, byte[] entry) {
+    return Arrays.equals(entry(record), entry);
+  }
 
   /** Whether it is small enough to stay in memory after it was used. */
   default boolean isWorthCaching(R record) {

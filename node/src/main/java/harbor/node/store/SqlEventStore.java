@@ -263,6 +263,11 @@ final class SqlEventStore implements EventStore {
   }
 
   @Override
+  public List<Placed> withFilesAfter(long number, int limit) {
+    return log.get().at(index().withFilesAfter(number, limit));
+  }
+
+  @Override
   public List<EventId> arrivedAfter(EventId room, long number, int limit) {
     List<EventId> ids = new ArrayList<>();
     log.get().forEachAt(index().arrivedAfter(room, number, limit), each -> ids.add(each.id()));

@@ -32,4 +32,9 @@ public interface ArrivalOrder {
 
   /** As {@link #arrivedAfter}, in all rooms. */
   List<Placed> placedAfter(long number, int limit);
+
+  /** As {@link #placedAfter}, but it may pass over events that name no file. */
+  default List<Placed> withFilesAfter(long number, int limit) {
+    return placedAfter(number, limit);
+  }
 }
