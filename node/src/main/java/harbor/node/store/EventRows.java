@@ -92,6 +92,27 @@ final class EventRows implements RowFormat<EventRows.Arrived> {
     return isSmall(record.placed().event());
   }
 
+  /**
+   * Whether a row, with its checksum and position, is as it was written, and is of the event that
+   * an entry names. That shows whatever a disk can do to it, and no event need be decoded.
+   */
+  static boolean isAsWritten(Database.Row row, byte[] entry) {
+    byte[] id = row.bytes(0);
+    if (id == null || entry.length < id.length || id.length != EventId.BYTES) return false;
+    @Nullable Object[] values = {
+      id,
+      row.number(1),
+      row.bytes(2),
+      row.bytes(3),
+      row.number(4),
+      row.bytes(5),
+      row.number(6),
+      row.bytes(7)
+    };
+    return Checksum.ofRow(row.number(9), values) == row.number(8)
+        && EventId.fromBytes(id).equals(EventId.read(new WireReader(entry)));
+  }
+
   static WireWriter writeFollows(Arrived record, WireWriter out) {
     return out.list(record.follows(), (position, same) -> same.varint(position));
   }

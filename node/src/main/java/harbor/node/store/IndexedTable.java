@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
@@ -229,6 +230,16 @@ final class IndexedTable<R> {
     Summary summary = summaries.read(block, block).get(block);
     if (summary == null || !fit(records, summary.entries()))
       throw group.damaged("a summary of " + format.table() + " does not match its rows");
+  }
+
+  /**
+   * As {@link #verify}, but that is spared if each row, as it is stored, passes a quicker test with
+   * its entry.
+   */
+  void verifyUnless(int block, BiPredicate<Database.Row, byte[]> isSound) {
+    Summary summary =
+        openBlocks.containsKey(block) ? null : summaries.read(block, block).get(block);
+    if (summary == null || !rows.allPass(firstOf(block), summary.entries(), isSound)) verify(block);
   }
 
   private boolean fit(List<@Nullable R> records, List<byte[]> entries) {

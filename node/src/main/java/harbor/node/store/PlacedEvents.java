@@ -37,6 +37,11 @@ final class PlacedEvents implements StorePart {
     return table;
   }
 
+  @Override
+  public void scrub(int block) {
+    table.verifyUnless(block, EventRows::isAsWritten);
+  }
+
   /** An event that was placed before arrives anew. */
   void put(Placed placed) {
     remove(placed.id());

@@ -3,11 +3,14 @@ package harbor.node.store;
 import harbor.room.wire.Malformed;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,6 +140,18 @@ final class Rows<R> {
       records.add(found.get(position));
     }
     return records;
+  }
+
+  /** Whether the database has a row for each entry, from this position on, that passes with it. */
+  boolean allPass(int first, List<byte[]> entries, BiPredicate<Database.Row, byte[]> test) {
+    BitSet passed = new BitSet(entries.size());
+    Consumer<Database.Row> each =
+        row -> {
+          int at = positionOf(row) - first;
+          if (0 <= at && at < entries.size() && test.test(row, entries.get(at))) passed.set(at);
+        };
+    group.visit(selectRange, each, first, first + entries.size() - 1);
+    return passed.cardinality() == entries.size();
   }
 
   private @Nullable R check(Database.Row row) {

@@ -120,8 +120,9 @@ public final class SqlStore implements Store {
 
   @Override
   public void scrub() {
-    IndexedTable<?> table = parts.get(scrubbedPart).get().table();
-    if (scrubbedBlocks < table.blockCount()) table.verify(scrubbedBlocks);
+    StorePart part = parts.get(scrubbedPart).get();
+    IndexedTable<?> table = part.table();
+    if (scrubbedBlocks < table.blockCount()) part.scrub(scrubbedBlocks);
     if (++scrubbedBlocks < table.blockCount()) return;
     scrubbedPart = (scrubbedPart + 1) % parts.size();
     scrubbedBlocks = 0;
