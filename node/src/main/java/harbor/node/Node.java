@@ -3,6 +3,7 @@ package harbor.node;
 import harbor.node.store.ScrubSchedule;
 import harbor.node.store.StorageException;
 import harbor.node.time.Clock;
+import harbor.room.event.Event;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +74,11 @@ public final class Node implements AutoCloseable {
   public void tell(Link link, long peer, Consumer<Replica> input) {
     onInput.run();
     queueOf(link).add(peer, () -> input.accept(replica));
+  }
+
+  /** Lets other cores check events that the node is about to be given, while it does other work. */
+  public void foresee(Supplier<List<Event>> events) {
+    replica.foresee(events);
   }
 
   /** A node that is too busy drops the frame, as a radio would. */

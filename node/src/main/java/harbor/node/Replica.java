@@ -100,6 +100,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -397,6 +398,11 @@ public final class Replica implements Note.Source {
 
   public void heard(Link link, long peer, byte[] frame) {
     sync().heard(link, peer, frame);
+  }
+
+  /** Unlike all else here, any thread may call it. */
+  void foresee(Supplier<List<Event>> events) {
+    storage.foresee(events);
   }
 
   /** The events that have been heard, and whose signatures the next {@link #advance} checks. */

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The store and the history over it, written in groups that take effect whole or not at all. */
@@ -120,6 +121,11 @@ public final class StoredHistory implements History.Observer {
     for (Arrival each : arrivals) events.add(each.event());
     for (Write each : writes) if (each.incoming() != null) events.add(each.incoming());
     history.expect(events);
+  }
+
+  /** See {@link Notary#foresee}. */
+  public void foresee(Supplier<List<Event>> events) {
+    notary.foresee(venue, events);
   }
 
   public Admission add(Arrival arrival) {

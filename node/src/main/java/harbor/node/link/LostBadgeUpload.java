@@ -10,9 +10,6 @@ import harbor.room.event.Revocation;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
-import harbor.room.wire.Malformed;
-import harbor.sync.frame.Frame;
-import harbor.sync.frame.Item;
 import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -58,7 +55,7 @@ final class LostBadgeUpload {
 
   /** Stores the frame's events, if the stream is awaited. The rules then judge them. */
   void take(Replica replica, PeerStream stream, byte[] frame, Runnable whenTaken) {
-    List<Event> events = hangUpAt.containsKey(stream) ? eventsIn(frame) : new ArrayList<>();
+    List<Event> events = hangUpAt.containsKey(stream) ? WholeEvents.in(frame) : new ArrayList<>();
     events.removeIf(each -> replica.history().placed(each.id()) != null);
     if (events.isEmpty()) whenTaken.run();
     for (int i = 0; i < events.size(); i++) {
@@ -77,18 +74,6 @@ final class LostBadgeUpload {
     long now = Clock.SYSTEM.steadyMillis();
     if (refusal != null && hangUpAt.remove(stream) != null) stream.hangUp();
     else if (isPlaced) hangUpAt.replace(stream, now + QUIET_MILLIS);
-  }
-
-  private static List<Event> eventsIn(byte[] frame) {
-    List<Event> events = new ArrayList<>();
-    try {
-      for (Item item : Frame.decode(frame).items())
-        if (item instanceof Item.Slice slice && slice.first() == null)
-          events.add(Event.decode(slice.bytes()));
-    } catch (Malformed flawed) {
-      events.clear();
-    }
-    return events;
   }
 
   void closed(PeerStream stream) {

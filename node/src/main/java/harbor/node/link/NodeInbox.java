@@ -71,6 +71,7 @@ final class NodeInbox implements Inbox {
 
   @Override
   public void streamed(Link link, long peer, byte[] frame, Runnable whenTaken) {
+    node.foresee(() -> WholeEvents.in(frame));
     node.tell(
         link,
         peer,

@@ -29,6 +29,9 @@ public final class Enrolment extends Event {
   private final DeviceId device;
   private final int labelAt;
 
+  /** So that a sign-in's enrolment, once checked at the door, costs the node's thread nothing. */
+  private volatile @Nullable Venue genuineAt;
+
   Enrolment(byte[] bytes, WireReader in) {
 
     super(Kind.ENROLMENT, bytes);
@@ -85,7 +88,11 @@ public final class Enrolment extends Event {
 
   /** Whether the organiser or a desk signed the badge, and the badge this. */
   public boolean isGenuine(Venue venue) {
-    return badge.isIssuedBy(venue) && isSignedBy(venue, badge.key()) && deviceKey.isValid();
+    if (venue.equals(genuineAt)) return true;
+    boolean isGenuine =
+        badge.isIssuedBy(venue) && isSignedBy(venue, badge.key()) && deviceKey.isValid();
+    if (isGenuine) genuineAt = venue;
+    return isGenuine;
   }
 
   public Badge badge() {

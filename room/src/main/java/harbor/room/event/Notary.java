@@ -26,6 +26,12 @@ public interface Notary {
    */
   default void expect(Venue venue, Supplier<List<Claim>> claims) {}
 
+  /**
+   * As {@link #expect}, for events that have yet to reach the node, and may never be asked about.
+   * Any thread may call it.
+   */
+  default void foresee(Venue venue, Supplier<List<Event>> events) {}
+
   default Event decode(byte[] bytes) {
     return Event.decode(bytes);
   }

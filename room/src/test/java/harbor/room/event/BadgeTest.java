@@ -6,6 +6,7 @@ import harbor.room.identity.Badge;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
+import harbor.room.identity.Venue;
 import harbor.room.identity.VerifyingKey;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
@@ -64,6 +65,20 @@ class BadgeTest {
   @Test
   void aSmallOrderKeyCannotBeEnrolled() {
     assertThat(Enrolment.sign(printed, new VerifyingKey(new byte[32])).isGenuine(Samples.VENUE))
+        .isFalse();
+  }
+
+  @Test
+  void anEnrolmentsVerdictIsRememberedOnlyForItsVenueAndItsSignature() {
+    Enrolment enrolment = Enrolment.sign(printed, Samples.DEVICE.key().verifyingKey());
+    Venue other = new Venue(Samples.DEVICE.key().verifyingKey());
+
+    for (int round = 0; round < 2; round++) {
+      assertThat(enrolment.isGenuine(Samples.VENUE)).isTrue();
+      assertThat(enrolment.isGenuine(other)).isFalse();
+      assertThat(enrolment.isGenuine(other)).isFalse();
+    }
+    assertThat(((Enrolment) enrolment.withSignature(new byte[64])).isGenuine(Samples.VENUE))
         .isFalse();
   }
 

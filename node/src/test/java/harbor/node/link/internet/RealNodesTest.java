@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.node.commit.PooledNotary;
 import harbor.node.commit.Request;
 import harbor.node.link.Inbox;
 import harbor.node.link.Network;
@@ -15,6 +16,7 @@ import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.event.Device;
+import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
@@ -40,7 +42,10 @@ import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -105,6 +110,41 @@ class RealNodesTest {
 
     await(home, replica -> said.stream().allMatch(id -> replica.history().placed(id) != null));
     assertThat(phone.ask(replica -> replica.history().placed(othersTalk) == null).get()).isTrue();
+  }
+
+  @Test
+  void aStreamsEventsAreCheckedWhileTheNodesThreadIsBusy() throws Exception {
+    Device gateway = organiser.device(Role.GATEWAY);
+    Enrolment guest = organiser.device(Role.ATTENDEE).enrolment();
+    BlockingQueue<Thread> checkers = new LinkedBlockingQueue<>();
+    Notary noting =
+        new Notary() {
+          @Override
+          public boolean isGenuine(Enrolment enrolment, Venue venue) {
+            if (enrolment.equals(guest)) checkers.add(Thread.currentThread());
+            return enrolment.isGenuine(venue);
+          }
+        };
+    Notary pooled = new PooledNotary(noting, work -> new Thread(work).start(), 1);
+    Node home =
+        new Node(new Replica(homeDevice, new MemoryStore(), pooled, Clock.SYSTEM, new Random(1)));
+    nodes.add(home);
+    home.start();
+    List<Item> items = List.of(new Item.Slice(null, guest.bytes(), false, false, 0));
+    byte[] frame = new Frame(Frame.tagOf(gateway.venue()), gateway.id(), false, items).encode();
+    CompletableFuture<Boolean> free = new CompletableFuture<>();
+
+    try (Socket socket = Impostor.honestAs(gateway).dial(listen(home).port(), "TLSv1.3")) {
+      assertThat(next(socket)).isNotEmpty();
+      home.tell(replica -> free.join());
+      write(socket, frame);
+      assertThat(checkers.poll(60, TimeUnit.SECONDS)).isNotNull();
+      free.complete(true);
+      await(home, replica -> replica.history().placed(guest.id()) != null);
+    } finally {
+      free.complete(true);
+    }
+    assertThat(checkers).isEmpty();
   }
 
   private static EventId sign(Node node, EventId room, Action action) throws Exception {
@@ -232,9 +272,7 @@ class RealNodesTest {
     try {
       while (true) {
         try {
-          DataOutputStream out = new DataOutputStream(socket.getOutputStream());
-          out.writeShort(frame.length);
-          out.write(frame);
+          write(socket, frame);
         } catch (IOException closedAlready) {
           // What came before the end can still be read.
         }
@@ -244,6 +282,12 @@ class RealNodesTest {
       assertThat(end).isNotInstanceOf(SocketTimeoutException.class);
       return events;
     }
+  }
+
+  private static void write(Socket socket, byte[] frame) throws IOException {
+    DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+    out.writeShort(frame.length);
+    out.write(frame);
   }
 
   private static List<Item> next(Socket socket) throws IOException {
