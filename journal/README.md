@@ -113,6 +113,8 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [A compact stream that all readers share](compact-stream.md)
 - [Gathering writes, and the JVM's own share](gathering-writes.md), with [`gathering-writes-shorter-hold.patch`](gathering-writes-shorter-hold.patch)
 - [Bulk work yields before talk is refused](bulk-before-talk.md)
+- [Checking signatures ahead of the node's thread](checking-ahead.md)
+- [Cheaper passes over the store](store-passes.md)
 - [A gateway of one core in a full venue](one-core.md), with [`one-core-event-cost.patch`](one-core-event-cost.patch)
 
 ## Clients

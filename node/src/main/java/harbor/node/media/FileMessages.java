@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Which messages name which blobs. A stub no longer says, and no index of the store does. */
+/** Which messages name which blobs. A stub no longer says, and no index of the store says which. */
 final class FileMessages {
   /** More than a quota can hold. Beyond that, an author's oldest are forgotten. */
   private static final int PER_AUTHOR_MAX = 2 * Quotas.FILES_MAX;

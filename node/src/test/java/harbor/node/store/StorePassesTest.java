@@ -3,6 +3,7 @@ package harbor.node.store;
 import static harbor.node.store.Failures.assertFails;
 import static harbor.node.store.Samples.ANA;
 import static harbor.node.store.Samples.HALL;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.store.StorageException.Reason;
@@ -91,7 +92,7 @@ class StorePassesTest {
     }
     try (Database database = database("store")) {
       CommitGroup group = new CommitGroup(database);
-      List<byte[]> entries = new Summaries(group, "events").read(0, 0).get(0).entries();
+      List<byte[]> entries = requireNonNull(new Summaries(group, "events").read(0, 0).get(0)).entries();
       Rows<?> rows = new Rows<>(group, new EventRows(), 3 * BLOCK, 1);
       assertThat(rows.allPass(1, entries, EventRows::isAsWritten)).isTrue();
     }
