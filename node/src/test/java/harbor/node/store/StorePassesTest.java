@@ -92,7 +92,8 @@ class StorePassesTest {
     }
     try (Database database = database("store")) {
       CommitGroup group = new CommitGroup(database);
-      List<byte[]> entries = requireNonNull(new Summaries(group, "events").read(0, 0).get(0)).entries();
+      List<byte[]> entries =
+          requireNonNull(new Summaries(group, "events").read(0, 0).get(0)).entries();
       Rows<?> rows = new Rows<>(group, new EventRows(), 3 * BLOCK, 1);
       assertThat(rows.allPass(1, entries, EventRows::isAsWritten)).isTrue();
     }
