@@ -28,11 +28,13 @@ With the store of talk, in microseconds for each event served. Each column is on
 | Listings, sending, commits and scrubbing | 20.9 | 18.5 | |
 | **All** | **70** | **57** | |
 
-The reading of 64 at a time and the sorting are 5 of those 13 µs. They are in [a patch](serving-the-past.patch), and not in the product.
+**The column "After" is not the product.** The reading of 64 at a time and the sorting are 5 of those 13 µs, and are in [a patch](serving-the-past.patch) that has not been run through the lab's gates.
+
+**Without the patch, the total showed no gain beyond the noise.** Run in turn on a busier machine, the old code took 86, 88 and 88 µs, and the product 91, 95 and 81. In the last pair, which was profiled, deflate fell from 8.5% of the thread to 5.6%, and the pages' namesakes from 4.7% to 1.5%. So the product gains about 6% by the profile.
 
 **Wrong at first:** we expected the reads by hint and deflate to be nearly all. With two phones the pages are more than both. With forty they are not, since a server's ration for answers allows about four such pages a second.
 
-**The limit** is about 3 µs: a row's bytes from SQLite, and a copy into a frame. We are nineteen times above it.
+**The limit** is about 3 µs: a row's bytes from SQLite, and a copy into a frame. We are about twenty times above it. That limit is an estimate.
 
 ## Old talk had the whole ration
 
@@ -60,7 +62,10 @@ With the store of the crowd:
 | Events that it holds | 186,009, which is all | 38,839 and 38,829, of which 36,000 are joins and enrolments |
 | Its thread's processor time since its start | 59 s | 15 s |
 
-The whole room takes 31 MB, and the members about 7. It is confined to a server on a network and 10,000 missing events, so no simulated crowd sends anything else.
+The whole room takes 31 MB, and the members about 7. On a link of 13 Mbit/s, the phone had them after 24 s.
+In an earlier run on that link it stood still for 24 s, until the run ended, 168 members short. The script had just begun to read the whole list of members every second, over the same link. Without that it did not stand still, but the cause is not proved.
+
+The new order is confined to a server on a network and 10,000 missing events, which the simulated crowds are not expected to reach.
 
 A server names a room only once it has read its hints, at 256 in 20 ms. So the first phone after a start waited 13 s for the room of 168,000, and its question lapses after 12. Beyond 32,768 events it now reads 1,024 at a time, and the wait was about 6 s.
 
