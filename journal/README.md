@@ -72,6 +72,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [Ferries](ferries.md), with [`ferries.patch`](ferries.patch)
 - [The home server's receipts](home-receipts.md)
 - [A receipt begins a duty to carry](duty-to-carry.md)
+- [History yields to talk on Bluetooth connections](history-yields-to-talk.md)
 
 ## Links
 

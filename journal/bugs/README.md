@@ -772,7 +772,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [xf3](xf3-a-withdrawal-appoints.md) | A speaker's withdrawal with no appointment makes her earlier marks count | fixed | `StageTest.aWithdrawalWithNoAppointmentMakesNobodyASpeaker` | None |
 | [xg1](xg1-phones-fall-behind-under-jitter.md) | On a Wi-Fi without multicast and with seconds of jitter, a phone or two fall minutes behind | open | `UnevenLinksTest.soItDoesUnderSecondsOfJitter`, expected to fail. `underSecondsOfJitterAllViewsAreEqualInTheEnd` holds that nothing is lost | None yet |
 | [xg2](xg2-gates-that-passed-by-their-seed.md) | Four gates miss their limits on a few seeds in a hundred | open | Four gates, each with a known miss | None yet |
-| [xg3](xg3-summit-on-connections-is-slower.md) | A summit on connections alone has become slower, and refuses more joins | open | `SummitRadiosIT.connectionsAloneLoseNothingAndKeepTheOrder`, which fails | None yet |
+| [xg3](xg3-summit-on-connections-is-slower.md) | A summit on connections alone has become slower, and refuses more joins | fixed | `SummitRadiosIT.connectionsAloneLoseNothingAndKeepTheOrder`, `CrowdedCellTest.bystandersOfferLittleCargoWhileTheirGatewayHasNoLine` | On a cut-off group's own Wi-Fi, a partial bystander takes cargo only two minutes after the last delivery |
 | [xh1](xh1-a-second-writer-gives-a-copy-the-key.md) | A second writer of a split gave a copy of a badge the key | fixed | `OwedKeysTest.norDoesASecondWriterUnderAnEpochThatOverlookedHer` | That of xf1 |
 | [xh2](xh2-a-stay-ends-at-its-later-end.md) | A stay that a split had ended twice was read up to the later end | fixed | `FormerMemberTest.herStayEndsAtTheFirstOfTwoEndsInASplit`, `soItDoesAtALeaveThatComesAfterTheKickWhichWithdrawsIt` | A former member's first reading of a room reads the events about her |
 | [xh4](xh4-a-deletion-lets-a-message-overtake.md) | A deletion let a browser's next message overtake one that waited | fixed | `BrowserKeyTest.whatDoesNotWaitLetsNoMessageOvertake`, `roaming.test.ts` | A reaction can count before its author's earlier message shows |

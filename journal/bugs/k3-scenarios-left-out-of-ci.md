@@ -24,3 +24,5 @@ In `changeover` the gateway stands in the corridor, where the air of all four ro
 [The latest runs on five new seeds](../scenarios-after-the-fixes.md) list every miss.
 
 The last phone of `summit-floor` has since been traced: see [RG18](rg18-a-parent-at-the-edge-of-range.md).
+
+`summit-links` has since been [traced and made quicker](../history-yields-to-talk.md), and still misses its limits. The equal views above were those of phones that started with the whole set-up.

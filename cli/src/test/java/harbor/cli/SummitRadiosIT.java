@@ -49,7 +49,7 @@ class SummitRadiosIT {
 
   @Test
   @ExpectedToFail(
-      value = "The p90 is 43.9 s for 10, and 666 views are still behind at the end",
+      value = "The p90 is 12.7 s for 10, and 244 views are still behind at the end",
       withExceptions = AssertionError.class)
   void connectionsAloneKeepTheirPromises() throws Exception {
     links.assertKeepsAllBut();

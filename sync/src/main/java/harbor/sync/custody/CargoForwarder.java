@@ -127,8 +127,9 @@ public final class CargoForwarder {
         || (arrival.event() instanceof Enrolment && from.lane.isAmongStrangers())) return false;
     boolean differs = reconciliationPolicy.isPartial() || context.roster.isInDemand();
     if (from.saysServer() || !differs) return !from.saysServer();
-    // A Wi-Fi may be a cut-off group's own, and counts only once a server has answered there.
-    return air.reachesNetwork() ? !knowsOfServer.getAsBoolean() : isCutOff();
+    // A Wi-Fi may be a cut-off group's own, and counts only once a server has answered there. Those
+    // behind its wells may not be told of that server, but they hear of deliveries.
+    return isCutOff() && !(air.reachesNetwork() && knowsOfServer.getAsBoolean());
   }
 
   public void heard(Item.Cargo item, Neighbour from) {

@@ -159,7 +159,8 @@ public final class FetchServer implements Lane.Backlog {
       for (Enrolment enrolment : enrolments) {
         int hint = enrolment.id().hint();
         if (!lane.hintLog.mayServe(hint, lane.roundTripMillis())) continue;
-        if (isBehind && lane.isStillDelivering(hint)) continue;
+        boolean isQueued = isBehind || (lane.mayBeInACrowd() && lane.queuedBytes(usual) > 0);
+        if (isQueued && lane.isStillDelivering(hint)) continue;
         if (lane.queuedBytes(usual) > 4 * LIVE_FRAMES_MAX * lane.room() || !affordsWhole(enrolment))
           return;
         lane.hintLog.served(hint);

@@ -16,6 +16,7 @@ public final class EventAges {
   /** Talk is promised sooner than this, even across the internet and Bluetooth. */
   private static final long NEWS_MILLIS = 15_000;
 
+  private static final long HISTORY_MILLIS = 1_800_000;
   private static final int ROOMS_MAX = 1_024;
 
   private final Timers timers;
@@ -59,6 +60,15 @@ public final class EventAges {
     long newsUntil = orderTimeOf(event) + NEWS_MILLIS;
     Long offset = offsets.get(event.roomHint());
     return isPast.test(newsUntil) || (offset != null && timers.now() + offset > newsUntil);
+  }
+
+  /** What has an earlier clock is history. Unlike {@link #isOld}, it needs no confirmed time. */
+  public long historyEndMillis() {
+    return Math.max(0, nowMillis() - HISTORY_MILLIS);
+  }
+
+  public boolean isHistory(Event event) {
+    return event.clock() < historyEndMillis();
   }
 
   private static long orderTimeOf(RoomEvent event) {

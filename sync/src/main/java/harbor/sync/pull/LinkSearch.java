@@ -30,7 +30,7 @@ final class LinkSearch {
     if (sides.isEmpty()) return;
     Neighbour side = sides.get(means.local().random.nextInt(sides.size()));
     if (side.saysServer() || side.lane.channel.wasLatelyFull()) return;
-    byRoom.put(room, new RoomSweep(means, side, Item.Query.REACH_MAX, room, null, false));
+    byRoom.put(room, new RoomSweep(means, side, Item.Query.REACH_MAX, room));
   }
 
   boolean isRunning() {

@@ -98,7 +98,7 @@ final class MemberSync {
   void keep(EventId room) {
     int topic = NameTopics.twinOf(room.hint());
     Interest.Starter sweep =
-        (source, reach, pressing) -> new RoomSweep(means, source, reach, topic, null, false);
+        (source, reach, pressing) -> new RoomSweep(means, source, reach, topic);
     kept.put(room, new Kept(new Interest(means, topic, null, sweep)));
   }
 

@@ -1,6 +1,7 @@
 package harbor.sync.pull;
 
 import harbor.room.event.EventId;
+import harbor.room.graph.Placed;
 import harbor.room.window.PageQuery;
 import harbor.sync.frame.Answer;
 import harbor.sync.frame.Question;
@@ -8,6 +9,7 @@ import harbor.sync.frame.Range;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.RoomHints;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.time.Timers;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,6 +35,7 @@ final class RoomSweep extends Sweep {
   static final int LISTED_ON_A_NETWORK = 1_000;
 
   private static final long REVISIT_MILLIS = 8_000;
+  private static final long REVISIT_IN_A_CROWD_MILLIS = 30_000;
 
   /** A source that is catching up itself may yet get events so much older than the newest. */
   private static final long RECENT_MILLIS = 300_000;
@@ -41,11 +44,18 @@ final class RoomSweep extends Sweep {
   private final @Nullable EventId room;
   private final boolean pressing;
   private final Set<Integer> named = new HashSet<>();
+  private final HistoryTurn historyTurn;
+  private final long begunAt;
   private long revisitedAt;
   private @Nullable SingleQueryRound page;
   private boolean paged;
   private @Nullable SingleQueryRound widening;
   private int gainedAtWidening;
+  private @Nullable PageQuery lastWidening;
+  private long widenedAt = Timers.LONG_AGO;
+
+  /** What does not wait for the {@link HistoryTurn}, once it has been set apart. */
+  private @Nullable Range recent;
 
   /**
    * @param room null for one of the venue's topics
@@ -57,12 +67,21 @@ final class RoomSweep extends Sweep {
       int reach,
       int topic,
       @Nullable EventId room,
-      boolean pressing) {
+      boolean pressing,
+      HistoryTurn historyTurn) {
     super(means, source, reach, topic, new Stretch(Range.ALL, 0, 0));
     this.means = means;
     this.room = room;
     this.pressing = pressing;
-    this.revisitedAt = context.timers.now();
+    this.historyTurn = historyTurn;
+    this.begunAt = context.timers.now();
+    this.revisitedAt = begunAt;
+    if (room != null && !context.holdings.paging().hasGap(room)) historyTurn.reset();
+  }
+
+  /** Of a topic that has no pages. */
+  RoomSweep(Means means, Neighbour source, int reach, int topic) {
+    this(means, source, reach, topic, null, false, new HistoryTurn(means.local().timers));
   }
 
   @Override
@@ -129,6 +148,7 @@ final class RoomSweep extends Sweep {
 
   @Override
   boolean putsOff(Stretch next, @Nullable RoomHints mine) {
+    if (yieldsToTalk(next)) return true;
     boolean isFresh = mine == null || isForPage || (pressing && mine.size() < FRESH_BELOW);
     boolean isFarBehind = next.lead() > PAGED_FROM;
     if (room == null || paged || !(isFresh || isFarBehind))
@@ -139,6 +159,43 @@ final class RoomSweep extends Sweep {
             .pages()
             .fetch(means, PageQuery.newest(room, PageQuery.OPENING_MESSAGES), source, reach);
     return true;
+  }
+
+  /** The recent talk comes first, by pages, since only those let it be shown. */
+  private boolean yieldsToTalk(Stretch next) {
+    if (room == null || !isBackfilling() || !source.lane.mayBeInACrowd() || historyTurn.hasCome())
+      return false;
+    if (recent == null) {
+      if (next.lead() < LISTED_ON_BLUETOOTH) return false;
+      historyTurn.noteBehindSince(begunAt);
+      recent = new Range(Range.positionOf(context.eventAges.historyEndMillis(), 0), Range.ALL.to());
+      splitAt(recent.from());
+      return true;
+    }
+    PageQuery older = context.holdings.paging().next(room, PageQuery.MESSAGES_MAX);
+    boolean lacksTalk = older instanceof PageQuery.Before before && !isHistory(before.event());
+    if (older != null && lacksTalk && widening == null) widenBy(older);
+    if (widening != null) return true;
+    if (next.range().to() >= recent.from() || next.lead() < LISTED_ON_BLUETOOTH) return false;
+    if (fetchJob.awaitedCount() > 0) return true;
+    if (!lacksTalk) historyTurn.noteTalkHasCome();
+    if (context.timers.since(revisitedAt) > REVISIT_IN_A_CROWD_MILLIS) {
+      revisitedAt = context.timers.now();
+      compareAgain(recent);
+    }
+    return true;
+  }
+
+  private boolean isHistory(EventId id) {
+    Placed placed = context.holdings.placed(id);
+    return placed != null && context.eventAges.isHistory(placed.event());
+  }
+
+  /** The window moves only with the next commit, and a page may fail to move it at all. */
+  private void widenBy(PageQuery older) {
+    if (older.equals(lastWidening) && context.timers.since(widenedAt) < REVISIT_MILLIS) return;
+    lastWidening = older;
+    widening = new SingleQueryRound(means, source, reach, new Question.PageOf(older), false);
   }
 
   /** Without a gap, a page shows nothing until all that comes before it is here. */
@@ -162,7 +219,10 @@ final class RoomSweep extends Sweep {
   /** Ranges go by clocks, so only a page can show that a stretch of the room's order is whole. */
   private void widenWindow() {
     if (widening != null) {
-      if (widening.advance()) widening = null;
+      if (widening.advance()) {
+        widening = null;
+        widenedAt = context.timers.now();
+      }
     } else if (room != null && fetchJob.gained() - gainedAtWidening >= PageQuery.MESSAGES_MAX) {
       gainedAtWidening += PageQuery.MESSAGES_MAX;
       PageQuery next = context.holdings.paging().next(room, PageQuery.MESSAGES_MAX);

@@ -150,6 +150,15 @@ abstract class Sweep extends Round {
       stretches.add(new Stretch(range, 0, 0));
   }
 
+  /** Makes what is older than the position a stretch of its own. */
+  final void splitAt(long position) {
+    Stretch next = stretches.element();
+    if (next.range.from() >= position || next.range.to() < position) return;
+    stretches.remove();
+    stretches.add(new Stretch(new Range(next.range.from(), position - 1), 0, 0));
+    stretches.add(new Stretch(new Range(position, next.range.to()), 0, 0));
+  }
+
   /** Older talk may be by others than those whom the listings have shown so far. */
   final void askForNeedsAgain() {
     lacksNeeds = true;
@@ -315,8 +324,10 @@ abstract class Sweep extends Round {
       Collections.reverse(lacking);
       Collections.reverse(onlyHere);
     }
+    // Older listings have other authors, and in a crowd it is dear to ask who they are.
     lacksNeeds &=
-        listing.needs().size() < LISTED_MIN
+        (!isOldestFirst && source.lane.mayBeInACrowd())
+            || listing.needs().size() < LISTED_MIN
             || !listing.needs().stream().allMatch(context.held::hasHint);
     noteSurplus(mine.count(listed) - names.size() + lacking.size(), onlyHere);
     order(listing, lacking, urgent, spreads(stretch, listing));
