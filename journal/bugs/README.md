@@ -746,13 +746,13 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [xa6](xa6-an-unban-takes-away-her-own-stay.md) | After a ban and an unban, a former member can read nothing of her own stay | fixed | `FormerMemberTest.aBanAndAnUnbanLeaveHerAllOfHerLastStay` | That of xa1 |
 | [xa7](xa7-a-repeated-join-clears-unread-mentions.md) | A repeated join clears a member's unread messages and mentions | fixed | `NotificationsTest.aRepeatedJoinClearsNoCountAndAJoinAfterALeaveDoes` | None |
 | [xb1](xb1-a-restart-drops-an-alarms-push.md) | A restart dropped an urgent announcement's push | partly fixed | `NotifierTest.anAlarmThatRunsAtARestartIsPushedAndTakenBackAndOneThatHadEndedIsNot` | A start pushes each running alarm of the last six hours again. Browsers drop the repeat |
-| [xb2](xb2-a-mention-is-dropped.md) | A mention is dropped from a message for good | open | None yet | None |
-| [xb3](xb3-search-goes-by-a-stale-copy.md) | Search shows a deleted text, and misses the present one | open | None yet | None |
-| [xb4](xb4-a-room-vanishes-at-a-host-that-is-behind.md) | A whole room vanishes at a host that is behind | open | None yet | None |
-| [xb5](xb5-search-misses-what-the-page-shows.md) | Search gives "0 results" for a message that is on the screen | open | None yet | None |
+| [xb2](xb2-a-mention-is-dropped.md) | A mention is dropped from a message for good | partly fixed | `mentions.test.ts`, "while the list of members is slow" | Such a message lists no ids, so it tells each namesake, and a later change of name changes whom it mentions |
+| [xb3](xb3-search-goes-by-a-stale-copy.md) | Search shows a deleted text, and misses the present one | fixed | `returning.test.ts`, "after a long absence" | One or two requests for each hit that was edited before a gap in the page's syncs |
+| [xb4](xb4-a-room-vanishes-at-a-host-that-is-behind.md) | A whole room vanishes at a host that is behind | partly fixed | `absent.test.ts`, "a room that she joined on another device" | One request every 30 s for each such room. A room that has really gone leaves the list one round trip later |
+| [xb5](xb5-search-misses-what-the-page-shows.md) | Search gives "0 results" for a message that is on the screen | fixed | `returning.test.ts`, "a search finds what the page shows" | None |
 | [xb6](xb6-a-retried-push-ignores-a-block.md) | A push that is tried again ignores a block and a mute | fixed | `NotifierTest.aPushThatIsTriedAgainHeedsABlockThatCameMeanwhile` | Each attempt reads the user's subscriptions and choices on the node's thread |
 | [xb7](xb7-an-earlier-decision-overtakes-a-later.md) | A chair's earlier decision overtook her later one | fixed | `outbox.test.ts`, "a decision whose target a host lacks" | None |
-| [xb8](xb8-a-past-room-keeps-deleted-talk.md) | A past room goes on showing what was deleted | open | None yet | None |
+| [xb8](xb8-a-past-room-keeps-deleted-talk.md) | A past room goes on showing what was deleted | fixed | `RoomsIT.aPastRoomHidesWhatWasDeletedSinceAndShowsNothingNew` | Opening a past room reads again what the page holds of it |
 | [xb9](xb9-a-killed-browser-forgets-a-removal.md) | A killed browser gave a key to someone whom it had seen removed | fixed | `readers.test.ts`, "a browser that has lost its shelf in a kill still leaves out whom it saw removed" | One IndexedDB read for each room at a load, and a write at each change of a sealed room's readers |
 | [xc1](xc1-an-undone-erasure-wipes-the-desk.md) | An erasure wiped a walk-in from the desk at once, and undoing it did not bring her back | fixed | `DeskTest.aWalkInsLineOutlastsHerErasureForAsLongAsThatCanBeUndone` | Her name and email stay in the desk's ledger for the same day as her texts stay in the store |
 | [xc2](xc2-make-brings-back-the-erased.md) | `venue make` gave an erased person a new badge, and published her name again | fixed | `TwoDesksTest.theNextRunGivesNoBadgeToSomeoneWhomTheFolderHasErased` | Someone who was erased and is to come back needs `venue badge` |

@@ -16,3 +16,11 @@
 **Why the version is announced late.** Nodes of both versions agree until the first such `KEEP`, so a server announces version 4 with it, and not at its start.
 
 **What is left.** The limit of 256 messages for one person at each server stays. A badge that is revoked as `ended` still loses what the named server lacked.
+
+**What no server had is still withdrawn.** `UnwitnessedTalkTest.whatAnotherMemberHadAnsweredBeforeABanIsStillShown` is expected to fail. Such a message has the same bytes as one that its author backdates after the ban, so only a witness can tell them apart. These were weighed, and none was built.
+
+| Option | Outcome |
+| --- | --- |
+| Fold it, as after a kick | A modified client then adds text to the room's past for as long as its allowance lasts, and no act stops that |
+| Take another badge's custody receipt as the witness | A receipt is no event, so nodes would differ. As an event, any second badge could vouch, and the poster gives those away |
+| Take an accepted reply or reaction from before the ban | It is in the history, and banning the accomplice would undo it. It saves only what was answered, and a verdict would then depend on others' talk, which is a new version of the rules |

@@ -1,9 +1,9 @@
 # xb3. Search shows a deleted text, and misses the present one
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** an outside test of the clients
-- **Test:** none yet
-- **Cost:** none
+- **Test:** `returning.test.ts`, "after a long absence"
+- **Cost:** one or two requests for each hit that was edited before a gap in the page's syncs
 
 **What should hold.** Search finds the present words of a message, and never deleted ones.
 
@@ -13,4 +13,4 @@ It showed on real processes in two runs of two, and not with the trigger left ou
 
 **Cause.** `web/chat/rooms/Finder.ts`: `ask` drops the node's hit, and `unshown` supplies the page's own, for any loaded message that `isAmended`. Neither asks `timeline.covers`, and only an open conversation refreshes what lies before a `limited` sync (as in cx8).
 
-**Fix to try.** Prefer the page's copy only if the timeline covers it, or if its amendment is one that the host lacks.
+**Fix.** Where the timeline does not cover the page's copy, the search asks the host about that message. The copy stands only if the host lacks the message, or lacks the edit and has neither a later one nor a deletion. Reading the whole gap first would also be right, but in a large room that is a day's talk.

@@ -1,8 +1,8 @@
 # xb5. Search gives "0 results" for a message that is on the screen
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** an outside test of the clients
-- **Test:** none yet
+- **Test:** `returning.test.ts`, "a search finds what the page shows"
 - **Cost:** none
 
 **What should hold.** Search finds what the page shows, or says that its answer may be incomplete.
@@ -13,4 +13,6 @@ It showed on real processes in two runs of two, and not with the trigger left ou
 
 **Cause.** `Finder.unshown` searches the page's own copies only if they are edited, deleted or withdrawn, and not if `isAbsent`.
 
-**Fix to try.** Search the absent ones too. Also, by reading: `SearchApi` has no `catching_up`, so the tally is whole at a host that knows itself to be behind.
+**Fix.** The page searches its absent messages too.
+
+**Not checked.** By reading, `SearchApi` has no `catching_up`, so the tally is whole at a host that knows itself to be behind.

@@ -1,9 +1,9 @@
 # xb8. A past room goes on showing what was deleted
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** an outside test of the clients
-- **Test:** none yet
-- **Cost:** none
+- **Test:** `RoomsIT.aPastRoomHidesWhatWasDeletedSinceAndShowsNothingNew`
+- **Cost:** opening a past room reads again what the page holds of it
 
 **What should hold.** A deleted message is hidden at once.
 
@@ -13,4 +13,6 @@ It showed on real processes in two runs of two, and not with the trigger left ou
 
 **Cause.** No sync tells of a room that was left, and `Conversation.tsx`, `useLoading`, reads again only with the membership `join`. By reading, it lasts until a reload or a new join.
 
-**Fix to try.** Read a past room again whenever it is opened.
+**Fix.** A past room is read again whenever it is opened, back from the last event that the page holds, so that a public one shows no later talk.
+
+**What is left.** The text shows until that answer has come, and a deletion while the room stays open is seen at its next opening.

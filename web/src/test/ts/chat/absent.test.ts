@@ -149,3 +149,36 @@ test("a host's failure does not bring back a message that it has withdrawn", asy
   await room.timeline.explain(idAt(10)).catch(() => {});
   assert.equal(room.message(idAt(10))?.text ?? "", "");
 });
+
+test("a room that she joined on another device stays at a host that lacks the join, until it has it", async (context) => {
+  context.mock.timers.enable({ apis: ["Date"] });
+  const node: Record<string, unknown> = {
+    whoami: { "chat.harbor.hosted": true },
+    $1: new Refusal(404, "M_NOT_FOUND", ""),
+  };
+  const { session, sync } = await open([eventAt(10)], memoryStorage(), node);
+
+  await sync(undefined, MOVED);
+  assert.equal(session.room("!room")?.message(idAt(10))?.text, "message 10");
+
+  node.$1 = {};
+  context.mock.timers.tick(30_000);
+  await sync(undefined);
+  assert.equal(session.room("!room"), undefined);
+});
+
+test("and it stays for good once the host tells of it", async (context) => {
+  context.mock.timers.enable({ apis: ["Date"] });
+  const node: Record<string, unknown> = {
+    whoami: { "chat.harbor.hosted": true },
+    $1: new Refusal(404, "M_NOT_FOUND", ""),
+  };
+  const { session, sync, room } = await open([eventAt(10)], memoryStorage(), node);
+  await sync(undefined, MOVED);
+
+  node.$1 = {};
+  context.mock.timers.tick(30_000);
+  await sync(whole([eventAt(10)]));
+
+  assert.equal(session.room("!room"), room);
+});

@@ -6,7 +6,8 @@ import { Mentions } from "../../../main/ts/chat/model/Mentions";
 import type { Request } from "../../../main/ts/chat/model/requests";
 import { Roll } from "../../../main/ts/chat/model/Roll";
 import { mentionBegun, type Named } from "../../../main/ts/chat/text/names";
-import { ANA, eventAt, memberAt, seeded } from "./fakes";
+import { Refusal } from "../../../main/ts/common/api";
+import { ANA, BEN, eventAt, memberAt, seeded } from "./fakes";
 
 const vectors = JSON.parse(readFileSync("../docs/mention-vectors.json", "utf8"));
 const NAMES: string[] = vectors.members;
@@ -93,4 +94,29 @@ test("a mention that is edited out no longer counts, unless it may be of an earl
     true,
     true,
   ]);
+});
+
+for (const [list, answer] of [
+  ["is slow", () => new Promise(() => {})],
+  ["is refused", () => Promise.reject(new Refusal(403, "M_FORBIDDEN", ""))],
+] as const)
+  test(`while the list of members ${list}, a name that may be in it is not dropped`, async (context) => {
+    context.mock.timers.enable({ apis: ["setTimeout"] });
+    const roll = new Roll("!room", answer as Request);
+    roll.apply([memberAt(1, ANA, "join", "Ana"), memberAt(2, BEN, "join", "Ben")], true);
+    const mentions = new Mentions(ANA, roll);
+    const lists = ["@Ben @Ravi on stage", "@Ben, write to a@b.org"].map((it) =>
+      mentions.listFor(it),
+    );
+    context.mock.timers.tick(3_000);
+
+    // A message that lists nobody is read by its text.
+    assert.deepEqual(await Promise.all(lists), [[], [BEN]]);
+  });
+
+test("nor is a crowd's newcomer, but a whole list rules a name out", async () => {
+  const { roll, mentions } = open();
+  assert.deepEqual(await mentions.listFor("@Zoë @Newcomer"), [userOf("Zoë")]);
+  roll.noteNewcomers();
+  assert.deepEqual(await mentions.listFor("@Zoë @Newcomer"), []);
 });

@@ -1,11 +1,23 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { RoomEvent } from "../../../main/ts/chat/model/events";
+import { orderOf, type RoomEvent } from "../../../main/ts/chat/model/events";
 import type { Request } from "../../../main/ts/chat/model/requests";
+import type { Room } from "../../../main/ts/chat/model/Room";
 import { Finder } from "../../../main/ts/chat/rooms/Finder";
 import { historyToSave } from "../../../main/ts/chat/roaming/savedHistory";
+import { Refusal } from "../../../main/ts/common/api";
 import { MEMBERS, open, whole } from "./app";
-import { ANA, BEN, editOf, eventAt, idAt, memberAt, memoryStorage, roomSync } from "./fakes";
+import {
+  ANA,
+  BEN,
+  editOf,
+  eventAt,
+  idAt,
+  memberAt,
+  memoryStorage,
+  redactionOf,
+  roomSync,
+} from "./fakes";
 
 test("opened with no host, a direct conversation has the name of a partner who never wrote", async () => {
   const state = [
@@ -46,4 +58,51 @@ test("a search at a host that is behind goes by the edits and deletions that the
 
   assert.deepEqual(await find("message", said), ["message 12"]);
   assert.deepEqual(await find("hall", []), ["hall 9"]);
+});
+
+/** @param host its copy of each event that it holds */
+async function search(room: Room, term: string, hits: RoomEvent[], host: RoomEvent[] = []) {
+  const results = hits.map((event) => ({ result: { ...event, room_id: room.id } }));
+  const request = async (_: string, path: string) =>
+    path === "/search"
+      ? { search_categories: { room_events: { results } } }
+      : (host.find(({ event_id }) => path.endsWith(encodeURIComponent(event_id))) ??
+        Promise.reject(new Refusal(404, "M_NOT_FOUND", "")));
+  const finder = new Finder(request as Request, term, undefined, [], [room]);
+  await finder.findMore();
+  return finder.hits.value.map(({ message }) => message.text);
+}
+
+test("after a long absence a search goes by the host's edits and deletions", async () => {
+  const edit = eventAt(11, editOf(idAt(10), "Luigi"));
+  const { room, sync } = await open([eventAt(10), edit]);
+  const timeline = { events: [eventAt(99)], limited: true, prev_batch: `t${orderOf(eventAt(98))}` };
+  await sync(roomSync([], { timeline }));
+  const having = (unsigned: object) => eventAt(10, { unsigned: unsigned as never });
+  const deleted = having({ redacted_because: eventAt(12, redactionOf(idAt(10))) });
+  const edited = having({
+    "m.relations": { "m.replace": eventAt(12, editOf(idAt(10), "Sakura")) },
+  });
+
+  for (const edits of [[edit], []]) {
+    assert.deepEqual(await search(room, "Luigi", [], [deleted, ...edits]), []);
+    assert.deepEqual(await search(room, "Luigi", [], [edited, ...edits]), []);
+    assert.deepEqual(await search(room, "Sakura", [edited], [edited, ...edits]), ["Sakura"]);
+  }
+  // A host that holds the edit and does not apply it has had it deleted. One that lacks it is behind.
+  const plain = eventAt(10);
+  assert.deepEqual(await search(room, "Luigi", [], [plain, edit]), []);
+  assert.deepEqual(await search(room, "message", [plain], [plain, edit]), ["message 10"]);
+  assert.deepEqual(await search(room, "Luigi", [], [plain]), ["Luigi"]);
+  assert.deepEqual(await search(room, "message 10", [plain], [plain]), []);
+});
+
+test("a search finds what the page shows and its host lacks, once", async () => {
+  const node = { $10: new Refusal(404, "M_NOT_FOUND", "") };
+  const { room, sync } = await open([eventAt(10)], memoryStorage(), node);
+  await sync(whole([]), { "chat.harbor.afresh": true });
+  await room.timeline.explain(idAt(10));
+
+  assert.deepEqual(await search(room, "message", []), ["message 10"]);
+  assert.deepEqual(await search(room, "message", [eventAt(10)], [eventAt(10)]), ["message 10"]);
 });

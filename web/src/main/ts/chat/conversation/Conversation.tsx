@@ -2,7 +2,7 @@ import type { ComponentChild } from "preact";
 import { closureOf } from "../poster/closure";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { afterColon, t } from "../../common/i18n";
-import { keepTrying } from "../model/requests";
+import { isFinal, keepTrying } from "../model/requests";
 import { lateFrom, seekLate } from "../model/lateSearch";
 import type { Room } from "../model/Room";
 import { MODERATOR } from "../model/RoomState";
@@ -106,6 +106,14 @@ function useLoading(room: Room): { opened: boolean; hasGap: boolean } {
       () => setHasFailed(true),
     );
   }, [readable, stale]);
+  const isPast = room.membership.value === "leave" && session.connection.value === "live";
+  useEffect(() => {
+    if (!isPast || room.messages.peek().length === 0) return;
+    timeline.doubtAll();
+    return keepTrying(() =>
+      timeline.refresh().catch((failure) => isFinal(failure) || Promise.reject(failure)),
+    );
+  }, [isPast]);
   const oldest = timeline.events.value[0]?.event_id;
   useEffect(() => void room.recallWithdrawn().catch(() => {}), [oldest, stale, readable]);
   return { opened, hasGap: stale && hasFailed };

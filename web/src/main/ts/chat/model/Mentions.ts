@@ -1,5 +1,5 @@
 import { computed } from "@preact/signals";
-import { NameIndex, type Named } from "../text/names";
+import { NameIndex, type Named, namesBegunIn } from "../text/names";
 import { mentionsIn } from "../text/pieces";
 import type { Message } from "./messages";
 import { pause } from "./requests";
@@ -30,7 +30,7 @@ export class Mentions {
     private readonly roll: Roll,
   ) {}
 
-  /** The ids that a message is to list. */
+  /** The ids that a message is to list. None if some may be missing, so that its text is read. */
   async listFor(text: string, picked: Named[] = []): Promise<string[]> {
     if (!hasAt(text)) return [];
     await Promise.race([this.roll.loadAll(), pause(ROLL_PATIENCE_MILLIS)]);
@@ -46,7 +46,8 @@ export class Mentions {
       typed[place >= 0 ? place : typed.length] = [user];
     }
     const users = [...new Set(typed.flat())];
-    return users.length > LISTED_MAX ? [] : users;
+    const mayLackSome = !this.roll.isWhole && typed.length < namesBegunIn(text);
+    return users.length > LISTED_MAX || mayLackSome ? [] : users;
   }
 
   includeUser(wording: Wording): boolean {

@@ -46,6 +46,7 @@ export class Roll {
   /** Counts whole states. Each voids the answers that are on their way. */
   private readonly edition = signal(0);
   private loadedEdition = -1;
+  private wholeEdition = -1;
   private loadedAt = 0;
   private lacksNewcomers = false;
   private loadingAll = Promise.resolve();
@@ -120,14 +121,21 @@ export class Roll {
     this.lacksNewcomers = true;
   }
 
+  /** Whether it has everyone whom the node does. */
+  get isWhole(): boolean {
+    return this.wholeEdition === this.edition.peek() && !this.lacksNewcomers;
+  }
+
   /** In an effect, this keeps everyone loaded. */
   loadAll(): Promise<void> {
     const edition = this.edition.value;
     const isOld = this.lacksNewcomers && Math.abs(Date.now() - this.loadedAt) > RELOAD_MILLIS;
     if (this.loadedEdition === edition && !isOld) return this.loadingAll;
     [this.loadedEdition, this.loadedAt, this.lacksNewcomers] = [edition, Date.now(), false];
+    this.wholeEdition = -1;
     return (this.loadingAll = this.load("").then((loaded) => {
-      if (!loaded && this.loadedEdition === edition) this.loadedEdition = -1;
+      if (loaded) this.wholeEdition = edition;
+      else if (this.loadedEdition === edition) this.loadedEdition = -1;
     }));
   }
 

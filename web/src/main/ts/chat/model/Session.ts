@@ -8,6 +8,7 @@ import type { SealedRooms } from "../sealing/opening";
 import { Readers } from "../sealing/Readers";
 import { unsealing } from "../sealing/unsealing";
 import { Absences } from "./Absences";
+import { AbsentRooms } from "./AbsentRooms";
 import { AccountSync } from "./AccountSync";
 import { Deliveries } from "./Deliveries";
 import type { RoomEvent, Status, Sync } from "./events";
@@ -66,7 +67,8 @@ export class Session {
   readonly lease: StreamLease;
   /** For whatever is to be kept for this user in this browser. */
   readonly shelf: Shelf;
-  private readonly absentRemovals: Absences;
+  private readonly absentRooms: AbsentRooms;
+  private readonly absences: Absences;
   private readonly listeners = new Set<MessageListener>();
   private readonly readers = new Map<string, Readers>();
   private stopped = false;
@@ -99,7 +101,8 @@ export class Session {
     this.choices = new OwnChoices(this.shelf, () => this.account.uploadChoices());
     ({ blocked: this.blocked, muted: this.muted } = this.choices);
     this.screening = new Screening((user) => this.blocked.has(user), request, this.shelf);
-    this.absentRemovals = new Absences([this.screening]);
+    this.absentRooms = new AbsentRooms(this.rooms, request);
+    this.absences = new Absences([this.screening, this.absentRooms]);
     this.urgent = new UrgentNews(this);
     this.files = new Files(request, tableOf<Unsent>(`harbor/${user}/files`, "hash"), (hash) =>
       this.outbox.mayHold((deed) => fileOf(deed)?.hash === hash),
@@ -179,7 +182,6 @@ export class Session {
       if (signal.aborted) return;
       const removals = line["chat.harbor.removals"];
       if (removals) this.screening.noteHosts(removals);
-      void this.absentRemovals.askWhatIsDue();
       const unblocked = sync && this.account.apply(sync);
       batch(() => {
         if (sync) this.apply(sync);
@@ -188,6 +190,7 @@ export class Session {
         [settleOutbox, accountedAt] = [this.outbox.accounted(), Date.now()];
       });
       if (sync) onSync();
+      void this.absences.askWhatIsDue();
       for (const room of this.rooms.value) void room.absences.askWhatIsDue();
       this.since = unblocked ? undefined : (line.next_batch ?? this.since);
       this.keepsStream = this.lease.hold();
@@ -258,13 +261,16 @@ export class Session {
     const { join, leave, invite } = sync.rooms;
     // It may be a day old, and keeping it on show would mean loading all that was said since.
     if (this.showsSavedHistory) for (const room of this.rooms.value) room.timeline.clear();
+    const mayHaveMoved = this.hosted.peek() && !this.showsSavedHistory;
     this.showsSavedHistory = false;
     const saved = this.hasSynced ? undefined : this.shelf.get<SavedHistory>("history");
     this.hasSynced = true;
     if (sync["chat.harbor.afresh"]) {
       // What the user has written stays in sight, even at a node that lacks its room.
       this.rooms.value = this.rooms.value.filter(
-        ({ id, outgoing }) => join[id] ?? leave[id] ?? invite[id] ?? outgoing.value.length > 0,
+        (room) =>
+          (join[room.id] ?? leave[room.id] ?? invite[room.id] ?? room.outgoing.value.length > 0) ||
+          (mayHaveMoved && this.absentRooms.keep(room)),
       );
     }
     for (const [id, delivery] of Object.entries(sync["chat.harbor.delivery"])) {
@@ -294,6 +300,7 @@ export class Session {
   }
 
   private open(id: string): Room {
+    this.absentRooms.noteTold(id);
     const known = this.room(id);
     if (known) return known;
     const room = new Room(id, this, this.shelf.within(id));

@@ -16,6 +16,7 @@ import { roomPath, type Request } from "./requests";
 // Order keys are hex, so these sort before and after them all.
 const START = "";
 const END = "~";
+const [TIME_DIGITS, KEY_DIGITS] = [16, 56];
 
 const PAGE_MAX = 1_000;
 /** A poll has thousands, and each takes a request. */
@@ -254,6 +255,12 @@ export class Timeline implements Keeper {
 
   refresh(): Promise<void> {
     return this.loadFrom(this.keptTrueFrom.value);
+  }
+
+  /** For a room that the user has left: no sync tells of a deletion there. */
+  doubtAll() {
+    const last = this.sorted.peek().slice(-1)[0];
+    if (last) this.trueFrom.value = orderOf(last).slice(0, TIME_DIGITS).padEnd(KEY_DIGITS, "f");
   }
 
   /** Asks the node about one event. Undefined if it holds none that the user may read. */

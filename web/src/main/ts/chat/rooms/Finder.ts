@@ -1,6 +1,7 @@
 import { batch, signal, untracked } from "@preact/signals";
-import type { Gap, RoomEvent } from "../model/events";
-import { loneMessage, type Message } from "../model/messages";
+import { copyAtHost } from "../model/Absences";
+import { type Gap, orderOf, type RoomEvent } from "../model/events";
+import { isReadable, loneMessage, type Message } from "../model/messages";
 import type { Request } from "../model/requests";
 import type { Room } from "../model/Room";
 import { plain } from "../ui/SearchBox";
@@ -33,6 +34,8 @@ export class Finder {
   private stopped = false;
   /** The hits whose senders were seen to be members. */
   private readonly ofMembers = new WeakSet<Hit>();
+  /** For the page's copies that the host was asked about, whether it knows better. */
+  private readonly isOutdated = new Map<string, boolean>();
 
   constructor(
     private readonly request: Request,
@@ -40,7 +43,7 @@ export class Finder {
     private readonly room?: string,
     /** The rooms that only this browser can read, and so must search itself. */
     private readonly sealed: Room[] = [],
-    /** The others. The page may know of edits and deletions there which its host lacks. */
+    /** The others. The page may know of messages, edits and deletions there which its host lacks. */
     private readonly open: Room[] = [],
   ) {}
 
@@ -68,6 +71,7 @@ export class Finder {
   restart(): Promise<void> {
     this.next = this.inSealed = undefined;
     this.isAtEnd = false;
+    this.isOutdated.clear();
     this.hits.value = [];
     this.gaps.value = {};
     return this.findMore();
@@ -113,15 +117,44 @@ export class Finder {
       message: loneMessage(result),
     }));
     this.gaps.value = { ...answer["chat.harbor.gaps"], ...this.gaps.value };
+    for (const hit of [...hits, ...this.unshown()]) await this.checkCopyOf(hit);
     const reached = hits[hits.length - 1]?.message.order ?? "~";
     const passed = this.unshown().filter(({ message }) => message.order >= reached);
     const plainHits = hits.filter(
       ({ room, message }) =>
         !this.sealed.some(({ id }) => id === room) &&
-        !isAmended(this.open.find(({ id }) => id === room)?.message(message.id)),
+        !this.overrulesHost(this.openRoom(room)?.message(message.id)),
     );
     this.show([...plainHits, ...passed]);
     [this.next, this.isAtEnd] = [next_batch, !next_batch];
+  }
+
+  private openRoom(id: string): Room | undefined {
+    return this.open.find((room) => room.id === id);
+  }
+
+  private overrulesHost(copy?: Message): boolean {
+    return (
+      !!(copy?.edit || copy?.deletion || copy?.withdrawn || copy?.isAbsent) &&
+      !this.isOutdated.get(copy.id)
+    );
+  }
+
+  /** What the page read before a gap in its syncs may have been edited or deleted since. */
+  private async checkCopyOf({ room, message: { id } }: Hit) {
+    const open = this.openRoom(room);
+    const own = open?.message(id);
+    if (!own || !isReadable(own) || !this.overrulesHost(own)) return;
+    if (open!.timeline.covers(own.order) || this.isOutdated.has(id)) return;
+    const event = await copyAtHost(this.request, room, id);
+    const hosts = event && loneMessage(event);
+    const isBehind =
+      !hosts ||
+      (own.edit &&
+        isReadable(hosts) &&
+        (!hosts.edit || orderOf(hosts.edit) < orderOf(own.edit)) &&
+        !(await copyAtHost(this.request, room, own.edit.event_id)));
+    this.isOutdated.set(id, !isBehind);
   }
 
   private show(hits: Hit[]) {
@@ -135,7 +168,10 @@ export class Finder {
   private unshown(): Hit[] {
     const shown = new Set(this.hits.value.map(({ message }) => message.id));
     const amended = this.open.flatMap((room) =>
-      this.find(room, room.messages.value.filter(isAmended)),
+      this.find(
+        room,
+        room.messages.value.filter((each) => this.overrulesHost(each)),
+      ),
     );
     return [...this.inSealed!, ...amended]
       .filter(({ message }) => !shown.has(message.id))
@@ -160,8 +196,6 @@ export class Finder {
     });
   }
 }
-
-const isAmended = (message?: Message) => message?.edit || message?.deletion || message?.withdrawn;
 
 const latestFirst = (a: Hit, b: Hit) => (a.message.order < b.message.order ? 1 : -1);
 

@@ -33,6 +33,10 @@ export const folded = (text: string) =>
 const beginsName = (text: string, at: number) =>
   !areOneWord(letterBefore(text, at), letterAt(text, at + 1) || "a");
 
+/** How many names the text may have. */
+export const namesBegunIn = (text: string) =>
+  [...text.matchAll(/[@＠]\S/g)].filter(({ index }) => beginsName(text, index)).length;
+
 /** Some people, by their names and ids. */
 export class NameIndex {
   private readonly users = new Map<string, string[]>();

@@ -20,6 +20,7 @@ import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Route;
 import com.microsoft.playwright.options.BoundingBox;
 import harbor.cli.role.RunningNode;
+import harbor.cli.role.Shell;
 import harbor.cli.role.SmallVenue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -72,6 +73,34 @@ class RoomsIT extends BrowserTest {
     tab.audit("rooms-left");
     tab.button("^Join$").click();
     assertThat(tab.find(LOG, "Messages")).containsText("Slide");
+  }
+
+  @Test
+  void aPastRoomHidesWhatWasDeletedSinceAndShowsNothingNew() throws Exception {
+    Host ana = member(SmallVenue.ANA);
+    RunningNode ben = member(SmallVenue.BEN).node();
+    String path = "v3/rooms/" + RunningNode.id(venue.room);
+    ben.say(venue.room, "Call me");
+    String number = "{\"msgtype\": \"m.text\", \"body\": \"5550123\"}";
+    String id = ben.call("PUT", path + "/send/m.room.message/n", number).path("event_id").asText();
+    Tab tab = signIn(ana);
+    tab.find(LINK, "^Hall").click();
+    assertThat(tab.find(LOG, "Messages")).containsText("5550123");
+    tab.find(LINK, "Members").click();
+    tab.button("Leave").click();
+    confirm(tab, "Leave");
+    tab.page().getByText("Past rooms (1)").click();
+    ben.call("PUT", path + "/redact/" + id + "/r", "{}");
+    ben.say(venue.room, "Later talk");
+    Shell.await("her node has it", () -> ana.node().texts(venue.room).contains("Later talk"));
+
+    tab.find(LINK, "^Hall").click();
+
+    assertThat(tab.find(LOG, "Messages")).containsText("Message deleted");
+    assertThat(tab.find(LOG, "Messages")).containsText("Call me");
+    assertThat(tab.find(LOG, "Messages")).not().containsText(Pattern.compile("5550123|Later"));
+    tab.page().setViewportSize(360, 640);
+    tab.photograph("rooms-past-deleted");
   }
 
   @Test

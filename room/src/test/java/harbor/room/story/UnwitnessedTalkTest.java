@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ben talks in the garden of a closed room, and loses his right in the hall. No server exists. */
 class UnwitnessedTalkTest extends Story {
@@ -89,6 +90,20 @@ class UnwitnessedTalkTest extends Story {
 
     assertThat(hall.texts()).containsExactly("first");
     assertThat(folded(hall)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/kb4-ban-withdraws-what-its-node-lacked.md",
+      withExceptions = AssertionError.class)
+  void whatAnotherMemberHadAnsweredBeforeABanIsStillShown() throws Refused {
+    Event question = garden.post(ben, "question");
+    garden.act(ana, new Action.Post("answer", question.id()));
+    hall.act(mod, new Action.Ban(ben.user()));
+
+    hall.meet(garden);
+
+    assertThat(hall.verdict(question)).isIn(ACCEPTED, UNWITNESSED);
   }
 
   @Test
