@@ -775,5 +775,6 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [xg3](xg3-summit-on-connections-is-slower.md) | A summit on connections alone has become slower, and refuses more joins | fixed | `SummitRadiosIT.connectionsAloneLoseNothingAndKeepTheOrder`, `CrowdedCellTest.bystandersOfferLittleCargoWhileTheirGatewayHasNoLine` | On a cut-off group's own Wi-Fi, a partial bystander takes cargo only two minutes after the last delivery |
 | [xh1](xh1-a-second-writer-gives-a-copy-the-key.md) | A second writer of a split gave a copy of a badge the key | fixed | `OwedKeysTest.norDoesASecondWriterUnderAnEpochThatOverlookedHer` | That of xf1 |
 | [xh2](xh2-a-stay-ends-at-its-later-end.md) | A stay that a split had ended twice was read up to the later end | fixed | `FormerMemberTest.herStayEndsAtTheFirstOfTwoEndsInASplit`, `soItDoesAtALeaveThatComesAfterTheKickWhichWithdrawsIt` | A former member's first reading of a room reads the events about her |
+| [xh3](xh3-a-live-copy-passes-for-whole.md) | A folder that was copied while its node ran passed for whole | fixed | `StoreAgeTest.norWithACopyThatHasMissedTheStamp` | None |
 | [xh4](xh4-a-deletion-lets-a-message-overtake.md) | A deletion let a browser's next message overtake one that waited | fixed | `BrowserKeyTest.whatDoesNotWaitLetsNoMessageOvertake`, `roaming.test.ts` | A reaction can count before its author's earlier message shows |
 | [xh1 to xh4](xh1-gaps-in-three-fixes.md) | Gaps in the fixes of xf1, xa1, xd3 and xe3, by reading | open | None yet | None yet |

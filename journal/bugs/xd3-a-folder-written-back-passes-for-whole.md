@@ -18,4 +18,4 @@
 | Record the stamp's number in `keys/order` | Each rename would need a sync before it, or a power cut would again pass for a copy |
 | Rename at every commit | Copies of a running node would often miss the stamp altogether |
 
-**What is left.** A copy that is written in place is not noticed if the newer stamp is deleted as well, or if only `store/` and `keys/order` are copied. Nor is a copy that was made in the last second in which the node ran. These are like an image of the disk, which only another server's mark shows.
+**What is left.** A copy that is written in place is not noticed if the newer stamp is deleted as well. One that brought no stamp along was not either, until [xh3](xh3-a-live-copy-passes-for-whole.md). Nor is a copy that was made in the last second in which the node ran. These are like an image of the disk, which only another server's mark shows.

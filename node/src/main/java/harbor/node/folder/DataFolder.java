@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * keys/device     who the node is
  * keys/unused     present until a node has run with that key
  * keys/order      how far the node has signed in each room: see {@link OrderMarks}
- * keys/order.N    shows a copy that was written over the folder: see {@link FolderStamp}
+ * keys/order.N.M  shows a copy that was written over the folder: see {@link FolderStamp}
  * keys/password   what its client logs in with
  * keys/metrics    what Prometheus reads a gateway or the home server with
  * keys/database   if present, the URL of the PostgreSQL database that stands in for store/

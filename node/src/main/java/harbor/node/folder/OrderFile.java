@@ -61,6 +61,13 @@ public final class OrderFile extends OrderMarks {
       positions.put(key, end);
     }
     isCopy = isBesideStore && has(FILE_IDENTITY) && (!isOriginal() || isOverwritten());
+    if (stamp != null && stamp.held() > Math.max(0, get(HELD_COUNT))) catchUpWith(stamp);
+  }
+
+  /** A copy or a power cut has set the records back. Only the store's count can tell which. */
+  private void catchUpWith(FolderStamp newer) {
+    put(HELD_COUNT, newer.held());
+    change(LOG_END, 0);
   }
 
   /** A copy from before the first stamp brings none along, and does not know of the one here. */
@@ -107,7 +114,6 @@ public final class OrderFile extends OrderMarks {
   @Override
   public void put(EventId key, long value) {
     super.put(key, value);
-    if (stamp != null && key.equals(HELD_COUNT)) stamp.outdate();
     unsynced.add(key);
     unwritten.add(key);
     if (positions.putIfAbsent(key, end) == null) end += RECORD_BYTES;
@@ -124,7 +130,7 @@ public final class OrderFile extends OrderMarks {
     // A power cut must not leave a copy's new identity without the doubt that it has raised, nor a
     // stamp without its record.
     if (!unwritten.isEmpty()) write((isCopy && !hasWritten) || unsynced.contains(FILE_STAMPED));
-    if (stamp != null && has(FILE_STAMPED) && (hasWritten || !isCopy)) stamp.renew();
+    if (stamp != null && has(FILE_STAMPED) && (hasWritten || !isCopy)) stamp.renew(get(HELD_COUNT));
   }
 
   private void write(boolean syncs) {

@@ -100,6 +100,44 @@ class StoreAgeTest {
     assertThat(ageOfAStoreWith(7)).isEqualTo(StoreAge.OLD);
   }
 
+  /** As rsync makes one: it lists a folder first, and finds the stamp renamed when it reads. */
+  @Test
+  void norWithACopyThatHasMissedTheStamp() throws IOException {
+    byte[] copy = Files.readAllBytes(order);
+    runWith(8);
+
+    Files.write(order, copy);
+
+    assertThat(ageOfAStoreWith(7)).isEqualTo(StoreAge.OLD);
+    assertThat(ageOfAStoreWith(8)).isEqualTo(StoreAge.UNKNOWN);
+  }
+
+  @Test
+  void suchMarksDoNotSayWhereTheLostLogEnded() throws IOException {
+    OrderMarks marks = runWith(7);
+    marks.put(OrderMarks.LOG_END, 1_234);
+    marks.flush();
+    byte[] copy = Files.readAllBytes(order);
+    assertThat(folder.orderMarks().get(OrderMarks.LOG_END)).isEqualTo(1_234);
+    runWith(8);
+
+    Files.write(order, copy);
+
+    assertThat(folder.orderMarks().get(OrderMarks.LOG_END)).isZero();
+  }
+
+  @Test
+  void aDoubtThatHasEndedIsGoneFromTheStampAtOnce() throws IOException {
+    OrderMarks marks = folder.orderMarks();
+    StoreAge.OLD.mark(marks, 7);
+    marks.flush();
+
+    StoreAge.UNKNOWN.mark(marks, 7);
+    marks.flush();
+
+    assertThat(ageOfAStoreWith(7)).isEqualTo(StoreAge.UNKNOWN);
+  }
+
   @Test
   void norWithACopyFromBeforeTheFirstStamp() throws IOException {
     for (Path each : filesIn(keys)) Files.delete(each);
