@@ -23,4 +23,4 @@ It found two more bugs. A home server that had lost events never heard a gateway
 - `CatchUpState` and `Recovery` still decide by timers how long a node holds its sends and its sanctions in one room. Phones need that, since they have no logs to compare.
 - An image of a whole disk leaves no evidence until a server shows its mark. Gateways keep no marks of one another, so with no home server it is never noticed.
 - A gateway with no line is heard for a home server only through a gateway that has dialled that very server.
-- A folder that was only moved is still taken for an old copy (ug5), and a disk that once served still counts for its badge (KC6).
+- A folder that was only moved is still taken for an old copy (ug5). A disk that once served still counts for its badge where the server has no record of it ([KC6](bugs/kc6-a-gateways-old-disk-counts.md)).

@@ -70,4 +70,4 @@ A level log also proves what a sweep would: that all which the other held two ho
 - Sync's `HomeLag`, `ServerLeads` and the count in `HomeCount` stay. Phones need them, and so do gateways among themselves and a gateway that catches up through phones. So this added more lines than it removed.
 - If two stores differ for good, by an overdrawn badge's void events, the checksum never matches. With no mark, each then reads the other's whole log: 16 MB and 7,800 round trips for two million events, during which it says that it is catching up. That was not run.
 - A home server that has lost events cannot tell a gateway that was emptied at the same time from a stand-in, unless its store knows that device. It then waits for 15 minutes, and the oracle allows that. Of 2,100 rounds, 254 had such a pair of faults and 88 of those took over 30 s. No other took over 23 s.
-- A disk that once served, was set aside and is put back as a stand-in counts for its badge.
+- A disk that once served, was set aside and is put back as a stand-in counted for its badge, until [KC6](bugs/kc6-a-gateways-old-disk-counts.md).

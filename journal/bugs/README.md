@@ -694,6 +694,8 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [KC5](kc5-cut-off-sibling-vouches.md) | A home server that had run on while cut off made a sibling's loss good | fixed | `LostTogetherTest` | One of several home servers now usually waits for every server after a loss, 15 minutes at most |
 | [KC9](kc9-server-restores-only-256.md) | A server restores only 256 messages of one person | fixed, but for a server that has spent half of what it may sign | `FarBehindSignerTest`; the reserve: `KeepTest.onePersonGetsOnlySoMuchOfAServersReserve` | Two hostile badges can spend a quarter of that share |
 | [KC10](kc10-lost-phone-is-refused.md) | A phone whose badge is revoked as lost cannot bring its earlier talk home | fixed | `RealNodesTest.whatALostBadgeHadSaidStillComesHomeAndItIsGivenNothing`; over a radio, `KeepTest.aLostPhoneThatKnowsOfItsRevocationStillBringsItsEarlierTalkToAHall` | Its stream stays open for 10 s |
+| [KC6](kc6-a-gateways-old-disk-counts.md) | A gateway's old disk made a home server's loss good | fixed, but for a home server that has no record of the gateway | `OldGatewayDiskTest` | A restored server waits 15 minutes if a gateway has since gone back to an earlier disk, or was replaced twice |
+| [A lost list](a-server-that-lost-its-list-waits-for-nobody.md) | A server that lost its whole folder waited for nobody | fixed where anything shows the loss | `LostFolderTest` | A lone server that has lost its whole folder waits 15 minutes |
 | [KC11](kc11-lost-badge-in-a-room-that-runs-ahead.md) | The last talk before a lost badge is hidden where the order runs ahead | fixed | `UnwitnessedTalkTest.aLostBadgesLastTalkIsFoldedThoughTheRoomsOrderRunsAhead` | Rules 6. A finder can put folded text at a room's end |
 | [KC12](kc12-edits-and-reactions-are-dropped.md) | After a kick, a mute or a lost badge, earlier edits and reactions that no server had are dropped | partly fixed. Edits are shown folded. Reactions and votes count only once a moderator restores them | `FoldTest.anUnwitnessedEditLiesFoldedBesideAMessageThatCountsAndAReactionIsOffered`, `polls.test.ts`, `RestoreIT`; open: `KeepTest.aReactionFromBeforeAMuteCountsThoughNoServerHadIt` | One field |
 | [KC17](kc17-overtaken-after-a-move.md) | A sender who moves has her next message shown before her last | fixed | `BrowserKeyTest.aMessageWaitsBehindItsSendersLastAtAHostThatCannotPlaceThat`, `BrowserKeyTest.butNotBehindOneThatTheBrowserHasGivenUp`, `MovingIT.whatAHostSpoiltIsSentAgainInItsPlaceAndShownOnce`, `roaming.test.ts`, `ReadingTest.aMessageMustNotComeFirstThoughItHasNoLink` | Her later messages wait while the earlier cannot be placed |

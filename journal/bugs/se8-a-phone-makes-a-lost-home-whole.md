@@ -11,4 +11,4 @@
 
 **Fix.** The other servers' badges are kept beside the keys (`KnownServers`), and a loss is [a debt](../debts.md) to them. The same mistake let a home server that had lost its whole folder pass for a first start. It now takes an enrolment of its predecessor as evidence of a loss.
 
-**What is left.** A server that has lost both its store and `keys/order`, in a venue of the single steps, knows of no gateway until one dials it or a phone brings its enrolment.
+**What is left.** A server that has lost both its store and `keys/order`, in a venue of the single steps, knows of no gateway until one dials it or a phone brings its enrolment. It [now waits all the same](a-server-that-lost-its-list-waits-for-nobody.md).

@@ -490,6 +490,10 @@ public final class CatchUpState {
     return clock.steadyMillis() - ownEventAt < OWN_EVENT_GAP_MILLIS;
   }
 
+  boolean isRestored() {
+    return recovery.isRestored();
+  }
+
   boolean hasBeenLevel() {
     return levelOnce;
   }

@@ -80,7 +80,8 @@ public final class DebtLedger {
     this.home = home;
     this.log = log;
     this.logs = logs;
-    this.servers = new KnownServers(storage, marks, sync.sideChannel(), logs);
+    boolean beganEmpty = sync.heldCount() == 0 && !state.isRestored();
+    this.servers = new KnownServers(storage, marks, sync.sideChannel(), logs, beganEmpty);
     long end = marks.get(OrderMarks.LOG_END);
     this.markedEnd = marks.isCopy() || log.arrivals().hasArrival(end) ? 0 : end;
     this.beganNew = state.storeAge() == StoreAge.NEW;
@@ -119,7 +120,7 @@ public final class DebtLedger {
 
   /** A venue needs only one server, and that one waits for none. */
   private boolean hasCreditors(boolean hasSiblings) {
-    return hasSiblings || followsAHome() || !servers.gateways().isEmpty();
+    return hasSiblings || followsAHome() || servers.isListLost() || !servers.gateways().isEmpty();
   }
 
   private boolean followsAHome() {
@@ -197,6 +198,7 @@ public final class DebtLedger {
 
   private void enter(Loss found) {
     loss = found;
+    servers.noteLoss(found.isCertain());
     waitingSince = Timers.NEVER;
   }
 
@@ -206,6 +208,7 @@ public final class DebtLedger {
   private void settle(boolean isProved) {
     // Otherwise the marks would still call the store old at a restart in the next minutes.
     if (isProved && state.storeAge() == StoreAge.OLD && !state.knowsOfLoss()) state.provedWhole();
+    if (loss.isOpen()) servers.noteLossEnded();
     loss = Loss.NONE;
     isStartEntered = true;
   }
@@ -246,6 +249,7 @@ public final class DebtLedger {
 
   private void collect(Siblings siblings, long now) {
     waitingSince = Math.min(waitingSince, now);
+    loss = loss.without(servers.withNewDevices());
     boolean isVouchedFor = storage.isHome ? hearAtHome(siblings, now) : hearNeighbours();
     if (!intakes.isEmpty()) return;
     // With nothing but phones to go by, it must not serve beside servers that hold everything.
@@ -263,10 +267,12 @@ public final class DebtLedger {
       loss = loss.having(each.logs().source.relayed());
       if (loss.heard().contains(badge)) continue;
       boolean isUntried = loss.isCertain() && each.logs().source.isAskerUntried();
-      if (!servers.speaksForItsBadge(each.device(), isUntried)) continue;
-      if (each.reader().isLevel()) loss = loss.having(Set.of(badge));
-      // On a gateway's word alone, that gateway must not be able to renew the wait.
-      else if (logs.isAhead(each, now) && loss.evidence() != Evidence.SHOWN) waitingSince = now;
+      if (each.reader().isLevel()) {
+        if (servers.noteRead(each.device(), isUntried)) loss = loss.having(Set.of(badge));
+      } else if (logs.isAhead(each, now) && servers.speaksForItsBadge(each.device(), isUntried)) {
+        // On a gateway's word alone, that gateway must not be able to renew the wait.
+        if (loss.evidence() != Evidence.SHOWN) waitingSince = now;
+      }
     }
     loss = loss.having(siblings.gatewaysMet());
     List<Continuity> others = siblings.continuities();
@@ -293,7 +299,7 @@ public final class DebtLedger {
     boolean isVouchedFor = false;
     for (NeighbourLogs.Read each : logs.neighbours.read()) {
       isVouchedFor |= each.claim() == Claim.LEVEL_WITH_HOME;
-      if (!servers.speaksForItsBadge(each.device(), each.isUntried())) continue;
+      if (!servers.noteRead(each.device(), each.isUntried())) continue;
       loss = loss.having(Set.of(each.device().user()));
       if (each.claim() != Claim.OWES || !followsAHome()) loss = loss.refilled();
     }

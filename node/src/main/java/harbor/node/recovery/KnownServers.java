@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The venue's other servers that are not revoked. They are kept beside the keys, since a store that
@@ -43,20 +44,33 @@ final class KnownServers {
   private static final int GATEWAY = 1;
   private static final int HOME = 2;
 
+  // What the mark says of the list itself.
+  private static final int LISTED = 1;
+  private static final int LIST_LOST = 2;
+
   private final StoredHistory storage;
   private final OrderMarks marks;
   private final SideChannel side;
   private final GatewayLogs logs;
   private final Map<UserId, Integer> kinds = new TreeMap<>();
+  private final GatewayDevices devices;
+  private boolean beganWithNoList;
   private boolean hasReadStore;
   private boolean mayBeRevoked;
   private long reviewedAt = Timers.LONG_AGO;
 
-  KnownServers(StoredHistory storage, OrderMarks marks, SideChannel side, GatewayLogs logs) {
+  KnownServers(
+      StoredHistory storage,
+      OrderMarks marks,
+      SideChannel side,
+      GatewayLogs logs,
+      boolean beganEmpty) {
     this.storage = storage;
     this.marks = marks;
     this.side = side;
     this.logs = logs;
+    this.devices = new GatewayDevices(storage, marks);
+    this.beganWithNoList = beganEmpty && !marks.has(OrderMarks.SERVERS_LISTED);
     for (int badge : marks.serverBadges()) {
       int kind = (int) marks.get(OrderMarks.serverKey(badge));
       if (kind != 0) kinds.put(new UserId(badge), kind);
@@ -72,7 +86,7 @@ final class KnownServers {
     // Marks that are new, or of an earlier release, must have the list before the store is lost.
     if (!marks.has(OrderMarks.SERVERS_LISTED)) {
       enterStored();
-      marks.put(OrderMarks.SERVERS_LISTED, 1);
+      marks.put(OrderMarks.SERVERS_LISTED, LISTED);
     }
     for (Placed each : storage.group().placed) {
       if (each.event() instanceof Enrolment enrolment) enter(enrolment);
@@ -96,18 +110,52 @@ final class KnownServers {
     return kinds.containsValue(HOME);
   }
 
-  /**
-   * Whether no other device of its badge can hold more of what this server has lost.
-   *
-   * @param isUntried it began empty, and so may be a stand-in
-   */
+  /** Whether there may be servers that it knows nothing of, since the list itself was lost. */
+  boolean isListLost() {
+    return marks.get(OrderMarks.SERVERS_LISTED) == LIST_LOST;
+  }
+
+  /** A loss has been entered. Whoever was read before may have given what is now lost again. */
+  void noteLoss(boolean isCertain) {
+    devices.forgetRead();
+    if (isCertain && beganWithNoList) mark(OrderMarks.SERVERS_LISTED, LIST_LOST);
+  }
+
+  void noteLossEnded() {
+    beganWithNoList = false;
+    devices.forgetRead();
+    if (isListLost()) mark(OrderMarks.SERVERS_LISTED, LISTED);
+  }
+
+  /** See {@link GatewayDevices#speaksForItsBadge}. */
   boolean speaksForItsBadge(DeviceId gateway, boolean isUntried) {
-    return !isUntried
-        || marks.get(keyOf(gateway.user())) == markOf(gateway.tag(), GATEWAY)
-        || Integer.toString(gateway.tag()).equals(NOTE.of(gateway.user()).read(storage.store))
-        || storage.store.events().enrolmentsOf(gateway.user()).stream()
-            .map(Enrolment::device)
-            .allMatch(each -> each.equals(gateway) || storage.history().isRevoked(each));
+    return devices.speaksForItsBadge(gateway, isUntried, lastServing(gateway.user()));
+  }
+
+  /** That device's log has been read to its end. Returns whether its badge is heard now. */
+  boolean noteRead(DeviceId gateway, boolean isUntried) {
+    devices.noteRead(gateway, isUntried);
+    return devices.readOf(gateway.user()).entrySet().stream()
+        .anyMatch(each -> speaksForItsBadge(each.getKey(), each.getValue()));
+  }
+
+  /** The gateways of which this group shows a device that may have served more lately. */
+  Set<UserId> withNewDevices() {
+    Set<UserId> badges = new HashSet<>();
+    for (Placed each : storage.group().placed)
+      if (each.event() instanceof Enrolment enrolment
+          && kinds.containsKey(enrolment.author())
+          && devices.mayFollow(enrolment.device(), lastServing(enrolment.author())))
+        badges.add(enrolment.author());
+    return badges;
+  }
+
+  /** The marks come first, since they stay when a store is put back. */
+  private @Nullable DeviceId lastServing(UserId badge) {
+    int marked = (int) (marks.get(keyOf(badge)) >>> Integer.SIZE);
+    if (marked != 0) return new DeviceId(badge, marked);
+    String noted = NOTE.of(badge).read(storage.store);
+    return noted == null ? null : new DeviceId(badge, Integer.parseInt(noted));
   }
 
   /** The marks may be lost or old too. It reads every enrolment, so it waits until it is needed. */
@@ -131,7 +179,7 @@ final class KnownServers {
     if (storage.history().isRevoked(enrolment.device())) return;
     int kind = role == Role.HOME ? HOME : GATEWAY;
     kinds.put(badge, kind);
-    mark(badge, kind);
+    mark(keyOf(badge), kind);
   }
 
   private void dropRevoked() {
@@ -144,7 +192,7 @@ final class KnownServers {
               && enrolments.stream().allMatch(each -> history.isRevoked(each.device()));
       if (!hasNoDevice && !history.isBadgeRevoked(badge)) continue;
       kinds.remove(badge);
-      mark(badge, 0);
+      mark(keyOf(badge), 0);
     }
   }
 
@@ -168,12 +216,18 @@ final class KnownServers {
     boolean servesOn = noted != null && tags.contains(Integer.valueOf(noted));
     int tag = servesOn ? Integer.parseInt(noted) : tags.iterator().next();
     if (!servesOn) note.write(storage.store, Integer.toString(tag));
-    mark(badge, markOf(tag, GATEWAY));
+    boolean hasNewDevice = devices.noteKnown(badge);
+    mark(keyOf(badge), markOf(tag, GATEWAY));
+    if (hasNewDevice) sync();
   }
 
-  private void mark(UserId badge, long value) {
-    if (marks.get(keyOf(badge)) == value) return;
-    marks.put(keyOf(badge), value);
+  private void mark(EventId key, long value) {
+    if (marks.get(key) == value) return;
+    marks.put(key, value);
+    sync();
+  }
+
+  private void sync() {
     try {
       marks.sync();
     } catch (StorageException full) {

@@ -76,6 +76,11 @@ record Loss(Evidence evidence, long logEnd, boolean isRefilled, Set<UserId> hear
     return new Loss(evidence, logEnd, isRefilled, all);
   }
 
+  Loss without(Collection<UserId> gateways) {
+    Set<UserId> rest = new TreeSet<>(heard);
+    return rest.removeAll(gateways) ? new Loss(evidence, logEnd, isRefilled, rest) : this;
+  }
+
   private static Loss ofWord(String word) {
     Evidence evidence = word.equals("new") ? Evidence.NEW : Evidence.OWN;
     return new Loss(evidence, 0, word.equals("refilled"), Set.of());

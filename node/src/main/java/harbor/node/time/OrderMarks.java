@@ -1,6 +1,7 @@
 package harbor.node.time;
 
 import harbor.room.event.EventId;
+import harbor.room.identity.DeviceId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,11 @@ public class OrderMarks {
   /** For what is known of another server's badge. */
   public static EventId serverKey(int badge) {
     return new EventId(0, 1, badge);
+  }
+
+  /** For a device of another server's badge. */
+  public static EventId deviceKey(DeviceId device) {
+    return new EventId((long) device.user().number() << Integer.SIZE | device.tag(), 2, 0);
   }
 
   /** The badges that have a {@link #serverKey}. */
