@@ -83,6 +83,9 @@ public final class CatchUpState {
   private final boolean startedEmpty;
   private final boolean startedOld;
 
+  /** An image of the disk leaves no sign but that the machine has booted. */
+  private final boolean mayBeAnImage;
+
   /** This device's events that came back from others, and still lack something. */
   private final Set<EventId> strays = new HashSet<>();
 
@@ -145,6 +148,10 @@ public final class CatchUpState {
     this.logs = logs;
     this.storeAge = recovery.isRestored() ? StoreAge.OLD : StoreAge.of(marks, sync.everHeldCount());
     this.startedOld = storeAge != StoreAge.UNKNOWN && !startedEmpty;
+    this.mayBeAnImage =
+        marks.has(OrderMarks.HELD_COUNT)
+            && clock.steadyEpoch() != Clock.UNKNOWN_EPOCH
+            && !time.ranOn();
     storeAge.mark(marks, sync.everHeldCount());
   }
 
@@ -375,7 +382,7 @@ public final class CatchUpState {
   public boolean getsEarlierEvents() {
     // A parcel shows nothing until it is whole. Anyone can begin one, so it only doubles the wait.
     long waitMillis = (progress.isCompletingAParcel() ? 2 : 1) * EARLIER_EVENT_WAIT_MILLIS;
-    return isUnsure() && clock.steadyMillis() - earlierEventAt < waitMillis;
+    return isUnsure() && (mayBeAnImage || clock.steadyMillis() - earlierEventAt < waitMillis);
   }
 
   /** Nobody may ever come: a venue needs no node but its gateway. */

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node may say, and sign, while it is getting its history back. */
 class RecoveryTest {
@@ -506,6 +507,38 @@ class RecoveryTest {
     venue.air.hall(moderator, ben);
 
     venue.within(120_000, () -> !banBen(moderator).confirmations.isEmpty());
+    venue.awaitAgreement(moderator, ben);
+    assertThat(ben.timeline()).hasSize(20);
+  }
+
+  @Test
+  void evenIfHerWholePhoneWasPutBackFromAnImage() {
+    banFromAnImageWhoseCatchUpBeginsAfter(35_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "pr2: a neighbour who gives nothing for a minute may be a liar",
+      withExceptions = AssertionError.class)
+  void howeverLateItsCatchUpBegins() {
+    banFromAnImageWhoseCatchUpBeginsAfter(100_000);
+  }
+
+  private void banFromAnImageWhoseCatchUpBeginsAfter(long millis) {
+    Peer moderator = new Peer(venue, venue.organiser);
+    venue.meet(moderator, ben);
+    Runnable rollBack = moderator.snapshot();
+    for (int i = 0; i < 20; i++) ben.post("Seen " + i);
+    venue.meet(moderator, ben);
+    rollBack.run();
+    moderator.reboot();
+    venue.air.jam(
+        item ->
+            item instanceof Item.Slice || item instanceof Item.Share || item instanceof Item.Mix);
+    venue.after(millis, () -> venue.air.jam(item -> false));
+    venue.air.hall(moderator, ben);
+
+    venue.within(300_000, () -> !banBen(moderator).confirmations.isEmpty());
     venue.awaitAgreement(moderator, ben);
     assertThat(ben.timeline()).hasSize(20);
   }
