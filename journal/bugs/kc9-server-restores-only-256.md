@@ -19,4 +19,4 @@ A review that new talk sets off now begins at that talk, so a banned flooder cos
 - *A `KEEP` that names a tip, and keeps what its links reach.* It costs the same for any backlog, but it reaches too far: through talk that was said under an earlier ban, for example. It would need ranges, and a phone with part of the room could not follow them.
 - *Kept lists,* at 10 bytes for each message where an id weighs 276. That would put even a hostile author's whole allowance within one account, and need no reserve. It adds a rule and a read to the verdict on all rejected talk. It is the next step if a server ever reaches its reserve.
 
-**What is left.** A gateway reaches its reserve after about 9,000 restored messages in all, and a home server after about 75,000. These figures are worked out from the weights, and were not run.
+**What is left.** A gateway reaches its reserve after about 9,000 restored messages in all, and a home server after about 75,000. These figures are worked out from the weights, and were not run. `KeepTest.aServerThatIsDownToItsReserveStillRestoresAllThatItHadInTime` shows what then happens, and is expected to fail.

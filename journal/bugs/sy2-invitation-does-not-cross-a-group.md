@@ -21,3 +21,7 @@
 The first tests passed without the fix, since spare air copied the writer's small store.
 
 **What remains.** A dense crowd of 16 radios or more floods nothing. With no server in reach, an invitation that was made while its addressee was away still comes there only if a holder is on her way to the root.
+
+`PartialPhoneTest.soTheyDoInACrowd` shows that, and is expected to fail.
+
+A small group can fail too, for a cause that is not traced. The test's story was run with new phones added, which hear only the invitee and the stranger. With none or one, both invitations came within a minute. With 2, 4 or 8, one of the two had not come after 4,000 s. With 16 on an air that reports no crowd, both came after 434 s. Each figure is one seed, in virtual time.

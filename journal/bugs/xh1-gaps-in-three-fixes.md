@@ -1,6 +1,6 @@
 # xh1 to xh4. Gaps in the fixes of xf1, xa1, xd3 and xe3
 
-- **Status:** open. Each comes from reading, and none was run
+- **Status:** the four are fixed, each with its own file in [the index](README.md). The smaller leads come from reading, and were not run
 - **Found by:** a review of those fixes
 - **Test:** none yet
 - **Cost:** none yet

@@ -29,6 +29,9 @@ final class Air {
   /** Otherwise each listener misses a tenth of the frames. */
   boolean isLossless;
 
+  /** How many others each radio counts around it, though they carry nothing. */
+  int radiosInRange;
+
   private final Conference conference;
   private final List<Set<Peer>> halls = new ArrayList<>();
   private Predicate<Item> jammed = item -> false;
@@ -129,6 +132,11 @@ final class Air {
     @Override
     public Mode mode() {
       return Mode.BROADCAST;
+    }
+
+    @Override
+    public int radiosInRange() {
+      return radiosInRange;
     }
 
     @Override

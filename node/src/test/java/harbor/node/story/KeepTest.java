@@ -420,6 +420,22 @@ class KeepTest {
     assertThat(keeps()).hasSize(16);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "KC9: past its reserve a server restores only 256 for each person",
+      withExceptions = AssertionError.class)
+  void aServerThatIsDownToItsReserveStillRestoresAllThatItHadInTime() {
+    spendHalfOfTheHomeServersShare();
+    venue.meet(home, olga, ana);
+    for (int i = 0; i < 300; i++) sayAt(home, "Olga never gets this " + i);
+    venue.pass(2_000);
+
+    home.publish(takeAnasRight(Loss.BAN));
+    venue.pass(5 * MINUTE);
+
+    assertThat(home.timeline().size()).isEqualTo(300);
+  }
+
   private void spendHalfOfTheHomeServersShare() {
     long half = Allowance.USUAL.honestStaffShare() / 2;
     for (long i = 0; home.replica().history().affords(home.device.user(), half); i++) {

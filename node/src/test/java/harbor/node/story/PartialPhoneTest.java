@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** So much has been said elsewhere that phones hold only their own rooms. */
 class PartialPhoneTest {
@@ -141,6 +142,18 @@ class PartialPhoneTest {
 
   @Test
   void withNoServerInvitationsComeFromTheirWritersThroughAStranger() {
+    expectInvitationsToCrossAStranger(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "sy2: a crowd of 16 radios or more floods no question",
+      withExceptions = AssertionError.class)
+  void soTheyDoInACrowd() {
+    expectInvitationsToCrossAStranger(16);
+  }
+
+  private void expectInvitationsToCrossAStranger(int radiosInRange) {
     venue.internet.connect(venue.gateway("hall"));
     Peer stranger = venue.bystander("stranger");
     List<Peer> phones = new ArrayList<>(List.of(stranger, ana));
@@ -163,6 +176,7 @@ class PartialPhoneTest {
     venue.pass(600_000);
 
     for (Peer phone : phones.subList(1, phones.size())) venue.air.hall(phones.get(0), phone);
+    venue.air.radiosInRange = radiosInRange;
 
     venue.within(300_000, () -> said.stream().allMatch(each -> isPlaced(phones.get(1), each)));
   }
