@@ -640,7 +640,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y107](y107-lossless-connections-overrun-the-channel.md) | On connections that lose nothing, a backlog can still outrun the rate of a congested channel | the rate is gone | None | See [no rate for Bluetooth](../no-rate-for-bluetooth.md) |
 | [Y108](y108-talk-is-late-after-a-burst.md) | After a burst on lossy Bluetooth connections, new talk misses its 10 s | fixed | `OpenBugsTest.talkIsInTimeSoonAfterABurstOnLossyConnections` | See [one queue](../one-queue.md) |
 | [PR1](pr1-a-silent-author-is-never-asked.md) | A node behind a hub that gives only stubs did not ask the silent author | fixed | `ErasureTest.aHubThatGivesOnlyStubsIsGoneAroundWhateverTheSeed` | One request in 5 s for each such stub |
-| [PR2](pr2-a-ban-does-not-wait-for-a-parcel.md) | A ban from an old store was signed while its subject's talk was arriving | fixed, but for a phone that is put back from an image | `RecoveryTest.orIfNoneOfItComesForHalfAMinute`; `aBanFromAnOldStoreKeepsWhatSheHadSeenWhateverTheClocksSay`, on one draw | False shares can hold a ban up for 28 s, and not 14 |
+| [PR2](pr2-a-ban-does-not-wait-for-a-parcel.md) | A ban from an old store was signed while its subject's talk was arriving | fixed, but for an image whose catch-up brings nothing for a minute | `RecoveryTest.orIfNoneOfItComesForHalfAMinute`; `aBanFromAnOldStoreKeepsWhatSheHadSeenWhateverTheClocksSay`, on one draw | False shares can hold a ban up for 28 s, and a liar after a reboot for a minute |
 | [nf1](nf1-a-test-takes-a-report-for-an-absence.md) | A test took a home server's report for its absence | fixed | `MonitoringIT.aHomeServerThatDiesIsNamedByTheOther` | The test waits up to 10 s longer |
 | [nf2](nf2-a-test-bans-a-reporter-too-soon.md) | A test banned a reporter before her text had been sent | fixed | `ReportsIT.aReportThatNobodyHasOpenedOutlastsItsReportersBan` | None |
 | [aq1](aq1-a-signed-out-member-is-left-out.md) | A message to someone who had signed out could never be read | fixed | `OwedKeysTest`, `OwedKeysIT` | A badge's next device reads what was written while it had none; a writer's page asks every 10 s meanwhile |
