@@ -15,4 +15,4 @@ It showed on real processes in two runs of two, and not with the trigger left ou
 
 **Fix.** A node refuses to sign a ban of an organiser in a public room, and lets her read such a room whatever its state says of her.
 
-**What is left.** A modified client, or a phone that has not heard of her badge, can still sign the ban. She is then listed as banned until she joins.
+**What is left.** A modified client, or a phone that has not heard of her badge, can still sign the ban. She is then listed as banned until she joins, so `OrganiserTest.sheIsNotListedAsBannedThere` is expected to fail.

@@ -182,3 +182,13 @@ test("and it stays for good once the host tells of it", async (context) => {
 
   assert.equal(session.room("!room"), room);
 });
+
+test("and through a reload there", { todo: "xb4: the saved history is dropped" }, async () => {
+  const storage = memoryStorage();
+  const node = { whoami: { "chat.harbor.hosted": true }, $1: new Refusal(404, "M_NOT_FOUND", "") };
+  (await open([eventAt(10)], storage, node)).session.saveHistory();
+
+  const { session } = await open([], storage, node, null as never);
+
+  assert.ok(session.room("!room"));
+});

@@ -96,6 +96,19 @@ class OrganiserTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/xa4-an-organiser-is-banned-from-a-public-room.md",
+      withExceptions = AssertionError.class)
+  void sheIsNotListedAsBannedThere() {
+    String room = eve.creates(JoinRule.PUBLIC);
+    eve.does(room, new Action.Ban(phone.user()));
+    eve.tells(phone);
+
+    assertThat(olga.get("/rooms/" + room + "/members").findValuesAsText("membership"))
+        .doesNotContain("ban");
+  }
+
+  @Test
   void aNodeThatKnowsHerSignsNoBanOfHerFromAPublicRoom() {
     try (Phone eves = new Phone(18, "Eve")) {
       Attendee otto = new Attendee(3, Role.ORGANISER, "Otto");
