@@ -10,6 +10,8 @@ Outside tests of the core, the clients and the operator's tools had no time for 
 - By reading: `Erasures.redactionOrdering` reads only 64 amendments, so a node that has placed the deletion of a much-edited message may refuse the stubs of edits that it lacks. One try, in which the deletion and the stubs came together, passed.
 - By reading: a `createRoom` whose later step is refused (a poster's guest who may not invite, or a report's post beyond the allowance) leaves the room stored, as in xa5.
 - By reading: `BlindCuts.proved` is forgotten at a leave, and not at a kick or a ban, so a phone that is let back in hours later may take its old copy for the whole room.
+- By reading: a standby that has served once does not list the servers again at a takeover, so xd4 may return under PostgreSQL.
+- By reading: a modified client's false grant to a device that is gone can keep a key from the next joiner.
 
 ## The clients
 
@@ -28,3 +30,4 @@ Outside tests of the core, the clients and the operator's tools had no time for 
 - A ticket with an attendee's email and no name gets the buyer's name (`Heading.cell`), where a blank badge is promised.
 - Not tried: upgrades (no earlier build was at hand), `harbor install`, `check-network`, and the poster with a standby.
 - Under a kill, a pause, a crash of PostgreSQL and a full tablespace in quick succession, two writers at a home server with a standby sent nothing for about 40 s. Nothing was lost. That stall was seen once, and not traced.
+- `chown -R` in `harbor install` can fail on a stamp that is renamed meanwhile.

@@ -779,4 +779,3 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [xh2](xh2-a-stay-ends-at-its-later-end.md) | A stay that a split had ended twice was read up to the later end | fixed | `FormerMemberTest.herStayEndsAtTheFirstOfTwoEndsInASplit`, `soItDoesAtALeaveThatComesAfterTheKickWhichWithdrawsIt` | A former member's first reading of a room reads the events about her |
 | [xh3](xh3-a-live-copy-passes-for-whole.md) | A folder that was copied while its node ran passed for whole | fixed | `StoreAgeTest.norWithACopyThatHasMissedTheStamp` | None |
 | [xh4](xh4-a-deletion-lets-a-message-overtake.md) | A deletion let a browser's next message overtake one that waited | fixed | `BrowserKeyTest.whatDoesNotWaitLetsNoMessageOvertake`, `roaming.test.ts` | A reaction can count before its author's earlier message shows |
-| [xh1 to xh4](xh1-gaps-in-three-fixes.md) | Gaps in the fixes of xf1, xa1, xd3 and xe3, by reading | fixed, but for three smaller leads | None yet | None yet |
