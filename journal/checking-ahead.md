@@ -31,7 +31,7 @@ The rest is in parts of under 3%.
 | **Begin the checks before the node's thread has the frame or the request** | Built, as `Notary.foresee` |
 | **An enrolment remembers that it was found genuine** | Built. A sign-in's was checked at the door, and then again |
 
-A stream's frame is read a second time, on the network's thread, and its events are queued for the pool. The node asks for every verdict as before, and is given a remembered one only for the same id, key and venue. An id covers the signature and all that it signs.
+A stream's frame is read a second time, on the network's thread, and its events are queued for the pool. So are those that a browser uploads. The node asks for every verdict as before, and is given a remembered one only for the same id, key and venue. An id covers the signature and all that it signs.
 The key of a room event is a guess from the device's last event, and a wrong guess only wastes a check. At most 2,048 events of up to 1 kB wait, the rest are left to the node, and its own group goes first. The simulator has its own notary, which ignores all this.
 
 **Cost.** A copy of an event that a server has long held is now checked once, on another core, if it comes on a stream. The verdicts and the guesses take up to about 6 MB in a venue of 30,000, by estimate.
@@ -48,6 +48,17 @@ A new gateway fetched those 12,661 events from the home server. This is processo
 Signatures went from 36% of the thread to 9%. In the live arrival, one profile of each, they went from 26% to 13% at the other server, whose thread was often free and so took a frame before the pool could. At the host they went from 10% to 1.5%. Of that, 5.7 points were the enrolment's second check, and the rest joins.
 
 **We have no figure for the arrival's length.** In runs of the old and the new in turn, others' work took the machine's load from 20 to 100, and the arrival took 22 to 62 s with either. Where it overran its plan, the shares missed each other's talk and the check failed, with the old build too. In the other runs it passed.
+
+## Phones
+
+A phone checked everything on its node's thread, and now has the pool too. A phone process with eight cores joined a room of 24,411 events, and fetched it from a home server. That is one run of each.
+
+| | The node's thread | The pool | It had all within | Its memory's peak |
+| --- | --- | --- | --- | --- |
+| Before | 8.6 s | | 15 s | 119 MiB |
+| **With the pool** | **4.9 s** | 3.7 s | 10 s | 124 MiB |
+
+The work is the same, so this gains nothing where many phone processes fill one machine. No real phone was tried.
 
 ## What stands in the way
 

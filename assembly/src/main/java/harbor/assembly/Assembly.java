@@ -30,7 +30,6 @@ import harbor.room.identity.Badge;
 import harbor.room.identity.FrameKey;
 import harbor.room.identity.Role;
 import harbor.sync.link.Link;
-import harbor.sync.link.Power;
 import harbor.web.HomeGate;
 import harbor.web.HostApi;
 import harbor.web.Site;
@@ -94,7 +93,7 @@ public final class Assembly implements AutoCloseable {
       Device device, boolean hasRunBefore, StoreLease storeLease, OrderMarks marks, Clock clock) {
     this.device = device;
     this.storeLease = storeLease;
-    Notary notary = Replica.usualPower(device) == Power.MAINS ? new PooledNotary() : Notary.PLAIN;
+    Notary notary = new PooledNotary();
     this.replica =
         new Replica(device, storeLease.store(), marks, notary, clock, new SecureRandom());
     replica.limitQueuesTo(Runtime.getRuntime().maxMemory() / 4);

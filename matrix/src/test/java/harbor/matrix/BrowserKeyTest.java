@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.session.Secrets;
 import harbor.matrix.view.Ids;
+import harbor.node.commit.PooledNotary;
 import harbor.room.Action;
 import harbor.room.event.Body;
 import harbor.room.event.Citations;
@@ -17,14 +18,18 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
+import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
+import harbor.room.identity.Venue;
+import harbor.room.identity.VerifyingKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +59,28 @@ class BrowserKeyTest {
 
     assertThat(client.get("/rooms/" + room + "/state/m.room.name").path("name").asText())
         .isEqualTo("Hall");
+  }
+
+  @Test
+  void anUploadsSignatureIsNotCheckedOnTheNodesThread() {
+    List<String> threads = new CopyOnWriteArrayList<>();
+    Notary noting =
+        new Notary() {
+          @Override
+          public boolean isSignedBy(Event event, Venue venue, VerifyingKey key) {
+            threads.add(Thread.currentThread().getName());
+            return event.isSignedBy(venue, key);
+          }
+        };
+    east.restartWith(new PooledNotary(noting, Runnable::run, 1));
+    Client client = logIn(east, ana);
+    String room = createRoom(client);
+    threads.clear();
+
+    upload(client, draft(client, room, "one", 0), ana);
+
+    assertThat(client.texts(room)).containsExactly("one");
+    assertThat(threads).singleElement().isNotEqualTo("harbor-node");
   }
 
   @Test

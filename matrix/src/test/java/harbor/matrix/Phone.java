@@ -49,6 +49,7 @@ final class Phone implements AutoCloseable {
   private DeviceLedger ledger = new DeviceLedger();
   private String password = PASSWORD;
   private @Nullable Clock limitsClock;
+  private Notary notary = Notary.PLAIN;
   private Replica replica;
   private Node node;
   private MatrixServer server;
@@ -76,11 +77,16 @@ final class Phone implements AutoCloseable {
     return new Phone(Badges.device(number, Role.ORGANISER, "Olga"));
   }
 
+  void restartWith(Notary other) {
+    notary = other;
+    restart();
+  }
+
   private void start() {
     // A node that has just started holds its sends, so this one is told that it started long ago.
     agoMillis.set(60_000);
     Clock clock = Clocks.behindBy(agoMillis::get, slowMillis);
-    replica = new Replica(device, disk, Notary.PLAIN, clock, new Random(user().number()));
+    replica = new Replica(device, disk, notary, clock, new Random(user().number()));
     node = new Node(replica);
     agoMillis.set(0);
     try {

@@ -260,6 +260,7 @@ final class SigningApi {
       uploads.add(
           new Upload(event, transaction, setUpOf(event, events), new CompletableFuture<>()));
     }
+    node.foresee(() -> List.copyOf(events));
     node.tell(replica -> uploads.forEach(replica::upload));
     return uploads;
   }
