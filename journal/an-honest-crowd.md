@@ -13,11 +13,12 @@ The crowd of `bench venue` only followed, talked and joined. An outside test fou
 | Replay a recorded page | Each request depends on the last answer |
 | **A small model of the app's decisions, which a test compares with Chromium** | Chosen. `AppPage` keeps a few keys and counts for each room |
 
-`AppPageIT` gives Chromium and the model the same user and the same host. The paths of all requests at an opening must be the same, and so must the path and body of an upload of marks. It does not compare the times of uploads, a jump over unread messages, or late messages. Those follow the app's source.
+`AppPageIT` gives Chromium and the model the same user and the same host. The paths of all requests at an opening, of the page and then of a room, must be the same, and so must the path and body of an upload of marks. It does not compare the times of uploads, the marks of a jump over unread messages, or those of late ones. Those follow the app's source.
 
 ## What the comparison showed
 
-- A page that opens loaded all that it had missed, up to 4,000 events of each room, though its count stops at 99. The outside test's script had left those requests out.
+- A page that opens loaded all that it had missed, up to 4,000 events of each room, though its count stops at 99. The outside test's script had left those requests out. [That is fixed](bugs/li6-opening-pages-read-all-that-they-missed.md).
+- The first model did not ask for gzip, as Chromium does for every answer. The test compares no headers, and reading the server showed it.
 - With the crowd's joins made at the arrival, thousands of them lay at the end of each room, and every page loaded back through them. So `fill` stores the joins, dated three days ago.
 - A device that was stored with an encryption key, and signed in without, was a second device. Each person's marks would then have gone to the home server at once, and not after five minutes.
 

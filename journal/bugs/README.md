@@ -705,6 +705,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [li2](li2-a-halls-read-marks-stop-all-talk.md) | One message to a hall of 5,000 has everyone's messages refused | fixed | `OwnRecordTest.aCrowdsMarksReachTheNodeOnlySoManyAtATime`, `OwnRecordTest.aMarkRewritesOnlyItsRoomAndAChoiceNoMarks`, `choices.test.ts` | Marks can wait 10 s and then get 503; in a large room they reach her other devices up to 10 s later; `account/USER` has version 2 |
 | [li3](li3-a-gateway-dies-beside-its-damaged-store.md) | A gateway died at every start beside its damaged store | fixed | `RestoredNotesTest` | A salvage writes the notes to the disk once more |
 | [li4](li4-a-purge-copies-all-notes-into-memory.md) | One deleted message took a gateway beyond its memory, and stopped it for seconds | fixed for memory, and for deleted messages. A person's erasure still stops the node | `PurgeContract.nothingStaysOfNotesThatGrewAndWereErasedBesideManyEvents`, `SqlitePurgeTest.aDeletedMessageRewritesNoNote` | None for a message |
+| [li6](li6-opening-pages-read-all-that-they-missed.md) | Pages that opened in the morning had their host read all that they missed | fixed, but a morning still fills the queue of readings | `AlertsTest.aStretchIsReadOnceForAllWhoSeekMentionsInIt`, `reading.test.ts`, `AppPageIT` | An index of up to a 32nd of the heap. A room with over about 550 unread events opens at its end |
 | [li7](li7-blocks-reach-a-gateway-minutes-late.md) | After a crowd has moved, a block reaches their gateway minutes late | fixed | `AccountReplicationTest.aBlockComesBeforeTheMarksOfTwoThousandWhoHaveJustMoved` | Two requests and two digests for each record, where there was one |
 | [ot1, ot15](ot1-ready-before-taken-in.md) | A server that was still taking in its old store said that it had caught up | fixed | `IntakeTest`, `IntakeIT` | No act is signed during an intake |
 | [ot2, ot10, ot11](ot2-the-move-forgets-all-but-events.md) | The move to PostgreSQL forgot all but the events | fixed | `StoreCopyTest`, `StoreMoveIT` | The server serves only once the copy is done, where it used to serve a partial history meanwhile |

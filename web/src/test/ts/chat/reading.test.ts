@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { orderOf } from "../../../main/ts/chat/model/events";
+import { printOf } from "../../../main/ts/chat/model/readMarks";
 import type { Room } from "../../../main/ts/chat/model/Room";
 import { loadWhatCountsNeed } from "../../../main/ts/chat/rooms/counts";
 import { MEMBERS, open, whole } from "./app";
@@ -101,6 +102,33 @@ test("a mention before all that is loaded counts, and is sought only once", asyn
     stop();
   }
 });
+
+for (const [what, names, pages] of [
+  ["its count is over 99", [], 1],
+  ["it has a message that came late", [printOf(orderOf(eventAt(15)))], 4],
+] as const) {
+  test(`after a night away a page loads only until ${what}`, async () => {
+    const storage = memoryStorage();
+    const evening = await open([eventAt(10), eventAt(20)], storage);
+    evening.readAll();
+    evening.session.stop();
+    const morning = whole(range(1_000, 1_050).map((place) => eventAt(place)));
+    morning.timeline.prev_batch = `t${orderOf(eventAt(999))}`;
+    let from = 1_000;
+    const messages = () => {
+      const chunk = range(Math.max(10, from - 250), from).map((place) => eventAt(place));
+      from = chunk[0]!.origin_server_ts;
+      return { chunk: chunk.reverse(), end: `t${orderOf(eventAt(from - 1))}` };
+    };
+
+    const { session, paths } = await open([], storage, { names: { names }, messages }, morning);
+    const stop = loadWhatCountsNeed(session);
+    await settle();
+    stop();
+
+    assert.equal(paths.filter((path) => path.includes("/messages")).length, pages);
+  });
+}
 
 test("a restored message notifies nobody, even if it is a mention", async () => {
   const { session, sync, room } = await open([eventAt(10)]);

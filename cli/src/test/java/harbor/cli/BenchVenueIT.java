@@ -81,7 +81,7 @@ class BenchVenueIT {
     int homeApi = ReservedPorts.next();
     Files.writeString(folder.resolve("plan"), THIRD_DAY.formatted(homeApi));
     outputOf(harbor("bench venue make ~/plan ~/v"));
-    outputOf(harbor("bench venue fill ~/v ~/home --messages 6600"));
+    outputOf(harbor("bench venue fill ~/v ~/home --messages 1500"));
     harbor(
             "home --data ~/home --badge ~/v/home-0.badge --erase-after 1"
                 + " --https-cert ~/v/certificate.pem --https-key ~/v/key.pem"

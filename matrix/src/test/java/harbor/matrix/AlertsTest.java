@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.view.Ids;
+import harbor.matrix.view.PageTokens;
 import harbor.room.Action;
+import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.MessageOptions;
+import harbor.room.graph.OrderKey;
 import harbor.room.identity.Role;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -113,5 +117,88 @@ class AlertsTest {
     }
 
     assertThat(pages).containsExactly(List.of("@Ana, with no ids"), List.of("@u17", "Answer"));
+  }
+
+  @Test
+  void aStretchIsReadOnceForAllWhoSeekMentionsInIt() {
+    olga.tells(phone);
+    ana.post("/join/" + room, "");
+    mention("Early");
+    for (int i = 0; i < 2_500; i++) olga.says(room, "Chatter");
+    olga.tells(phone);
+
+    assertThat(pagesOfMentions("", "")).containsExactly(List.of(), List.of(), List.of("Early"));
+    assertThat(pagesOfMentions("", "")).containsExactly(List.of("Early"));
+  }
+
+  @Test
+  void whatChangesInAStretchThatWasReadIsFoundAsItIsNow() {
+    Attendee ben = new Attendee(2, "Ben");
+    ben.hears(olga);
+    ben.does(room, new Action.Join());
+    ben.tells(phone);
+    olga.tells(phone);
+    ana.post("/join/" + room, "");
+    EventId plain = Ids.parseEvent(olga.says(room, "Plain"));
+    EventId mended = Ids.parseEvent(olga.says(room, "@Ana, at first"));
+    EventId mending = Ids.parseEvent(olga.does(room, new Action.Edit(mended, "Nobody")));
+    EventId deleted = Ids.parseEvent(mention("Deleted"));
+    ben.says(room, "@Ana, late");
+    olga.tells(phone);
+    assertThat(pagesOfMentions("", "")).containsExactly(List.of("Deleted"));
+
+    olga.does(room, new Action.Edit(plain, "@Ana, edited"));
+    olga.does(room, new Action.Redact(mending));
+    olga.does(room, new Action.Redact(deleted));
+    olga.tells(phone);
+    ben.tells(phone);
+    assertThat(pagesOfMentions("", "").get(0))
+        .containsExactlyInAnyOrder("Plain", "@Ana, at first", "@Ana, late");
+
+    olga.bansFromTheVenue(ben.user());
+    olga.tells(phone);
+    assertThat(pagesOfMentions("", "").get(0)).containsExactlyInAnyOrder("Plain", "@Ana, at first");
+  }
+
+  @Test
+  void anyStretchHasTheSameMentionsWhateverWasReadBefore() {
+    olga.tells(phone);
+    ana.post("/join/" + room, "");
+    Random random = new Random(1);
+    List<String> ids = new ArrayList<>();
+    for (int i = 0; i < 4_000; i++)
+      ids.add(i % 7 == 0 ? mention("" + i) : olga.says(room, "Chatter"));
+    olga.tells(phone);
+
+    for (int round = 0; round < 40; round++) {
+      int first = random.nextInt(ids.size());
+      int last = Math.min(ids.size() - 1, first + random.nextInt(round < 30 ? 200 : 2_500));
+      String from = PageTokens.tokenAfter(keyOf(ids.get(last)));
+      String to = PageTokens.tokenBefore(keyOf(ids.get(first)));
+      List<String> expected = new ArrayList<>();
+      for (int i = last; i >= first; i--) if (i % 7 == 0) expected.add("" + i);
+
+      assertThat(pagesOfMentions(from, to).stream().flatMap(List::stream)).isEqualTo(expected);
+    }
+  }
+
+  private OrderKey keyOf(String id) {
+    return PageTokens.parseToken("t" + ana.event(room, id).findPath("chat.harbor.order").asText());
+  }
+
+  private String mention(String text) {
+    var listing = new MessageOptions(MessageOptions.Type.TEXT, null, List.of(phone.user()), false);
+    return olga.does(room, new Action.Post(text, null, listing));
+  }
+
+  private List<List<String>> pagesOfMentions(String start, String to) {
+    List<List<String>> pages = new ArrayList<>();
+    for (String from = start; from != null; ) {
+      JsonNode page =
+          ana.get(Client.HARBOR + "/rooms/" + room + "/mentions?from=" + from + "&to=" + to);
+      pages.add(Client.bodies(page.path("chunk")));
+      from = page.path("end").textValue();
+    }
+    return pages;
   }
 }

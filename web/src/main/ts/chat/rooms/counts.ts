@@ -56,7 +56,8 @@ function needsMore(room: Room): boolean {
   if (timeline.events.value.length >= LOADED_MAX) return false;
   // Messages leave in order, so if the earliest own one has left, all before it have.
   if (isStuck(room, ownIn(room)[0] ?? "")) return true;
+  // Only what lies behind the marker can be late. To reach the marker itself may take a night's talk.
   const from = lateFrom(room);
-  if (from && !timeline.covers(from)) return true;
+  if (from && from < reading.upTo.value && !timeline.covers(from)) return true;
   return !timeline.covers(reading.readThrough) && reading.unread.value <= UNREAD_SHOWN_MAX;
 }

@@ -34,8 +34,8 @@ class AppPageIT extends CrowdTest {
   private static final String API = "/_matrix/client";
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  /** More than a page loads. */
-  private static final int MISSED = 4_400;
+  /** More than a page loads, and fewer than it asks about in one request for mentions. */
+  private static final int MISSED = 900;
 
   @Test
   void aPageUploadsTheSameMarksAndOpensWithTheSameRequestsAfterANight() throws Exception {
@@ -70,19 +70,24 @@ class AppPageIT extends CrowdTest {
     List<UserId> ana = List.of(new UserId(3));
     MessageOptions mention = new MessageOptions(MessageOptions.Type.TEXT, null, ana, false);
     speaker.does(new Action.Post("Breakfast?", null, mention));
-    for (int i = 1; i <= MISSED; i++) speaker.says("Remark " + i + ".");
+    for (int i = 1; i < MISSED; i++) speaker.says("Remark " + i + ".");
+    EventId last = speaker.says("Remark " + MISSED + ".");
     crowd.publish();
     try (Model morning = new Model(home, token)) {
       String end = "/v3/rooms/" + room + "/messages?dir=b&limit=2";
       Shell.await("the night is over", () -> morning.call("GET", end, "").contains(MISSED + ".\""));
       morning.runUntil(morning.page.counted::isDone);
       assertThat(morning.page.mentions()).isOne();
+      morning.page.show(room);
+      morning.runUntil(morning::isIdle);
 
       tab.requests().clear();
       tab.page().navigate(home.publicAddress());
       tab.page().waitForCondition(() -> hasAsked(tab, "/mentions") && hasAsked(tab, "/restorable"));
       tab.page()
           .waitForCondition(() -> hasAsked(tab, "/erased") && tab.storage().contains("found"));
+      tab.page().evaluate("room => { location.hash = `#/room/${room}` }", room);
+      awaitUpload(tab, last);
       assertThat(besideTheStream(tab)).hasSameElementsAs(morning.asked);
     }
   }
@@ -112,7 +117,7 @@ class AppPageIT extends CrowdTest {
     return tab.requests().stream()
         .filter(each -> each.url().contains(API))
         .map(AppPageIT::lineOf)
-        .filter(line -> !line.matches(".*/(sync\\?.*|events|fitness)"))
+        .filter(line -> !line.matches(".*/(sync\\?.*|events|fitness|chat.harbor.read)"))
         .toList();
   }
 
@@ -147,6 +152,10 @@ class AppPageIT extends CrowdTest {
       stream = http.send(request, HttpResponse.BodyHandlers.ofLines()).body();
       lines = stream.iterator();
       return true;
+    }
+
+    boolean isIdle() {
+      return tasks.isEmpty();
     }
 
     void runUntil(Callable<Boolean> isDone) throws Exception {

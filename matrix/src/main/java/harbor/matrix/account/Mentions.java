@@ -85,6 +85,13 @@ public final class Mentions {
         || (answered != null && answered.author().number() == (user.number() & 0xffff));
   }
 
+  /** Those of whom {@link #areForUser} can hold, as far as an event's id tells its author. */
+  static List<UserId> listedOrAnswered(Placed message) {
+    List<UserId> users = new ArrayList<>(optionsOf(message).mentions());
+    if (message.target() != null) users.add(message.target().author());
+    return users;
+  }
+
   /** Whether the names in a message's text count, and it may have any. An edit can list no ids. */
   public static boolean mayBeInText(Entry message) {
     MessageOptions options = optionsOf(message.placed());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.matrix.account.MentionSearch;
 import harbor.matrix.account.Mentions;
 import harbor.matrix.account.UrgentAnnouncement;
 import harbor.matrix.http.Json;
@@ -15,6 +16,7 @@ import harbor.matrix.view.Ids;
 import harbor.matrix.view.Page;
 import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.RoomView;
+import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.room.Entry;
 import harbor.room.event.EventId;
@@ -36,9 +38,11 @@ final class AlertsApi {
 
   private AlertsApi() {}
 
-  static void addTo(Api api) {
+  static void addTo(Api api, Node node) {
+    MentionSearch search = new MentionSearch();
+    node.tell(replica -> replica.listen(search));
     api.addExtension("GET", "/rooms/:room/urgent", AlertsApi::urgent);
-    api.addExtension("GET", "/rooms/:room/mentions", AlertsApi::mentions);
+    api.addExtension("GET", "/rooms/:room/mentions", exchange -> mentions(exchange, search));
     api.addExtension("GET", "/rooms/:room/names", AlertsApi::names);
     api.addExtension("GET", "/held/:event", AlertsApi::held);
   }
@@ -131,10 +135,11 @@ final class AlertsApi {
         true, place(exchange, "from"), place(exchange, "to"), Page.LINES_MAX, Page.BYTES_MAX);
   }
 
-  private static CompletableFuture<JsonNode> mentions(Exchange exchange) {
+  private static CompletableFuture<JsonNode> mentions(Exchange exchange, MentionSearch search) {
     Page.Query query = stretchAskedFor(exchange);
-    return exchange.readRoom(
-        view -> Page.read(view, query),
+    UserId user = exchange.session().user();
+    return exchange.read(
+        replica -> search.read(replica.history(), exchange.readable(replica), user, query),
         page -> {
           List<ClientEvent> found =
               page.lines().stream()

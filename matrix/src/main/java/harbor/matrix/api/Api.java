@@ -134,7 +134,7 @@ public final class Api {
     new StateApi(changes, syncs).addTo(api);
     new RestoreApi(node).addTo(api);
     new SearchApi().addTo(api);
-    AlertsApi.addTo(api);
+    AlertsApi.addTo(api, node);
     ShowingsApi.addTo(api);
     StageApi.addTo(api, stages);
     new ScreenApi(node, cache, stages, routes::describeHost).addTo(api);

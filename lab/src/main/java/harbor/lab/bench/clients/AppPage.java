@@ -96,7 +96,11 @@ public final class AppPage {
   /** From now on the end of that room is on the screen. */
   public void show(String room) {
     shown = room;
-    if (rooms.containsKey(room)) mark(rooms.get(room));
+    PageRoom opened = rooms.get(room);
+    if (opened == null) return;
+    opened.noteOpened();
+    mark(opened);
+    loadWhatCountsNeed();
   }
 
   /** Takes a line of the stream. */

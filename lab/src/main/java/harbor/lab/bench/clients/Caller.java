@@ -96,6 +96,8 @@ final class Caller {
   private final int idleMax;
   private final Set<Channel> open = ConcurrentHashMap.newKeySet(2);
 
+  private volatile boolean takesGzip;
+
   /**
    * @param from null leaves its address to the system
    * @param idleMax how many connections it keeps between requests
@@ -116,8 +118,15 @@ final class Caller {
   /** Completes on the loop. The path follows /_matrix/client. */
   CompletableFuture<Reply> call(String method, String path, String token, String body) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    loop.execute(() -> connection().send(request(method, path, token, body), reply));
+    FullHttpRequest request = request(method, path, token, body);
+    if (takesGzip) request.headers().set("Accept-Encoding", "gzip");
+    loop.execute(() -> connection().send(request, reply));
     return reply;
+  }
+
+  /** As a browser does. Before its first request. Streams are always compressed. */
+  void askForGzip() {
+    takesGzip = true;
   }
 
   /** Closes all its connections. */
@@ -138,7 +147,8 @@ final class Caller {
     if (!connected.channel().isOpen()) return end;
 
     connected.channel().pipeline().remove(reused).remove(HttpObjectAggregator.class);
-    connected.channel().pipeline().addLast(new HttpContentDecompressor(0), new Unwrapper(reader));
+    if (!takesGzip) connected.channel().pipeline().addLast(new HttpContentDecompressor(0));
+    connected.channel().pipeline().addLast(new Unwrapper(reader));
     connected.addListener(done -> connected.channel().writeAndFlush(request));
     return end;
   }
@@ -224,7 +234,11 @@ final class Caller {
     private long idleSinceNanos;
 
     Connection(boolean reads) {
-      connected = connect(reads, new HttpObjectAggregator(RESPONSE_BYTES_MAX), this);
+      ChannelHandler whole = new HttpObjectAggregator(RESPONSE_BYTES_MAX);
+      connected =
+          takesGzip
+              ? connect(reads, new HttpContentDecompressor(0), whole, this)
+              : connect(reads, whole, this);
     }
 
     void send(FullHttpRequest request, CompletableFuture<Reply> reply) {

@@ -25,6 +25,7 @@ final class GuestBrowser implements AppPage.Browser {
     this.ledger = ledger;
     this.tally = tally;
     page = new AppPage(Ids.user(guest.badge.badge().user()), this);
+    guest.roaming.askForGzip();
     guest.tellOfSyncs(page::take);
     if (shown != null) page.counted.thenRun(() -> page.show(shown));
   }

@@ -123,7 +123,7 @@ final class PageMarks {
 
   /** How far back to load for late messages, given the names in that stretch. */
   String firstUnseenOf(JsonNode names) {
-    if (!names.isArray()) return since;
+    if (!names.isArray()) return "";
     Set<String> seen = ReadMarks.printsIn("seen", atHost);
     seen.addAll(unsentSeen);
     if (since.length() > TIME_DIGITS) seen.add(nameOf(since));
@@ -133,7 +133,7 @@ final class PageMarks {
       boolean isUnseen = (time + "~").compareTo(since) > 0 && !seen.contains(each.asText());
       if (isUnseen && time.compareTo(first) < 0) first = time;
     }
-    return later(first, since);
+    return first;
   }
 
   /** Null if the host lacks nothing. */

@@ -35,6 +35,7 @@ final class PageRoom {
   private boolean hasMoreThanAScreen;
 
   private boolean hasFoundLate;
+  private boolean seeksFirstUnread;
   private int members;
   private Loaded loaded = new Loaded("");
 
@@ -125,6 +126,11 @@ final class PageRoom {
       if (listed.asText().equals(user)) mentions.add(event.path("event_id").asText());
   }
 
+  /** A room that is opened loads one more page, in case that has the first unread message. */
+  void noteOpened() {
+    seeksFirstUnread = !loaded.covers(marks.upTo());
+  }
+
   /** Returns whether her marks have changed. */
   boolean mark(boolean isShown) {
     boolean hasChanged = hasFoundLate;
@@ -145,22 +151,28 @@ final class PageRoom {
   @Nullable Need neededHistory(AppPage.Browser browser) {
     Loaded now = loaded;
     if (!marks.wereFetched() || now.covers("") || now.events >= LOADED_MAX) return null;
-    if (now.lateFrom == null && !now.covers(marks.since()))
+    if (now.lateFrom == null && lacksBehindMarker(marks.since()))
       return new Need(
           Request.get("names", HARBOR + path("names") + marks.windowQuery()),
           answer -> now.lateFrom = marks.firstUnseenOf(answer.path("names")));
 
-    boolean lacksLate = now.lateFrom != null && !now.covers(now.lateFrom);
+    boolean lacksLate =
+        now.lateFrom != null && lacksBehindMarker(PageMarks.later(now.lateFrom, marks.since()));
     boolean lacksUnread = !now.covers(marks.readThrough()) && now.unread <= UNREAD_SHOWN_MAX;
-    if (!lacksLate && !lacksUnread) return null;
+    if (!lacksLate && !lacksUnread && !seeksFirstUnread) return null;
     String query = "?dir=b&limit=%d&from=t%s&filter=%s&chat.harbor.gap=stop";
     return new Need(
         Request.get("history", "/v3" + path("messages") + query.formatted(PAGE, now.from, LAZY)),
         page -> {
+          seeksFirstUnread = false;
           page.path("chunk").forEach(event -> count(event, now));
           now.from = keyAt(page.path("end"));
           browser.loaded(id, page.path("chunk"));
         });
+  }
+
+  private boolean lacksBehindMarker(String order) {
+    return order.compareTo(marks.upTo()) < 0 && !loaded.covers(order);
   }
 
   @Nullable Need neededMentions() {

@@ -61,6 +61,10 @@ final class Roaming {
     return current;
   }
 
+  void askForGzip() {
+    hosts.forEach(host -> host.caller.askForGzip());
+  }
+
   boolean canMove() {
     return hosts.size() > 1;
   }
