@@ -771,7 +771,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [xe3](xe3-a-deletion-waits-behind-a-reply.md) | An organiser's deletion did nothing in a cut-off hall while her own last message waited there | fixed | `BrowserKeyTest.aDeletionWaitsBehindNoMessage` | It caused xh4 |
 | [xe4](xe4-a-lost-badge-stalls-on-a-thin-line.md) | A lost badge's earlier talk stops coming home on a very thin line | open | None yet | None yet |
 | [xf1](xf1-a-second-join-opens-what-she-has-read.md) | A copy of a badge opened what her own device was given, by repeating the join | fixed | `OwedKeysTest` | If a writer beyond a split grants an invitee's other device the key after she has joined, and that joiner is then lost, a second joiner is not given it |
-| [xf2](xf2-an-earlier-drop-hides-a-later-decision.md) | An earlier "Set aside" at a gateway that is cut off keeps a later "Put up" off the screen | fixed | `watcher.test.ts`, "a question that is put up"; `ScreenTest.itGivesTheOrderOfEachLastMarkSoThatALaterOneCanOverruleAnotherHosts` | About 170 bytes in a screen's answer for each question and poll that it asks about |
+| [xf2](xf2-an-earlier-drop-hides-a-later-decision.md) | An earlier "Set aside" at a gateway that is cut off keeps a later "Put up" off the screen | partly fixed | `watcher.test.ts`, "a question that is put up"; `ScreenTest.itGivesTheOrderOfEachLastMarkSoThatALaterOneCanOverruleAnotherHosts` | About 170 bytes in a screen's answer for each question and poll that it asks about |
 | [xf3](xf3-a-withdrawal-appoints.md) | A speaker's withdrawal with no appointment makes her earlier marks count | fixed | `StageTest.aWithdrawalWithNoAppointmentMakesNobodyASpeaker` | None |
 | [xg1](xg1-phones-fall-behind-under-jitter.md) | On a Wi-Fi without multicast and with seconds of jitter, a phone or two fall minutes behind | open | `UnevenLinksTest.soItDoesUnderSecondsOfJitter`, expected to fail. `underSecondsOfJitterAllViewsAreEqualInTheEnd` holds that nothing is lost | None yet |
 | [xg2](xg2-gates-that-passed-by-their-seed.md) | Four gates miss their limits on a few seeds in a hundred | open | Four gates, each with a known miss | None yet |

@@ -1,6 +1,6 @@
 # PR2. A ban from an old store was signed while its subject's talk was arriving
 
-- **Status:** fixed, but for an image whose catch-up brings nothing for a minute
+- **Status:** fixed, but for an image whose catch-up brings nothing for a minute, or whose app starts twice
 - **Found by:** the project's own tests, after a change to sync had redrawn them
 - **Test:** `RecoveryTest.aBanFromAnOldStoreKeepsWhatSheHadSeenWhateverTheClocksSay`, on the draw of this fix's commit
 - **Cost:** a liar who sends false shares just after a moderator's start can hold her ban up for 28 s, and not 14
@@ -17,3 +17,5 @@ again, so it may pass without the fix now. A test that holds a parcel half recei
 **After an image.** Nobody puts back an image without a boot, and a node can see that. So after a reboot the ban now waits as with a store that is plainly old, while a neighbour is ahead. `RecoveryTest.evenIfHerWholePhoneWasPutBackFromAnImage` withdrew all 20 messages without that. The cost is that a liar can hold a ban for a minute after a reboot, and not for 14 s. A clock that cannot tell a reboot, as the simulator's, keeps the 14 s.
 
 **What failed.** Waiting so after every start failed `aModeratorWhoLostNothingBansThoughANeighbourIsAhead`. A wait with no end would let anyone in range stop all moderation, since a neighbour who names talk and gives none may be a liar. So `howeverLateItsCatchUpBegins` is expected to fail.
+
+**A second start.** The doubt is kept only in memory, so a second start of the app in the same boot ends it, and the wait is 14 s again. A review showed that, and `evenIfTheAppStartsAgainAfterThatBoot` is expected to fail. The fix to try is to keep the doubt in a mark until the first catch-up has ended.

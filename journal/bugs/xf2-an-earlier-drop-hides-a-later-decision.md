@@ -1,6 +1,6 @@
 # xf2. An earlier "Set aside" at a gateway that is cut off keeps a later "Put up" off the screen
 
-- **Status:** fixed
+- **Status:** fixed, but between two hosts that each have a way home
 - **Found by:** an outside test of the fix of [cx6](cx6-screen-leaves-for-a-deleted-question.md), which caused it
 - **Test:** `watcher.test.ts`, "a question that is put up"; `ScreenTest.itGivesTheOrderOfEachLastMarkSoThatALaterOneCanOverruleAnotherHosts`
 - **Cost:** about 170 bytes in a screen's answer for each question and poll that it asks about
@@ -11,6 +11,6 @@
 
 **Fix.** A host gives the id and order of each asked item's last mark, in `marks`. The screen keeps every act that any host has named for an item, and the latest mark that left it on. A later mark overrules a mark, and never a deletion or a sanction. Keeping only the last act that it had heard would have let a mark replace a deletion, and a second mark then bring the question back.
 
-**The test was wrong in one thing.** Its cut-off host said that it had a way home, and a screen never leaves such a host. It now gives the fitness of one that is cut off, and still fails without the fix.
+**What is left.** A screen never leaves a host that has a way home. If two home servers are apart and each has a gateway, the screen moves to the one with the earlier mark and stays there. The first test had that story, and is still a `todo`. A review found that it had been changed to a host that is cut off, and it is back beside the new cases. The fix to try is to leave a well host for another whose `decided` is later in the same talk.
 
 **What would fail.** The answer's `decided` is the order of the chair's last decision on any item, so comparing it would bring a question back whenever she decided something else. Taking the word of the screen's own host alone brings back cx6, where a deleted question stays on the screen, which is worse.

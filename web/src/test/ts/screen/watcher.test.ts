@@ -111,6 +111,25 @@ test("a screen leaves a gateway that has neighbours but no way home", async (con
   await close();
 });
 
+test(
+  "a question that is put up shows, though a host that has another way home had set it aside",
+  { todo: "xf2: a screen moves to that host, and never leaves one that has a way home" },
+  async (context) => {
+    const { hosts, watcher, pass, write, close } = venue(context);
+    const question = write(0, "approve");
+    hosts[2]!.held = new Set(hosts[0]!.held);
+    await pass(10_000);
+    write(2, "aside", question);
+    await pass(35_000);
+    write(0, "up", question);
+    await pass(40_000);
+
+    const shown = watcher.view.value?.questions?.map(({ event_id }) => event_id);
+    await close();
+    assert.deepEqual(shown, [question]);
+  },
+);
+
 for (const [story, deeds, isShown] of [
   ["shows, though a host that is cut off had set it aside", ["2 aside", "0 up"], true],
   ["goes, if a host that is cut off sets it aside later", ["0 up", "2 aside"], false],

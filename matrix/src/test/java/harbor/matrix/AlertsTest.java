@@ -132,6 +132,18 @@ class AlertsTest {
   }
 
   @Test
+  void aNightsTalkIsNotReadInOneStepForTheFirstWhoAsks() {
+    olga.tells(phone);
+    ana.post("/join/" + room, "");
+    assertThat(pagesOfMentions("", "")).containsExactly(List.of());
+    mention("Early");
+    for (int i = 0; i < 2_500; i++) olga.says(room, "Chatter");
+    olga.tells(phone);
+
+    assertThat(pagesOfMentions("", "")).containsExactly(List.of(), List.of(), List.of("Early"));
+  }
+
+  @Test
   void whatChangesInAStretchThatWasReadIsFoundAsItIsNow() {
     Attendee ben = new Attendee(2, "Ben");
     ben.hears(olga);

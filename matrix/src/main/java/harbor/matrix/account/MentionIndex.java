@@ -29,6 +29,9 @@ import java.util.stream.Collectors;
 final class MentionIndex {
   private static final int STEP = 250;
 
+  /** So many are caught up with in one step of the node's thread. */
+  private static final int UNSURE_MAX = 2_000;
+
   /** Of the users who are listed or answered, the part of the number that an event's id has. */
   private final Map<Integer, NavigableSet<OrderKey>> byNumber = new HashMap<>();
 
@@ -51,6 +54,10 @@ final class MentionIndex {
   /** For each event of the room that is new, or whose verdict or text has changed. */
   void note(Placed placed) {
     if (placed.kind() == Kind.MESSAGE || amends(placed)) unsure.add(placed.id());
+    if (unsure.size() <= UNSURE_MAX) return;
+    // Nobody has asked for long, so the next who does reads anew, a page at a time.
+    unsure.clear();
+    stretches.clear();
   }
 
   private static boolean amends(Placed placed) {

@@ -20,6 +20,7 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -524,7 +525,24 @@ class RecoveryTest {
     banFromAnImageWhoseCatchUpBeginsAfter(100_000);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "pr2: only the first start after a boot doubts the disk",
+      withExceptions = AssertionError.class)
+  void evenIfTheAppStartsAgainAfterThatBoot() {
+    banFromAnImageWhoseCatchUpBeginsAfter(
+        35_000,
+        moderator -> {
+          venue.pass(3_000);
+          moderator.restart();
+        });
+  }
+
   private void banFromAnImageWhoseCatchUpBeginsAfter(long millis) {
+    banFromAnImageWhoseCatchUpBeginsAfter(millis, moderator -> {});
+  }
+
+  private void banFromAnImageWhoseCatchUpBeginsAfter(long millis, Consumer<Peer> afterTheBoot) {
     Peer moderator = new Peer(venue, venue.organiser);
     venue.meet(moderator, ben);
     Runnable rollBack = moderator.snapshot();
@@ -532,6 +550,7 @@ class RecoveryTest {
     venue.meet(moderator, ben);
     rollBack.run();
     moderator.reboot();
+    afterTheBoot.accept(moderator);
     venue.air.jam(
         item ->
             item instanceof Item.Slice || item instanceof Item.Share || item instanceof Item.Mix);
