@@ -226,6 +226,7 @@ Read it before you try an idea again. An option that was built and not kept is a
 - [A venue of 30,000 on rented machines](congress-machines.md)
 - [The congress, and what a phone starts with](congress.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Where it goes now: the whole venue on one machine](venue-on-one-machine.md)
 - [The whole venue on gateways of one core](venue-on-one-core.md)
 - [The load test's crowd does what pages do](an-honest-crowd.md)
 - [Phones that ended without members](long-backfill.md)

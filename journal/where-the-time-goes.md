@@ -1,5 +1,7 @@
 # Where the time goes
 
+[Later runs on one machine](venue-on-one-machine.md) show what was gained since.
+
 ## The questions for rented machines
 
 1. **Does the whole venue keep its promises on the gateways that the manual asks for?** It [failed on gateways of one core](venue-on-one-core.md). With its phones and its crowd it needs 200 cores, and one machine cannot cut a disk's power.

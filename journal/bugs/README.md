@@ -707,6 +707,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [li4](li4-a-purge-copies-all-notes-into-memory.md) | One deleted message took a gateway beyond its memory, and stopped it for seconds | fixed for memory, and for deleted messages. A person's erasure still stops the node | `PurgeContract.nothingStaysOfNotesThatGrewAndWereErasedBesideManyEvents`, `SqlitePurgeTest.aDeletedMessageRewritesNoNote` | None for a message |
 | [li6](li6-opening-pages-read-all-that-they-missed.md) | Pages that opened in the morning had their host read all that they missed | fixed, but a morning still fills the queue of readings | `AlertsTest.aStretchIsReadOnceForAllWhoSeekMentionsInIt`, `reading.test.ts`, `AppPageIT` | An index of up to a 32nd of the heap. A room with over about 550 unread events opens at its end |
 | [li7](li7-blocks-reach-a-gateway-minutes-late.md) | After a crowd has moved, a block reaches their gateway minutes late | fixed | `AccountReplicationTest.aBlockComesBeforeTheMarksOfTwoThousandWhoHaveJustMoved` | Two requests and two digests for each record, where there was one |
+| [li9](li9-a-venue-ban-stops-all-talk.md) | A ban from the venue or an erasure holds up all talk | open | None in the build | None yet |
 | [ot1, ot15](ot1-ready-before-taken-in.md) | A server that was still taking in its old store said that it had caught up | fixed | `IntakeTest`, `IntakeIT` | No act is signed during an intake |
 | [ot2, ot10, ot11](ot2-the-move-forgets-all-but-events.md) | The move to PostgreSQL forgot all but the events | fixed | `StoreCopyTest`, `StoreMoveIT` | The server serves only once the copy is done, where it used to serve a partial history meanwhile |
 | [ot3](ot3-stored-forms-changed-without-a-schema.md) | What is stored changed, and the schema's number did not | fixed | `SavedStoresTest`, `StoredStateTest.theStoredFormsChangeOnlyWithTheSchemasNumber` | The first start after the upgrade computes every summary and place again, and an earlier release cannot open the store afterwards |
